@@ -48,3 +48,11 @@ On a quarter of the shape on one machine (three runs each):
 Dedicated ingest gateways need no code and are the recommendation. Forwarding between gateways, so that one gateway
 serves each group, would cut messages about 2.8 times by my count. It was not built: a paused gateway would then delay
 everyone's requests, and a forwarded write could not check that its client is still connected.
+
+## Second attempt: the questions
+
+Written before the runs.
+
+1. What latency do the tunnels and the disks of those machines have without quoreg, at which packet and sync rates? The
+   first attempt never measured that, so it cannot tell the product's tail from the machines'. Three small machines
+   and a TCP echo program answer it, and the answer sizes every later run.
