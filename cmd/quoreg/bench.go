@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -45,7 +46,7 @@ type benchRunCommand struct {
 	clientFlags
 	Clients        int         `default:"1" help:"Number of Go clients."`
 	Gateways       addressList `placeholder:"ADDR,..." help:"Send RESP to these gateways instead of using Go clients."`
-	WriteGateways  addressList `placeholder:"ADDR,..." help:"Send the writes to these gateways, and only the reads to --gateways."`
+	WriteGateways  addressList `placeholder:"ADDR,..." help:"Divide the writes among these gateways by name hash, and send only the reads to --gateways."`
 	Password       *string     `xor:"password" placeholder:"TEXT" help:"Password of the gateways. Use the environment variable: other users can see flags."`
 	PasswordFile   string      `xor:"password" placeholder:"PATH" help:"File that holds the password."`
 	PipelineGets   bool        `help:"Read several names with pipelined GETs instead of MGET."`
@@ -142,9 +143,11 @@ func (c *benchRunCommand) generateLoad(ctx context.Context, generator *loadgen.G
 		defer pprof.StopCPUProfile()
 	}
 	load := c.buildLoad(c.Records, len(c.Gateways) > 0)
-	if writeTarget, isRESP := store.(target.RESP); isRESP && len(c.WriteGateways) > 0 {
-		writeTarget.Addresses = c.WriteGateways
-		load.WriteTarget = writeTarget
+	if writeTarget, isRESP := store.(target.RESP); isRESP {
+		for index := range c.WriteGateways {
+			writeTarget.Addresses, writeTarget.PrefersFirstAddress = slices.Concat(c.WriteGateways[index:], c.WriteGateways[:index]), true
+			load.WriteTargets = append(load.WriteTargets, writeTarget)
+		}
 	}
 	load.OnSecond = func(second *report.Window) { fmt.Fprintln(os.Stderr, second.FormatProgress()) }
 	run, err := generator.Start(ctx, store, load)

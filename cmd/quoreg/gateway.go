@@ -36,7 +36,7 @@ type gatewayCommand struct {
 	PasswordFile      string        `xor:"password" placeholder:"PATH" help:"File that holds the password."`
 	RequireClientCert bool          `help:"Require a client certificate in addition to the password. With TLS and no password, one is always required."`
 	Insecure          bool          `help:"Allow a non-loopback address without TLS."`
-	BatchInterval     time.Duration `default:"4ms" help:"Longest wait of a command for others of its group, under load with 40 or more groups. A longer one saves CPU time and adds latency."`
+	BatchInterval     time.Duration `placeholder:"DURATION" help:"Time between two batches of commands for a group (default: up to 4ms, by load). A longer one saves CPU time and packets, and adds latency."`
 	MaxConnections    int           `default:"50000" help:"Number of open connections at which new ones are refused."`
 	MaxOutputBytes    byteCount     `default:"64MiB" help:"Size of unread replies above which a connection is closed."`
 }
@@ -46,8 +46,8 @@ func (c *gatewayCommand) Validate() error {
 	switch {
 	case c.Timeout <= 0:
 		return fmt.Errorf("--timeout=%v, expected a positive duration", c.Timeout)
-	case c.BatchInterval <= 0 || c.BatchInterval > time.Second:
-		return fmt.Errorf("--batch-interval=%v, expected more than 0 and at most 1s", c.BatchInterval)
+	case c.BatchInterval < 0 || c.BatchInterval > time.Second:
+		return fmt.Errorf("--batch-interval=%v, expected 0 to 1s", c.BatchInterval)
 	case c.MaxConnections < 1:
 		return fmt.Errorf("--max-connections=%d, expected at least 1", c.MaxConnections)
 	case c.MaxOutputBytes < register.MaxValueBytes:

@@ -5,7 +5,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -30,7 +29,7 @@ type Config struct {
 	Zone string
 	// Timeout bounds a call without a deadline.
 	Timeout time.Duration
-	// BatchInterval is the longest time for which a loaded coordinator lets the operations of a group accumulate.
+	// BatchInterval is the time between two batches of new operations for a group. Zero adapts it to the load.
 	BatchInterval time.Duration
 	// ProcessorCount is the number of cores that the coordinator may use. Zero means runtime.GOMAXPROCS.
 	ProcessorCount int
@@ -63,7 +62,6 @@ func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 		return nil, err
 	}
 	c := &Coordinator{config: config, client: client, writerID: config.Runtime.Random() &^ 1}
-	c.pacer.interval = cmp.Or(config.BatchInterval, DefaultBatchInterval)
 	c.routes.Store(&routingTable{})
 	c.updateRoutes(client.Directory())
 	client.OnChange = c.updateRoutes

@@ -33,48 +33,60 @@ const (
 type schedule struct {
 	flushedAt time.Duration
 	flushAt   time.Duration // When the queues are next due, or never.
-	slotAt    time.Duration // The slot reserved with the pacer, or 0.
+	slotAt    time.Duration // The slot reserved for the queued queries, or 0.
 	sweptAt   time.Duration
 	sweepAt   time.Duration // At most the earliest deadline of the lane's operations.
 	unparkAt  time.Duration
 	wakeAt    time.Duration // When the timer task wakes, or 0 if it is not running.
 }
 
-// flushIfDue sends all queues together, so that each member gets one write, as soon as one queue is due.
+// flushIfDue sends all queues together, so that each member gets one write, as soon as one queue is due. Only
+// phaseQuery also waits for a slot, so an operation with several phases waits once.
 func (l *lane) flushIfDue() {
 	l.drainInbox()
-	if l.flushAt = l.computeFlushTime(); l.flushAt > l.now {
+	// The only active call has nothing to be batched with.
+	isOnlyCall := l.coordinator.activeCallCount.Load() == 1
+	if l.flushAt = l.computeFlushTime(isOnlyCall); l.flushAt > l.now {
 		return
 	}
-	l.flushedAt, l.flushAt, l.slotAt = l.now, never, 0
-	for current := range phaseCount {
+	needsSlot := l.canSend(phaseQuery) && !l.isUrgent(phaseQuery) && !isOnlyCall
+	if needsSlot && l.slotAt == 0 {
+		l.slotAt = l.reserveSlot()
+	}
+	firstPhase := phaseQuery
+	if needsSlot && l.slotAt > l.now {
+		firstPhase, l.flushAt = phaseWideQuery, l.slotAt
+	} else {
+		l.flushedAt, l.flushAt, l.slotAt = l.now, never, 0
+	}
+	for current := firstPhase; current < phaseCount; current++ {
 		for l.canSend(current) {
 			l.sendBatch(current)
 		}
 	}
 }
 
-func (l *lane) computeFlushTime() time.Duration {
-	// The only active call has nothing to be batched with.
-	dueAt, isOnlyCall := never, l.coordinator.activeCallCount.Load() == 1
+// isUrgent reports whether the queue of a phase would gain nothing from further operations.
+func (l *lane) isUrgent(current phase) bool {
+	return l.isBulk || l.queues[current].length >= fullQueueLength
+}
+
+func (l *lane) computeFlushTime(isOnlyCall bool) time.Duration {
+	dueAt := never
 	for current := range phaseCount {
 		switch {
 		case !l.canSend(current):
-		case l.isBulk || l.queues[current].length >= fullQueueLength:
+		case l.isUrgent(current), len(l.batches[current]) == 0 && (isOnlyCall || l.queuedBytes < loadedLaneBytes):
 			return l.now
-		case len(l.batches[current]) == 0 && (isOnlyCall || l.queuedBytes < loadedLaneBytes):
-			dueAt = l.now
+		case current != phaseQuery && l.coordinator.config.BatchInterval > 0:
+			return l.now // The interval bounds the batches of queries, and so those that follow from them.
+		case l.coordinator.config.BatchInterval > 0:
+			dueAt = l.flushedAt + l.roundTrip/4
 		default:
-			dueAt = min(dueAt, l.flushedAt+max(accumulationDelay, l.roundTrip/2))
+			dueAt = l.flushedAt + max(accumulationDelay, l.roundTrip/2)
 		}
 	}
-	if dueAt > l.now || isOnlyCall {
-		return dueAt
-	}
-	if l.slotAt == 0 {
-		l.slotAt = l.coordinator.pacer.reserveSlot(l.now, len(l.coordinator.routes.Load().groups))
-	}
-	return l.slotAt
+	return dueAt
 }
 
 func (l *lane) computeWakeTime() time.Duration {

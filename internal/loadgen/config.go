@@ -98,8 +98,9 @@ type Load struct {
 	MaxBacklog time.Duration
 	// Phases lists phases in ascending order. Run.BeginPhase adds more.
 	Phases []Phase
-	// WriteTarget, if set, receives the writes in place of the run's target.
-	WriteTarget target.Target
+	// WriteTargets, if set, receive the writes in place of the run's target. They divide the name hashes into equal
+	// ranges, and Writes.SessionCount among them.
+	WriteTargets []target.Target
 	// OnSecond, if set, receives each second shortly after its end, without the operations that are still in flight.
 	// It must not retain the argument.
 	OnSecond func(second *report.Window)
@@ -138,9 +139,9 @@ func (d Dataset) Validate() error {
 	)
 }
 
-func (s Shape) validate(kind string) error {
+func (s Shape) validate(kind string, minSessionCount int) error {
 	return cmp.Or(
-		checkRange(kind+" session count", s.SessionCount, 1, maxSessionCount),
+		checkRange(kind+" session count", s.SessionCount, minSessionCount, maxSessionCount),
 		checkRange(kind+" batch size", s.BatchSize, 0, register.MaxNamesPerRequest),
 		checkRange(kind+" batch delay", s.BatchDelay, 0, time.Second),
 		checkRange(kind+" group size", s.GroupSize, 0, register.MaxNamesPerRequest*4/5),
@@ -153,7 +154,7 @@ func (l Load) Validate() error {
 	failures := []error{
 		checkRange("rate", l.Rate, minRate, MaxRate),
 		checkRange("reads per write", l.ReadsPerWrite, 0, 1e6),
-		l.Reads.validate("read"), l.Writes.validate("write"),
+		l.Reads.validate("read", 1), l.Writes.validate("write", max(len(l.WriteTargets), 1)),
 		checkRange("hot read share", l.HotReadShare, 0, 1),
 		checkRange("hot writer count", l.HotWriterCount, 0, 1000),
 		checkRange("hot write interval", l.HotWriteInterval, time.Microsecond, maxDuration),

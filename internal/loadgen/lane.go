@@ -22,9 +22,9 @@ type lane struct {
 	isWrite bool
 	// rateShare is the lane's fraction of Load.Rate. It is 0 for the writer of a hot record.
 	rateShare float64
-	// A write lane cycles through positionCount positions of the write order, from firstPosition.
-	firstPosition, positionCount int
-	workers                      []worker
+	// writeOrder holds the records through which a write lane cycles.
+	writeOrder []uint32
+	workers    []worker
 	// progress is the number of operations sent in a closed loop, times progressScale, divided by rateShare.
 	progress atomic.Int64
 
@@ -144,10 +144,10 @@ func (l *lane) selectRecords(w *worker) {
 	records := w.records
 	w.operations = resizeSlice(w.operations, w.assignment.request.count)
 	if l.isWrite {
-		offset := w.assignment.request.firstSequence % l.positionCount
+		offset := w.assignment.request.firstSequence % len(l.writeOrder)
 		for index := range w.operations {
-			w.operations[index].recordIndex = records.getIndexInWriteOrder(l.firstPosition + offset)
-			if offset++; offset == l.positionCount {
+			w.operations[index].recordIndex = l.writeOrder[offset]
+			if offset++; offset == len(l.writeOrder) {
 				offset = 0
 			}
 		}

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"fmt"
+	"math/bits"
 	"strings"
 
 	"github.com/korimo/quoreg/internal/register"
@@ -122,4 +123,15 @@ func (r *recordSet) getIndexInWriteOrder(position int) uint32 {
 		return uint32(position)
 	}
 	return uint32(block*writeBlockStride%blockCount*writeBlockSize + uint64(position)%writeBlockSize)
+}
+
+// partitionWriteOrder returns the drivers in each of partitionCount equal ranges of name hashes, in write order.
+func (r *recordSet) partitionWriteOrder(partitionCount int) [][]uint32 {
+	partitions := make([][]uint32, partitionCount)
+	for position := range r.driverCount {
+		index := r.getIndexInWriteOrder(position)
+		partition, _ := bits.Mul64(register.HashNameString(r.getName(index)), uint64(partitionCount))
+		partitions[partition] = append(partitions[partition], index)
+	}
+	return partitions
 }

@@ -49,13 +49,9 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	run.timeline.phases.Store(&load.Phases)
 	dataset := g.records.dataset
 	writeShare := 1 / (1 + load.ReadsPerWrite) / float64(dataset.GeneratorCount)
-	run.addLanes(true, load.Writes, writeShare)
+	run.addWriteLanes(writeShare)
 	if load.ReadsPerWrite > 0 {
-		run.addLanes(false, load.Reads, writeShare*load.ReadsPerWrite)
-	}
-	for writerIndex := range dataset.HotRecordCount * load.HotWriterCount {
-		writer := run.addLane(true, Shape{SessionCount: 1}, float64(load.HotWriteInterval))
-		writer.firstPosition, writer.positionCount = g.records.driverCount+writerIndex/load.HotWriterCount, 1
+		run.addLanes(false, store, load.Reads, writeShare*load.ReadsPerWrite, g.records.driverCount)
 	}
 	err := run.openSessions(ctx, g)
 	startTime := time.Now().Add(load.Warmup)
@@ -80,19 +76,40 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	return run, nil
 }
 
-func (r *Run) addLanes(isWrite bool, shape Shape, rateShare float64) {
-	shape.BatchSize = min(shape.BatchSize, r.records.countFittingValues(maxBatchBytes))
-	requestRate, driverCount := r.load.Rate*rateShare/float64(max(shape.BatchSize, 1)), r.records.driverCount
-	laneCount := max(1, min(int(requestRate/laneRequestRate), runtime.GOMAXPROCS(0)/2, shape.SessionCount, driverCount))
-	for index := range laneCount {
-		laneShape, laneShare := shape, rateShare/float64(laneCount)
-		laneShape.SessionCount = (shape.SessionCount + index) / laneCount
-		added := r.addLane(isWrite, laneShape, computeSpacing(r.load.Rate*laneShare))
-		added.rateShare = laneShare
-		added.firstPosition = driverCount * index / laneCount
-		added.positionCount = driverCount*(index+1)/laneCount - added.firstPosition
-		added.schedule.nextSequence = rand.IntN(added.positionCount) // Short runs write different drivers.
+func (r *Run) addWriteLanes(rateShare float64) {
+	records, stores := r.records, r.load.WriteTargets
+	if len(stores) == 0 {
+		stores = []target.Target{r.store}
 	}
+	for partition, drivers := range records.partitionWriteOrder(len(stores)) {
+		shape := r.load.Writes
+		shape.SessionCount = (shape.SessionCount + partition) / len(stores)
+		lanes := r.addLanes(true, stores[partition], shape, rateShare*float64(len(drivers))/float64(records.driverCount), len(drivers))
+		for index, added := range lanes {
+			added.writeOrder = drivers[len(drivers)*index/len(lanes) : len(drivers)*(index+1)/len(lanes)]
+			added.schedule.nextSequence = rand.IntN(len(added.writeOrder)) // Short runs write different drivers.
+		}
+	}
+	for index := uint32(records.driverCount); index < uint32(records.totalCount); index++ {
+		// The writers of a hot record ignore the ranges, so that they compete through different coordinators.
+		for writerIndex := range r.load.HotWriterCount {
+			r.addLane(true, stores[writerIndex%len(stores)], Shape{SessionCount: 1}, float64(r.load.HotWriteInterval)).writeOrder = []uint32{index}
+		}
+	}
+}
+
+// addLanes divides rateShare and the sessions of shape among at most maxLaneCount lanes.
+func (r *Run) addLanes(isWrite bool, store target.Target, shape Shape, rateShare float64, maxLaneCount int) []*lane {
+	shape.BatchSize = min(shape.BatchSize, r.records.countFittingValues(maxBatchBytes))
+	requestRate := r.load.Rate * rateShare / float64(max(shape.BatchSize, 1))
+	lanes := make([]*lane, min(max(1, min(int(requestRate/laneRequestRate), runtime.GOMAXPROCS(0)/2)), shape.SessionCount, maxLaneCount))
+	for index := range lanes {
+		laneShape, laneShare := shape, rateShare/float64(len(lanes))
+		laneShape.SessionCount = (shape.SessionCount + index) / len(lanes)
+		lanes[index] = r.addLane(isWrite, store, laneShape, computeSpacing(r.load.Rate*laneShare))
+		lanes[index].rateShare = laneShare
+	}
+	return lanes
 }
 
 // computeSpacing returns the nanoseconds between two operations at rate.
@@ -100,18 +117,14 @@ func computeSpacing(rate float64) float64 {
 	return min(float64(time.Second)/rate, float64(maxDuration))
 }
 
-func (r *Run) addLane(isWrite bool, shape Shape, spacing float64) *lane {
+func (r *Run) addLane(isWrite bool, store target.Target, shape Shape, spacing float64) *lane {
 	added := &lane{
 		run: r, isWrite: isWrite, workers: make([]worker, shape.SessionCount),
 		schedule: schedule{shape: shape, nextTime: -float64(r.load.Warmup), spacing: spacing},
 		recorder: recorder{timeline: &r.timeline, records: r.records, completions: &r.readCompletions, cells: map[slot]*cell{}},
 	}
-	store := r.store
 	if isWrite {
 		added.recorder.completions = &r.writeCompletions
-		if r.load.WriteTarget != nil {
-			store = r.load.WriteTarget
-		}
 	}
 	for index := range added.workers {
 		added.workers[index].store = store

@@ -27,6 +27,8 @@ type RESP struct {
 	TLS       *tls.Config
 	Password  string
 	Timeout   time.Duration
+	// PrefersFirstAddress starts every session at Addresses[0], so that the others serve only after a connection error.
+	PrefersFirstAddress bool
 	// PipelineGets reads several names with one GET each, instead of one MGET.
 	PipelineGets bool
 	// SyncedReplicaCount, if positive, ends each pipeline of writes with a WAITAOF for the primary and that many replicas.
@@ -38,6 +40,9 @@ type RESP struct {
 
 // OpenSession implements Target.
 func (r RESP) OpenSession(ctx context.Context, index int) (Session, error) {
+	if r.PrefersFirstAddress {
+		index = 0
+	}
 	session := &respSession{config: r, addressIndex: index}
 	if err := session.connect(ctx, openTimeout); err != nil {
 		return nil, err
