@@ -56,3 +56,7 @@ Written before the runs.
 1. What latency do the tunnels and the disks of those machines have without quoreg, at which packet and sync rates? The
    first attempt never measured that, so it cannot tell the product's tail from the machines'. Three small machines
    and a TCP echo program answer it, and the answer sizes every later run.
+2. With at most about 20,000 requests per second through each machine's tunnel, does the full load keep p99 under 20 ms,
+   also through the faults, and at which batch intervals? One 32-core machine cannot say: its disk saturates at 23,000
+   syncs per second, and with the data in memory the shape takes 25 of its cores. At that packet rate the smallest cluster
+   has 20 machines for nodes, 10 for read gateways, 10 for ingest gateways and 10 for generators, with 3 or 4 cores each.
