@@ -60,3 +60,6 @@ Written before the runs.
    also through the faults, and at which batch intervals? One 32-core machine cannot say: its disk saturates at 23,000
    syncs per second, and with the data in memory the shape takes 25 of its cores. At that packet rate the smallest cluster
    has 20 machines for nodes, 10 for read gateways, 10 for ingest gateways and 10 for generators, with 3 or 4 cores each.
+3. That run had a read p50 of 28 ms with no machine above 60% CPU. Is that the product, or does a tunnel slow down with
+   the number of peers, with bytes, or with other machines' traffic? The echo program had only four peers. Two senders and
+   30 one-core machines answer it.
