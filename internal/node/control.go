@@ -86,16 +86,23 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	if err := n.replica.Store.Err(); err != nil {
 		return err
 	}
+	summary := n.summarizeReplica(call.basis)
 	reply := wire.ProbeReply{
 		ExchangeReply: wire.ExchangeReply{StartID: n.startID, State: call.basis.State}, IsTrusted: call.basis.IsTrusted,
-		Progress: n.replica.GetProgress(), DirectoryDigest: call.basis.Directory.Digest(), TableDigest: n.getTableDigest(),
+		Progress: summary.progress, DirectoryDigest: call.basis.Directory.Digest(), TableDigest: summary.tableDigest,
 	}
+	var agreed *replicaSummary
 	if call.message.Progress == (wire.Progress{}) {
 		reply.Observed = n.replica.GetObservedProgress()
 	} else {
 		n.observePeer(memberIndex, call.message.Progress, call.message.TableDigest)
-		n.peers[memberIndex].probedUsAt.Store(int64(n.config.Runtime.Now()))
+		n.peers[memberIndex].heartbeatAt.Store(int64(n.config.Runtime.Now()))
+		// The caller repeats its heartbeat if this reply is lost, or shows another state or directory.
+		if call.message.TableDigest == summary.tableDigest {
+			agreed = &summary
+		}
 	}
+	n.peers[memberIndex].agreed.Store(agreed)
 	return call.respond(reply, nil)
 }
 

@@ -7,24 +7,70 @@ import (
 
 	"github.com/korimo/quoreg/internal/directory"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/replica"
 	"github.com/korimo/quoreg/internal/rpc"
 	"github.com/korimo/quoreg/internal/wire"
 )
 
 const (
 	heartbeatInterval = time.Second
-	busyQueryCount    = 1000
-	// gossipInterval is the mean time between a node's directory syncs with one random node of another group.
-	gossipInterval = 10 * time.Second
+	// idleHeartbeatInterval applies to two members that agreed at their last heartbeat and have not changed since.
+	idleHeartbeatInterval = 4 * heartbeatInterval
 	// servingTimeout is the age at which a peer's last heartbeat no longer counts in the node's status.
-	servingTimeout = 3 * heartbeatInterval
+	servingTimeout = idleHeartbeatInterval + 2*heartbeatInterval
+	// peerIdleTimeout keeps a connection while the peer sends the heartbeats, because either member may send the first
+	// one after a change.
+	peerIdleTimeout = time.Minute
+	busyQueryCount  = 1000
+	// The mean time between a node's directory syncs with one random node of another group is minGossipInterval after
+	// its directory changes, and doubles with each sync up to maxGossipInterval.
+	minGossipInterval = 4 * time.Second
+	maxGossipInterval = time.Minute
 )
+
+// replicaSummary identifies everything that a peer can learn from a heartbeat.
+type replicaSummary struct {
+	snapshot    *replica.Snapshot
+	progress    wire.Progress
+	tableDigest uint64
+}
 
 // peerState is what a node knows of another member of its group. Times are on the monotonic clock.
 type peerState struct {
-	isProbing  atomic.Bool
-	probedUsAt atomic.Int64
-	servedAt   atomic.Int64
+	isProbing atomic.Bool
+	// heartbeatAt is the time of the last heartbeat in either direction. One carries the progress of both members.
+	heartbeatAt atomic.Int64
+	servedAt    atomic.Int64
+	// agreed is this node's summary at that heartbeat, or nil if it failed or showed a difference.
+	agreed atomic.Pointer[replicaSummary]
+}
+
+func (p *peerState) isHeartbeatDue(summary replicaSummary, now time.Duration) bool {
+	interval := heartbeatInterval
+	if agreed := p.agreed.Load(); agreed != nil && *agreed == summary {
+		interval = idleHeartbeatInterval
+	}
+	return now-time.Duration(p.heartbeatAt.Load()) >= interval
+}
+
+// gossipSchedule belongs to the maintenance task.
+type gossipSchedule struct {
+	directoryDigest uint64
+	interval, dueAt time.Duration
+}
+
+// advance reports whether a sync is due, and if so schedules the next.
+func (s *gossipSchedule) advance(runtime platform.Runtime, directoryDigest uint64) (isDue bool) {
+	now := runtime.Now()
+	if directoryDigest != s.directoryDigest {
+		s.directoryDigest, s.interval = directoryDigest, minGossipInterval
+		s.dueAt = min(s.dueAt, now+platform.AddJitter(runtime, s.interval))
+	}
+	if isDue = now >= s.dueAt; isDue {
+		s.dueAt = now + platform.AddJitter(runtime, s.interval)
+		s.interval = min(2*s.interval, maxGossipInterval)
+	}
+	return isDue
 }
 
 // runMaintenance starts the periodic tasks. A node talks to its four peers and to one other node at a time, so its
@@ -33,7 +79,7 @@ func (n *Node) runMaintenance() {
 	runtime := n.config.Runtime
 	var isGossiping atomic.Bool
 	var previousQueryCount uint64
-	gossipAt := runtime.Now() + platform.AddJitter(runtime, gossipInterval)
+	schedule := gossipSchedule{interval: minGossipInterval, dueAt: runtime.Now() + platform.AddJitter(runtime, minGossipInterval)}
 	for !n.closeSignal.Wait(heartbeatInterval) {
 		current, now := n.Snapshot(), runtime.Now()
 		n.hotNames.rotate(now)
@@ -46,15 +92,15 @@ func (n *Node) runMaintenance() {
 		if current.State == wire.StateUninitialized {
 			continue
 		}
+		summary := n.summarizeReplica(current)
 		for memberIndex := range n.peers {
-			// A heartbeat carries the progress of both sides, so one per pair is enough.
-			isDue := now-time.Duration(n.peers[memberIndex].probedUsAt.Load()) >= heartbeatInterval
-			if isDue && memberIndex != current.Target.MemberIndex && current.State != wire.StateRecovering {
-				n.startTask(&n.peers[memberIndex].isProbing, "heartbeat", func() error { return n.sendHeartbeat(memberIndex) })
+			peer := &n.peers[memberIndex]
+			if peer.isHeartbeatDue(summary, now) && memberIndex != current.Target.MemberIndex && current.State != wire.StateRecovering {
+				peer.heartbeatAt.Store(int64(now))
+				n.startTask(&peer.isProbing, "heartbeat", func() error { return n.sendHeartbeat(memberIndex) })
 			}
 		}
-		if now >= gossipAt {
-			gossipAt = now + platform.AddJitter(runtime, gossipInterval)
+		if schedule.advance(runtime, current.Directory.Digest()) {
 			n.startTask(&isGossiping, "gossip", n.gossip)
 		}
 	}
@@ -78,13 +124,18 @@ func (n *Node) getPeerEndpoint(memberIndex int) rpc.Endpoint {
 	return n.pool.GetMemberEndpoint(current.Directory, current.Target.Group, memberIndex)
 }
 
+func (n *Node) summarizeReplica(current *replica.Snapshot) replicaSummary {
+	return replicaSummary{snapshot: current, progress: n.replica.GetProgress(), tableDigest: n.getTableDigest()}
+}
+
 // sendHeartbeat exchanges progress (R18) and directory changes with a peer, or invites it if it is empty (R20).
 func (n *Node) sendHeartbeat(memberIndex int) error {
 	current, endpoint := n.Snapshot(), n.getPeerEndpoint(memberIndex)
-	request := wire.ProbeRequest{MemberIndex: current.Target.MemberIndex}
+	summary, request := n.summarizeReplica(current), wire.ProbeRequest{MemberIndex: current.Target.MemberIndex}
 	if current.State == wire.StateServing {
-		request.Progress, request.TableDigest = n.replica.GetProgress(), n.getTableDigest()
+		request.Progress, request.TableDigest = summary.progress, summary.tableDigest
 	}
+	n.peers[memberIndex].agreed.Store(nil)
 	reply, err := rpc.Call(endpoint, wire.Probe, request, nil)
 	if errors.Is(err, wire.StatusUninitialized) && current.State == wire.StateServing && current.Group.State != directory.GroupRemoved {
 		invitation := wire.JoinRequest{Group: current.Metadata.Group, MemberIndex: memberIndex, Secret: current.Metadata.Secret}
@@ -93,11 +144,14 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 	} else if err != nil {
 		return err
 	}
-	if reply.Message.State == wire.StateServing {
+	isPeerServing := reply.Message.State == wire.StateServing
+	if isPeerServing {
 		n.observePeer(memberIndex, reply.Message.Progress, reply.Message.TableDigest)
 	}
 	if reply.Message.DirectoryDigest != current.Directory.Digest() || reply.Stamp.View != current.Stamp.View {
 		_, err = rpc.SyncDirectory(endpoint, n.replica)
+	} else if isPeerServing && current.State == wire.StateServing && reply.Message.TableDigest == summary.tableDigest {
+		n.peers[memberIndex].agreed.Store(&summary)
 	}
 	return err
 }

@@ -71,6 +71,7 @@ func Open(config Config) (*Node, error) {
 		config: config, startID: max(runtime.Random(), 1), pool: rpc.NewPool(runtime, config.Network),
 		joins: platform.NewInbox[pendingJoin](runtime), lifecycleEnded: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 	}
+	n.pool.IdleTimeout = peerIdleTimeout
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.joins.Wake,

@@ -7,13 +7,14 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-// idleTimeout closes a pooled connection that carries no request.
-const idleTimeout = 5 * time.Second
+const defaultIdleTimeout = 5 * time.Second
 
 // Pool holds one Peer per address for control calls. It is safe for concurrent use.
 type Pool struct {
 	Runtime platform.Runtime
 	Network platform.Network
+	// IdleTimeout closes a connection that carries no request. It may be changed before the first GetPeer.
+	IdleTimeout time.Duration
 
 	mutex       sync.Mutex
 	byAddress   map[string]*Peer
@@ -26,7 +27,10 @@ type Pool struct {
 
 // NewPool returns an empty Pool.
 func NewPool(runtime platform.Runtime, network platform.Network) *Pool {
-	return &Pool{Runtime: runtime, Network: network, byAddress: make(map[string]*Peer), closeSignal: runtime.NewSignal()}
+	return &Pool{
+		Runtime: runtime, Network: network, IdleTimeout: defaultIdleTimeout,
+		byAddress: make(map[string]*Peer), closeSignal: runtime.NewSignal(),
+	}
 }
 
 // GetPeer returns the Peer for address.
@@ -48,13 +52,13 @@ func (p *Pool) GetPeer(address string) *Peer {
 
 // closeIdleConnections runs while the pool has connections.
 func (p *Pool) closeIdleConnections() {
-	for isSweeping := true; isSweeping && !p.closeSignal.Wait(idleTimeout); {
+	for isSweeping := true; isSweeping && !p.closeSignal.Wait(p.IdleTimeout); {
 		now := p.Runtime.Now()
 		p.mutex.Lock()
-		isSweeping = now-p.lastGetAt < idleTimeout
+		isSweeping = now-p.lastGetAt < p.IdleTimeout
 		for _, peer := range p.peers {
 			peer.mutex.Lock()
-			if len(peer.calls) == 0 && now-peer.lastSendAt >= idleTimeout {
+			if len(peer.calls) == 0 && now-peer.lastSendAt >= p.IdleTimeout {
 				peer.disconnect(nil)
 			}
 			isSweeping = isSweeping || peer.conn != nil
