@@ -209,7 +209,7 @@ func (l *lane) retryBatch(b *batch) {
 	}
 	if b.phase == phaseQuery && !b.isHedged {
 		for memberIndex := range b.outstanding.All() {
-			l.links[memberIndex].demote()
+			l.links[memberIndex].demote(demotionPeriod)
 		}
 	}
 	if l.now-b.resentAt >= resendInterval {

@@ -13,6 +13,8 @@ import (
 const (
 	// demotionPeriod is the time for which queries avoid a member that was slow or stale.
 	demotionPeriod = time.Second
+	// outageDemotionPeriod applies to a member that has missed stores. It stays stale until those names are rewritten.
+	outageDemotionPeriod = 5 * time.Second
 	// minSilence is the shortest time without a reply after which a member is not waited for. It exceeds a commit.
 	minSilence = 20 * time.Millisecond
 	// A member is demoted when its staleness reaches stalenessLimit. A stale answer adds staleAnswerWeight and every
@@ -64,8 +66,8 @@ func (m *link) HandleReply(header wire.ReplyHeader, body []byte) error {
 	l, memberIndex := m.lane, m.target.MemberIndex
 	l.lock()
 	defer l.unlock()
-	if m.isDown {
-		m.demote() // It has missed stores.
+	if m.isDown || m.isSuspended() {
+		m.demote(outageDemotionPeriod)
 	}
 	m.silentSince, m.lastStatus, m.isDown = 0, header.Status, header.Status != wire.StatusOK
 	if header.Stamp.View != l.group.View && header.Stamp.View != (quorum.View{}) {
@@ -125,18 +127,22 @@ func (m *link) startSync() {
 	})
 }
 
-func (m *link) demote() { m.demotedUntil = m.lane.now + demotionPeriod }
+func (m *link) demote(period time.Duration) { m.demotedUntil = max(m.demotedUntil, m.lane.now+period) }
 
 // countAnswers demotes a member that often answers with old tags, as one with a slow disk does.
 func (m *link) countAnswers(answerCount, staleCount int) {
 	if m.staleness = max(m.staleness+staleCount*staleAnswerWeight-answerCount, 0); m.staleness >= stalenessLimit {
 		m.staleness = 0
-		m.demote()
+		m.demote(demotionPeriod)
 	}
 }
 
 func (m *link) isResponsive() bool {
 	return !m.isDown && (m.silentSince == 0 || m.lane.now-m.silentSince < minSilence+4*m.lane.roundTrip)
+}
+
+func (m *link) isSuspended() bool {
+	return m.silentSince != 0 && m.lane.now-m.silentSince >= suspensionInterval && !m.isResponsive()
 }
 
 // getFailure returns the reason for which the member is not responsive, or nil.
@@ -164,8 +170,7 @@ func (l *lane) getResponsiveMembers() (members quorum.Set) {
 // getBroadcastMembers returns the members that are not suspended.
 func (l *lane) getBroadcastMembers() (members quorum.Set) {
 	for memberIndex := range l.links {
-		member := &l.links[memberIndex]
-		if member.isResponsive() || l.now-member.silentSince < suspensionInterval || member.silentSince == 0 || l.now-member.sentAt >= suspensionInterval {
+		if member := &l.links[memberIndex]; !member.isSuspended() || l.now-member.sentAt >= suspensionInterval {
 			members |= quorum.SetOf(memberIndex)
 		}
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -31,20 +30,11 @@ func (p *pacer) reserveSlot(now time.Duration) time.Duration {
 	}
 }
 
-var tickAlignment = os.Getenv("QUOREG_EXPERIMENT_TICKS")
-
-// reserveSlot returns the earliest time for the lane's next batch of queries.
+// reserveSlot returns the earliest time for the lane's next batch of queries. With a Config.BatchInterval, all lanes use
+// the same instants, so a call for many groups waits for half an interval on average (journal/scale.md).
 func (l *lane) reserveSlot() time.Duration {
-	interval := l.coordinator.config.BatchInterval
-	if interval == 0 {
-		return l.coordinator.pacer.reserveSlot(l.now)
+	if interval := l.coordinator.config.BatchInterval; interval > 0 {
+		return l.flushedAt.Truncate(interval) + interval
 	}
-	var offset time.Duration
-	switch tickAlignment {
-	case "lane":
-		offset = time.Duration(l.index) * interval * 309 / 1000
-	case "wall":
-		offset = (time.Duration(l.coordinator.config.Runtime.WallClock()) - l.coordinator.config.Runtime.Now()) % interval
-	}
-	return (l.flushedAt + offset).Truncate(interval) + interval - offset
+	return l.coordinator.pacer.reserveSlot(l.now)
 }
