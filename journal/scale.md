@@ -63,3 +63,7 @@ Written before the runs.
 3. That run had a read p50 of 28 ms with no machine above 60% CPU. Is that the product, or does a tunnel slow down with
    the number of peers, with bytes, or with other machines' traffic? The echo program had only four peers. Two senders and
    30 one-core machines answer it.
+4. The tunnels slow down with the number of peers. With few peers per machine (ten for nodes, as in the first attempt), what
+   are the final figures for 200 nodes through every fault, and does the same load on 20 nodes, which sends a tenth of the
+   frames, keep p99 under 20 ms over a network and separate disks? The same machines repeat the power loss, and the 1,000
+   nodes, whose faults and idle CPU time were last measured before their fixes.

@@ -59,11 +59,14 @@ type benchRunCommand struct {
 
 // Validate is called by kong after parsing.
 func (c *benchRunCommand) Validate() error {
+	load := c.buildLoad(c.Records, len(c.Gateways) > 0)
 	switch {
 	case c.Timeout <= 0 || c.Duration <= 0:
 		return fmt.Errorf("--timeout=%v, --duration=%v: expected positive durations", c.Timeout, c.Duration)
 	case len(c.WriteGateways) > 0 && len(c.Gateways) == 0:
 		return errors.New("--write-gateways needs --gateways")
+	case len(c.WriteGateways) > 0 && load.Writes.SessionCount < len(c.WriteGateways):
+		return fmt.Errorf("--writers=%d: expected at least one for each of %d --write-gateways", load.Writes.SessionCount, len(c.WriteGateways))
 	case c.Clients < 1:
 		return fmt.Errorf("--clients=%d: expected at least 1", c.Clients)
 	case c.GeneratorCount > 1 && c.StartAt.time.IsZero():
@@ -71,7 +74,7 @@ func (c *benchRunCommand) Validate() error {
 	case !c.StartAt.time.IsZero() && time.Until(c.StartAt.time) < c.Warmup:
 		return fmt.Errorf("--start-at=%s: expected a future time that allows for the preload and --warmup", c.StartAt.time.Format(time.RFC3339))
 	}
-	return cmp.Or(c.buildDataset().Validate(), c.buildLoad(c.Records, len(c.Gateways) > 0).Validate())
+	return cmp.Or(c.buildDataset().Validate(), load.Validate())
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {

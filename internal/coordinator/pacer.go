@@ -34,7 +34,8 @@ func (p *pacer) reserveSlot(now time.Duration) time.Duration {
 // the same instants, so a call for many groups waits for half an interval on average (journal/scale.md).
 func (l *lane) reserveSlot() time.Duration {
 	if interval := l.coordinator.config.BatchInterval; interval > 0 {
-		return l.flushedAt.Truncate(interval) + interval
+		// Congestion skips instants, and so leads to larger batches.
+		return (l.flushedAt.Truncate(interval) + max(interval, l.roundTrip/2)).Truncate(interval)
 	}
 	return l.coordinator.pacer.reserveSlot(l.now)
 }

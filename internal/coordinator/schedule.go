@@ -78,10 +78,8 @@ func (l *lane) computeFlushTime(isOnlyCall bool) time.Duration {
 		case !l.canSend(current):
 		case l.isUrgent(current), len(l.batches[current]) == 0 && (isOnlyCall || l.queuedBytes < loadedLaneBytes):
 			return l.now
-		case current != phaseQuery && l.coordinator.config.BatchInterval > 0:
-			return l.now // The interval bounds the batches of queries, and so those that follow from them.
 		case l.coordinator.config.BatchInterval > 0:
-			dueAt = l.flushedAt + l.roundTrip/4
+			return l.now // The slots bound the batches of queries, and so those that follow from them.
 		default:
 			dueAt = l.flushedAt + max(accumulationDelay, l.roundTrip/2)
 		}

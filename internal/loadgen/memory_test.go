@@ -60,9 +60,13 @@ func sleepOneMillisecond(string) error {
 	return nil
 }
 
+func newMemoryTarget() *memoryTarget {
+	return &memoryTarget{beforeRequest: sleepOneMillisecond, values: map[string][]byte{}, writeCounts: map[string]int{}}
+}
+
 func preloadMemory(t *testing.T, dataset Dataset) (*Generator, *memoryTarget) {
 	t.Helper()
-	store := &memoryTarget{beforeRequest: sleepOneMillisecond, values: map[string][]byte{}, writeCounts: map[string]int{}}
+	store := newMemoryTarget()
 	return preloadTarget(t, dataset, store), store
 }
 

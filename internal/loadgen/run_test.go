@@ -9,6 +9,7 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/loadgen/report"
+	"github.com/korimo/quoreg/internal/register"
 )
 
 func TestMainJobRewritesEachDriverOnceInFourSeconds(t *testing.T) {
@@ -144,4 +145,28 @@ func TestClosedLoopKeepsReadsPerWrite(t *testing.T) {
 		expectInRange(t, "reads", total.Reads.CompletedCount, 5800, 6400)
 		expectInRange(t, "errors", total.CountErrors(), 0, 0)
 	})
+}
+
+func TestWriteTargetsDivideDriversByHash(t *testing.T) {
+	for _, driverCount := range []int{2, 1000} { // With 2 drivers, some targets get none.
+		synctest.Test(t, func(t *testing.T) {
+			generator, store := preloadMemory(t, NewDataset(driverCount))
+			load := newTestLoad(float64(driverCount), 2*time.Second)
+			load.ReadsPerWrite = 0
+			partitions := []*memoryTarget{newMemoryTarget(), newMemoryTarget(), newMemoryTarget(), newMemoryTarget()}
+			for _, partition := range partitions {
+				load.WriteTargets = append(load.WriteTargets, partition)
+			}
+			startRun(t, generator, store, load).Wait()
+			nameCount := 0
+			for index, partition := range partitions {
+				nameCount += len(partition.writeCounts)
+				for name, writeCount := range partition.writeCounts {
+					expectInRange(t, "top hash bits of "+name, int(register.HashNameString(name)>>62), index, index)
+					expectInRange(t, "writes of "+name, writeCount, 2, 3)
+				}
+			}
+			expectInRange(t, "written names", nameCount, driverCount, driverCount)
+		})
+	}
 }

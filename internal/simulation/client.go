@@ -34,6 +34,7 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 	started.id = c.processCount
 	config := coordinator.Config{
 		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout, ProcessorCount: drawElement(c.Scheduler, 1, 1, 16),
+		BatchInterval: c.config.batchInterval,
 	}
 	started.Go(func() {
 		for {

@@ -22,6 +22,7 @@ const livenessTimeout = time.Minute
 type clusterConfig struct {
 	shardCount                  int
 	networkLatency, diskLatency time.Duration
+	batchInterval               time.Duration
 	// storage lacks the file system and the directory.
 	storage storage.Options
 	// awaitsEveryPeer makes recovery hear from every peer: no address refuses connections, and the grace period never ends.

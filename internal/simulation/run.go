@@ -61,6 +61,7 @@ func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConf
 			MinSegmentBytes: drawElement[int64](events, 16<<10, 32<<10, 64<<10),
 		},
 		awaitsEveryPeer: events.DrawBool(1.0 / 3),
+		batchInterval:   drawElement(events, 0, 0, 0, 3*time.Millisecond),
 		trace:           trace,
 	}
 }
