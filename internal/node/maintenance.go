@@ -47,7 +47,10 @@ type peerState struct {
 
 func (p *peerState) isHeartbeatDue(summary replicaSummary, now time.Duration) bool {
 	interval := heartbeatInterval
-	if agreed := p.agreed.Load(); agreed != nil && *agreed == summary {
+	if agreed := p.agreed.Load(); agreed != nil {
+		if *agreed != summary {
+			return true // The peer may be silent for idleHeartbeatInterval, even if its last heartbeat has just arrived.
+		}
 		interval = idleHeartbeatInterval
 	}
 	return now-time.Duration(p.heartbeatAt.Load()) >= interval

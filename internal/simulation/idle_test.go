@@ -87,3 +87,44 @@ func TestIdleMemberRepairsMissedWriteWithinOneSecond(t *testing.T) {
 		}
 	})
 }
+
+// The member that sends the heartbeats of an idle pair misses the write, so only the other can shorten the interval.
+func TestIdleMemberReportsWriteThatFollowsReceivedHeartbeat(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		for _, member := range s.machines { // Members that start together have timers that coincide.
+			member.crash()
+			s.RunFor(time.Duration(s.Random.IntN(1000)) * time.Millisecond)
+			member.start()
+			s.waitUntilServing(member)
+		}
+		writer := s.connectClient()
+		s.runUntilIdle()
+		var heartbeat *network.Packet
+		s.holdPackets(hasKind(wire.Probe.Kind), func(packet *network.Packet) bool {
+			if !packet.IsReply {
+				heartbeat = packet
+			}
+			return false
+		})
+		s.waitUntil("a heartbeat", func() bool { return heartbeat != nil })
+		var receiver *machine
+		var others []*machine
+		for _, member := range s.machines {
+			if member.address == heartbeat.Destination {
+				receiver = member
+			} else if member.address != heartbeat.Source {
+				others = append(others, member)
+			}
+		}
+		s.RunFor(settleDuration)
+		receiver.disk.saveImage()
+		s.runThrough(writer, coordinator.KindPut, receiver, others[0], others[1])
+		applyToAll((*machine).crash, others...)
+		s.RunFor(time.Second + settleDuration)
+		receiver.damageDisk((*disk).restoreImage)
+		receiver.start()
+		if s.RunFor(heartbeatDuration); receiver.snapshot.IsTrusted {
+			s.t.Errorf("disk of %s is trusted after a rollback, expected untrusted", receiver.address)
+		}
+	})
+}
