@@ -40,6 +40,7 @@ type link struct {
 	lastStatus   wire.Status
 	silentSince  time.Duration // The time of the first request since the last reply, or 0.
 	sentAt       time.Duration
+	demotedAt    time.Duration
 	demotedUntil time.Duration
 	staleness    int
 	syncAt       time.Duration // The earliest start of the next directory sync. It is never while one runs.
@@ -127,7 +128,9 @@ func (m *link) startSync() {
 	})
 }
 
-func (m *link) demote(period time.Duration) { m.demotedUntil = max(m.demotedUntil, m.lane.now+period) }
+func (m *link) demote(period time.Duration) {
+	m.demotedAt, m.demotedUntil = m.lane.now, max(m.demotedUntil, m.lane.now+period)
+}
 
 // countAnswers demotes a member that often answers with old tags, as one with a slow disk does.
 func (m *link) countAnswers(answerCount, staleCount int) {
@@ -177,6 +180,17 @@ func (l *lane) getBroadcastMembers() (members quorum.Set) {
 	return members
 }
 
+// hasQuorumWithoutOutage reports whether a quorum of members has at most demotionPeriod of demotion left.
+func (l *lane) hasQuorumWithoutOutage() bool {
+	var members quorum.Set
+	for memberIndex := range l.links {
+		if l.links[memberIndex].demotedUntil <= l.now+demotionPeriod {
+			members |= quorum.SetOf(memberIndex)
+		}
+	}
+	return members.IsQuorum()
+}
+
 // selectMembers returns the quorum for a phaseQuery, and the members that are due for a probe. It prefers members
 // that are responsive, then those whose demotion ends first, then those in the coordinator's zone.
 func (l *lane) selectMembers() (valueMembers, tagMembers quorum.Set) {
@@ -187,6 +201,8 @@ func (l *lane) selectMembers() (valueMembers, tagMembers quorum.Set) {
 		switch member := &l.links[memberIndex]; {
 		case !member.isResponsive():
 			costs[memberIndex] = never
+		case member.demotedUntil > l.now && !l.hasQuorumWithoutOutage():
+			costs[memberIndex] = member.demotedAt // Otherwise the longer demotions would hide that of a slow member.
 		case member.demotedUntil > l.now:
 			costs[memberIndex] = member.demotedUntil
 		case l.group.Members[memberIndex].Zone != l.coordinator.config.Zone:

@@ -76,3 +76,32 @@ func TestQueriesAvoidMemberAfterItsPause(t *testing.T) {
 		s.finishLoad(running)
 	})
 }
+
+func TestQueriesAvoidSlowMemberAfterRollingRestart(t *testing.T) {
+	const readCount = 100
+	runSchedule(t, 1, func(s *schedule) {
+		caller := s.connectClient()
+		running := s.startLoad(caller, 5*time.Millisecond)
+		for _, member := range s.machines {
+			member.crash()
+			s.RunFor(300 * time.Millisecond)
+			member.start()
+			s.waitUntilServing(member)
+		}
+		s.RunFor(200 * time.Millisecond)
+		slowReadCount := 0
+		for range readCount {
+			requests := s.holdPackets(isFrom(caller.Address), isTo(s.machines[0]))
+			get := caller.startOperation(coordinator.KindGet, testName)
+			if s.RunFor(2 * time.Millisecond); !get.hasEnded() {
+				slowReadCount++
+			}
+			s.RunFor(13 * time.Millisecond) // The member still counts as responsive.
+			requests.Release()
+		}
+		if slowReadCount > readCount/10 {
+			s.t.Errorf("%d of %d reads took more than 2ms, expected at most a tenth", slowReadCount, readCount)
+		}
+		s.finishLoad(running)
+	})
+}
