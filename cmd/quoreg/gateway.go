@@ -28,6 +28,9 @@ const gatewayDrainMargin = 3 * time.Second
 // values up to 1 KiB allocate nothing, so they cause no additional collections. GOGC overrides it.
 const gatewayTLSGCPercent = 50
 
+// minIntervalsPerTimeout lets a command wait for a batch of each group of a moving shard, repeat one query, and finish.
+const minIntervalsPerTimeout = 4
+
 type gatewayCommand struct {
 	Listen listenAddress `default:"${default_gateway_address}" help:"Address for Redis clients."`
 	clientFlags
@@ -48,6 +51,8 @@ func (c *gatewayCommand) Validate() error {
 		return fmt.Errorf("--timeout=%v, expected a positive duration", c.Timeout)
 	case c.BatchInterval < 0 || c.BatchInterval > time.Second:
 		return fmt.Errorf("--batch-interval=%v, expected 0 to 1s", c.BatchInterval)
+	case c.Timeout < minIntervalsPerTimeout*c.BatchInterval:
+		return fmt.Errorf("--timeout=%v, expected at least %d times --batch-interval=%v", c.Timeout, minIntervalsPerTimeout, c.BatchInterval)
 	case c.MaxConnections < 1:
 		return fmt.Errorf("--max-connections=%d, expected at least 1", c.MaxConnections)
 	case c.MaxOutputBytes < register.MaxValueBytes:

@@ -110,6 +110,7 @@ func TestUnsafeConfigurationIsRefused(t *testing.T) {
 		"--password=":                          "the password has 0 bytes",
 		"--require-client-cert":                "--require-client-cert needs --tls-cert",
 		"--timeout 0s":                         "--timeout",
+		"--batch-interval 1s --timeout 500ms":  "at least 4 times --batch-interval=1s",
 		"--max-output-bytes 1KiB":              "--max-output-bytes=1024",
 	} {
 		if !strings.Contains(flags, "--listen") {
