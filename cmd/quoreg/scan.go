@@ -27,6 +27,7 @@ func (c *scanCommand) Run(ctx context.Context) error {
 	output := bufio.NewWriterSize(os.Stdout, scanBufferBytes)
 	encoder := newJSONEncoder(output)
 	err := c.runWithClient(ctx, func(client *quoreg.Client) error {
+		var line []byte
 		for entry, err := range client.Scan(ctx, string(c.Prefix)) {
 			if err != nil {
 				return fmt.Errorf("scan is incomplete: %w", err)
@@ -34,7 +35,9 @@ func (c *scanCommand) Run(ctx context.Context) error {
 			if c.JSON {
 				err = encoder.Encode(newJSONEntry(entry.Name, entry.Value))
 			} else {
-				_, err = output.WriteString(quoteIfNeeded(entry.Name) + "\t" + quoteIfNeeded(string(entry.Value)) + "\n")
+				line = append(appendQuotedIfNeeded(line[:0], entry.Name), '\t')
+				line = append(appendQuotedIfNeeded(line, string(entry.Value)), '\n')
+				_, err = output.Write(line)
 			}
 			if err != nil {
 				return err
