@@ -15,6 +15,7 @@ import (
 	"github.com/korimo/quoreg/internal/coordinator"
 	"github.com/korimo/quoreg/internal/register"
 	"github.com/korimo/quoreg/internal/resp/resptest"
+	"github.com/korimo/quoreg/internal/testkit"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -118,9 +119,5 @@ func connectClient(t testing.TB, server *Server) *resptest.Client {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	testkit.PollUntil(t, time.Millisecond, description, condition)
 }

@@ -23,7 +23,13 @@ func RequireNoError(t testing.TB, err error) {
 // WaitUntil polls isSatisfied, and ends the test if that is still false after Timeout.
 func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !isSatisfied(); time.Sleep(pollInterval) {
+	PollUntil(t, pollInterval, description, isSatisfied)
+}
+
+// PollUntil is WaitUntil with the given interval between two calls of isSatisfied.
+func PollUntil(t testing.TB, interval time.Duration, description string, isSatisfied func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); !isSatisfied(); time.Sleep(interval) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout of %v while waiting until %s", Timeout, description)
 		}

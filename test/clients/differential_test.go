@@ -28,14 +28,14 @@ func startValkey(t *testing.T) string {
 	server := newCommand(t, toolDirectory+"/bin/valkey-server", "--bind", host, "--port", port, "--save", "", "--dir", t.TempDir())
 	testkit.RequireNoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // The end of the test kills it.
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if conn, err := net.Dial("tcp", reservation.Address); err == nil {
+	testkit.PollUntil(t, 10*time.Millisecond, "valkey-server listens at "+reservation.Address, func() bool {
+		conn, err := net.Dial("tcp", reservation.Address)
+		if err == nil {
 			conn.Close()
-			return reservation.Address
 		}
-	}
-	t.Fatalf("timeout while waiting for valkey-server at %s", reservation.Address)
-	return ""
+		return err == nil
+	})
+	return reservation.Address
 }
 
 type commandGenerator struct{ *rand.Rand }

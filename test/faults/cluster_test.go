@@ -27,7 +27,6 @@ const (
 	progressTimeout = time.Minute
 	// shortTimeout is the deadline of an operation that is expected to fail.
 	shortTimeout = 200 * time.Millisecond
-	pollInterval = 20 * time.Millisecond
 )
 
 // Indexes of the nodes of a cluster with one group.
@@ -192,13 +191,4 @@ func (c *testCluster) getMetric(index int, series string) float64 {
 func (c *testCluster) hasState(index int, state wire.State) bool {
 	c.t.Helper()
 	return c.getMetric(index, `quoreg_node_state{state="`+string(state)+`"}`) == 1
-}
-
-func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(progressTimeout); !isSatisfied(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v while waiting until %s", progressTimeout, description)
-		}
-	}
 }

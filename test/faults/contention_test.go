@@ -9,6 +9,7 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/testkit"
 )
 
 const querySeries = "quoreg_node_queries_total"
@@ -25,7 +26,7 @@ func TestF10OperationsFinishWhileMembersAnswerOnlyQueries(t *testing.T) {
 		c.network.dropStores(first, second)
 		load.waitForProgress()
 		initialCount := countQueries()
-		waitUntil(t, "a stale member answers a query", func() bool { return countQueries() > initialCount })
+		testkit.WaitUntil(t, "a stale member answers a query", func() bool { return countQueries() > initialCount })
 		load.waitForProgress()
 	}
 	load.finishAndCheck()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/testkit"
 )
 
 // flapInterval is the time for which a flapping link stays up or down.
@@ -71,7 +72,7 @@ func newPartition(name string, filterInbound, filterOutbound func() frameAction)
 		begin: func(c *testCluster, indexes ...int) {
 			initialCount := c.network.filteredFrameCount.Load()
 			separateNodes(c, indexes)
-			waitUntil(c.t, "the partition affects a frame", func() bool { return c.network.filteredFrameCount.Load() > initialCount })
+			testkit.WaitUntil(c.t, "the partition affects a frame", func() bool { return c.network.filteredFrameCount.Load() > initialCount })
 		},
 		end: func(c *testCluster, indexes ...int) { separateNodes(c, excludeIndexes(c.separatedIndexes, indexes...)) },
 	}

@@ -53,7 +53,7 @@ func TestF13GroupIsUnavailableUntilAThirdTrustedDiskReturns(t *testing.T) {
 		for range probeCount {
 			expectUnavailable(t, client, "probe")
 		}
-		waitUntil(t, "the disk of C is untrusted", func() bool { return !c.getReport(memberC).IsTrusted })
+		testkit.WaitUntil(t, "the disk of C is untrusted", func() bool { return !c.getReport(memberC).IsTrusted })
 		for _, index := range []int{memberC, memberD, memberE} {
 			if c.hasState(index, wire.StateServing) {
 				t.Fatalf("node %d serves with 2 trusted disks in its group", index)
@@ -123,7 +123,7 @@ func TestF19ClientWithOldDirectoryFindsTheReplacements(t *testing.T) {
 		load.waitForProgress()
 	}
 	for _, oldIndex := range allMembers {
-		waitUntil(t, fmt.Sprintf("node %d is retired", oldIndex), func() bool { return c.hasState(oldIndex, wire.StateRetired) })
+		testkit.WaitUntil(t, fmt.Sprintf("node %d is retired", oldIndex), func() bool { return c.hasState(oldIndex, wire.StateRetired) })
 	}
 	c.killNodes(allMembers...)
 	load.finishAndCheck()
@@ -138,7 +138,7 @@ func TestRepairCopiesMissedWritesAndDeletesWithoutReads(t *testing.T) {
 	testkit.RequireNoError(t, errors.Join(client.PutMany(t.Context(), newEntries(names, 100))...))
 	testkit.RequireNoError(t, client.Delete(t.Context(), "deleted"))
 	for _, index := range []int{memberD, memberE} {
-		waitUntil(t, fmt.Sprintf("node %d holds every record", index), func() bool {
+		testkit.WaitUntil(t, fmt.Sprintf("node %d holds every record", index), func() bool {
 			return int(c.getMetric(index, "quoreg_node_records")) == len(names) && c.getMetric(index, "quoreg_node_tombstones") == 1 &&
 				int(c.getMetric(index, "quoreg_node_repaired_records_total")) > len(names)
 		})

@@ -29,7 +29,7 @@ func TestF1ReadReturnsNoValueBeforeItsWriteBack(t *testing.T) {
 	})
 	var put errgroup.Group
 	put.Go(func() error { return writer.Put(t.Context(), "probe", []byte(value)) })
-	waitUntil(t, "A holds the value", func() bool { return c.getMetric(memberA, "quoreg_node_records") == 1 })
+	testkit.WaitUntil(t, "A holds the value", func() bool { return c.getMetric(memberA, "quoreg_node_records") == 1 })
 	listReads(reader, "probe").expectUnavailable(t, 10*shortTimeout) // Long enough to reach the write-back.
 	c.network.removeFilter()
 	testkit.RequireNoError(t, put.Wait())
@@ -49,7 +49,7 @@ func TestF5StoreThatReachedTwoMembersHasUnknownOutcome(t *testing.T) {
 		defer cancel()
 		var put errgroup.Group
 		put.Go(func() error { return writer.Put(ctx, name, []byte(newValue)) })
-		waitUntil(t, "two members hold the value", func() bool { return c.countReplicasWithLength(name, len(newValue)) >= 2 })
+		testkit.WaitUntil(t, "two members hold the value", func() bool { return c.countReplicasWithLength(name, len(newValue)) >= 2 })
 		c.network.setFilter(func(frameRoute) frameAction { return actionDisconnect })
 		expectUnavailable(t, writer, name)
 		if errors.Is(cause, quoreg.ErrClosed) {
@@ -97,7 +97,7 @@ func TestF6ValuesMatchNamesThroughTimeoutsCancellationsAndDisconnects(t *testing
 	for range 10 {
 		load.waitForProgress()
 	}
-	waitUntil(t, "writes have failed with both outcomes", func() bool {
+	testkit.WaitUntil(t, "writes have failed with both outcomes", func() bool {
 		return load.unknownOutcomeCount.Load() >= minErrorCount && load.unavailableCount.Load() >= minErrorCount
 	})
 	c.network.removeFilter()

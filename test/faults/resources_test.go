@@ -108,7 +108,7 @@ func TestF12RestartedNodeHasOneConnectionPerClient(t *testing.T) {
 		if actual := int(c.getMetric(memberA, openFilesSeries)); actual < clientCount {
 			t.Fatalf("open files of A = %d, expected at least %d", actual, clientCount)
 		}
-		waitUntil(t, "A has one connection per client", func() bool { return c.getMetric(memberA, openFilesSeries) <= clientCount+maxOtherFileCount })
+		testkit.WaitUntil(t, "A has one connection per client", func() bool { return c.getMetric(memberA, openFilesSeries) <= clientCount+maxOtherFileCount })
 	}
 	names := formatNames("driver/", clientCount)
 	runForEachClient(func(clientIndex int) (err error) {

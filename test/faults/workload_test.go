@@ -143,7 +143,7 @@ func (w *workload) waitForProgress() {
 		targets = append(targets, stepCount.Load()+2)
 	}
 	for index, target := range targets {
-		waitUntil(w.t, fmt.Sprintf("caller %d makes progress", index), func() bool { return w.t.Failed() || w.stepCounts[index].Load() >= target })
+		testkit.WaitUntil(w.t, fmt.Sprintf("caller %d makes progress", index), func() bool { return w.t.Failed() || w.stepCounts[index].Load() >= target })
 	}
 	if w.t.Failed() {
 		w.t.FailNow()
