@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// While peers have client traffic, a stream pauses after each chunk for yieldFactor times the chunk's duration,
-	// which grows with the load on CPU, network and disk.
+	// While a quorum serves client traffic, a stream pauses after each chunk for yieldFactor times the chunk's
+	// duration, which grows with the load on CPU, network and disk.
 	yieldFactor   = 6
 	maxYieldDelay = 50 * time.Millisecond
 
@@ -34,6 +34,8 @@ type source struct {
 	// answer is the peer's state after everything that the survey needs from it was merged, or nil.
 	answer  *probeReply
 	failure error
+	// wasServing is the state in the last probe.
+	wasServing bool
 	// heardAt is the time of the last progress toward an answer, from which the grace period runs.
 	heardAt time.Duration
 }
@@ -108,6 +110,7 @@ func (p *source) probe(endpoint rpc.Endpoint) (probeReply, error) {
 	s := p.survey
 	reply, err := rpc.Call(endpoint, wire.Probe, wire.ProbeRequest{MemberIndex: s.start.Target.MemberIndex}, nil)
 	s.update(func() {
+		p.wasServing = err == nil && reply.Message.State == wire.StateServing
 		for memberIndex, progress := range reply.Message.Observed {
 			if s.observed[memberIndex].Less(progress) {
 				s.observed[memberIndex] = progress
@@ -135,7 +138,7 @@ func (p *source) mergeRecords(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
 		var pause time.Duration
 		s.update(func() {
 			p.heardAt, s.isGroupBusy = s.Pool.Runtime.Now(), s.isGroupBusy || chunk.Message.IsBusy
-			if s.isGroupBusy {
+			if s.isGroupBusy && s.isGroupServing() {
 				pause = min(yieldFactor*(p.heardAt-requestedAt), maxYieldDelay)
 			}
 		})

@@ -79,6 +79,17 @@ func (s *survey) hasEnded() bool {
 	return s.isOver
 }
 
+// isGroupServing reports whether clients have a quorum without this member. The caller holds mutex.
+func (s *survey) isGroupServing() bool {
+	servingCount := 0
+	for _, peer := range s.sources {
+		if peer.wasServing && peer.failure == nil {
+			servingCount++
+		}
+	}
+	return servingCount >= quorum.Size
+}
+
 // hasQuorum applies R17, or R19 to a forced recovery.
 func (s *survey) hasQuorum(own *replica.Snapshot) bool {
 	var collector quorum.Collector
