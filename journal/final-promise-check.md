@@ -108,3 +108,93 @@ The code is unchanged, and the documentation now states each of these.
   through the command line, not with crafted frames.
 - Zones and colocation, concurrent administrative commands, a move to a full group, `--rate-limit`, exit code 5, systemd,
   Kubernetes and macOS.
+
+# Repeated check at `0d4658a`
+
+A model that wrote none of the product code repeated the check on a binary from a fresh clone, on Linux with 2 cores. No
+history had a wrong answer or a lost acknowledged write. `go test ./...` failed once, and the documented wait for a batch
+interval was false for pipelines; see [Findings at `0d4658a`](#findings-at-0d4658a).
+
+## Method at `0d4658a`
+
+The driver and checker above were extended. Each node has its own network namespace behind a router that discards packets,
+and its own ext4 image. A power loss kills the node and replaces the image with a copy taken while it is mounted; an
+unsynced file was lost in all 36. A rollback restores an earlier image.
+
+There were two runs, neither repeated. The first had one gateway with no `--batch-interval` and one with `8ms`. The second
+had both at the limit: `500ms`, and `1s` with `--timeout 4s`. They recorded 202,922 and 108,638 operations on 5,961 names.
+
+| Fault, counted per process | Count |
+|---|---|
+| SIGSTOP; SIGKILL | 66; about 150 |
+| Wipe; old file copy; block-level rollback | 22; 2; 10 |
+| Power loss | 36, of which 30 in six losses of all five |
+| Cut off in both directions; in one | 10; 8, and two splits between the members only |
+
+The checker rejected 100 of 100 corrupted histories, a success without a quorum, and scans with a duplicate or missing name.
+
+| | Evidence |
+|---|---|
+| P1 | After all faults, a new client read 5,957 names from three restarted members, as part of the histories. |
+| P2 | Every history was linearizable. |
+| P3 | No operation failed with up to two faulty members, also with all ten pairs paused in turn, or the other two paused after an outage of three. All 1,370 operations without a quorum failed. Finding 2 is an exception. |
+| P4 | 7,038 Creates, 11,373 Lookups and 10,131 Deletes, through `replace`, `group add` and `group remove` |
+| P5 | Two stale members and a wiped, copied or rolled-back one answered none of 1,306 operations. |
+| P6 | None of 19,248 operations failed with two members paused for 10 s. The demo's p99 in that pause was under 20 ms in 7 of 7 runs. |
+| P7 | 23,013 and 26,584 reads per second of one name with 2 writers, with 8 of 200 readers in the history. In the first run no other name waited over 45 ms. |
+| Errors | No read observed one of 1,591 unavailable or 12,604 refused writes. Reads observed 761 of 2,299 with an unknown outcome. |
+| Scans | 669 Go scans and 492 `SCAN` iterations returned each lasting name once. |
+
+The other rows of [Documented promises](#documented-promises) were repeated with the same results. So was Security: 111
+assertions passed, and the two that failed are the earlier findings 3 and 4, which are documented.
+
+## Changes since `43bbf35`
+
+| Subject | Evidence |
+|---|---|
+| Batch interval | Single commands took at most 506 ms at `500ms` and 1,025 ms at `1s`, reads and writes alike. Four invalid settings exited with 2. A draining gateway answered 90 of 90 writes. |
+| Disconnect while a write waits | 0 of 300 writes were applied after a close, reset or half-close, and 100 of 100 on connections that stayed open. |
+| Idle repair and invitation | Five times each: two members got a missed write within 0.6 s, and a wiped member served within 2.4 s. |
+| Idle rollback, two others down | Detected in 12 of 12 runs with a crash 1.1 s after the write, 1 of 2 at 0.5 s and 0 of 3 at once. That is the documented window. |
+| Idle gossip | A group that was cut off during `replace` learned of it within 2.2 s of the heal, three times. A first version of this check did not block outgoing gossip, and proved nothing. |
+| `quoreg_group_tolerated_failures` | Stayed at 2 for 20 idle seconds, and fell 3.9 s after a kill |
+| Third failure while two catch up; 500,000 records, 30,000 operations per second | No wrong answer in four runs of `quoreg bench`. With two restarted members, service returned 0.8 s after a kill with no error, and 2.4 s after a pause with 6,950 errors (the grace period is 2 s). With two wiped ones, it returned within 0.2 s of the third. With no third failure they caught up in about 7 s. |
+| `quoreg scan` | The text and JSON output of 18,471 binary records decoded to the exact bytes, with two members down. With three down it exited with 3. |
+| README | `demo`, `dev`, `put`, `get`, `redis-cli`, the Go example and `quoregtest` worked. |
+| Acceptance test with TLS: 10 nodes, 4 gateways, 2 generators, 10,000 operations per second for 70 s | No error or wrong answer with two zones paused, two killed, one cut off and a node wiped. `--write-gateways` received 96,578 and 96,464 writes and no read. p99 was 21.0 / 28.5 ms on the 2 cores, and 22.5 / 35.0 ms before any fault, so `merge --max-p99 20ms` exited with 1. |
+
+The demo's read / write p99 in ms for the faulty group follows. No run had an error. Runs 2 to 4 were slower than the earlier
+check, so runs 5 to 7 alternate with `43bbf35`. They show no consistent difference, and the host took 0.6 to 2.5 s of steal
+time in each. Of the runs with `--max-p99 20ms`, which are all but the first, only run 5 of `0d4658a` exited with 0.
+
+| Run | Healthy | 2 paused for 10 s | Resumed | 2 killed | Restarted |
+|---|---|---|---|---|---|
+| 1 | 10.4 / 14.6 | 7.3 / 11.2 | 12.8 / 17.2 | 7.8 / 12.8 | 12.8 / 19.4 |
+| 2 | 13.2 / 17.0 | 12.8 / 19.2 | **27.0 / 30.0** | 11.2 / 19.4 | **22.0 / 34.0** |
+| 3 | **23.0 / 28.5** | 11.4 / 17.2 | 15.4 / **20.5** | 11.0 / 17.4 | 18.2 / **26.5** |
+| 4 | 17.4 / **22.5** | 10.6 / 17.8 | 17.2 / **23.5** | 9.2 / 13.4 | 15.6 / **22.5** |
+| 5 | 11.0 / 14.8 | 9.1 / 13.6 | 13.2 / 17.6 | 5.8 / 8.8 | 9.5 / 14.0 |
+| 6 | 18.2 / **26.0** | 12.4 / 19.4 | 13.4 / 17.2 | 9.0 / 14.2 | 11.6 / 16.8 |
+| 7 | 11.6 / 16.6 | 11.0 / 17.8 | 17.0 / **23.5** | 13.2 / **21.5** | 18.6 / **26.0** |
+| 5, `43bbf35` | 10.6 / 14.8 | 9.4 / 14.8 | 13.4 / 17.4 | 9.3 / 14.2 | 13.6 / **20.0** |
+| 6, `43bbf35` | 9.0 / 12.2 | 7.9 / 11.4 | 14.6 / 18.0 | 9.0 / 17.0 | 19.2 / **32.5** |
+| 7, `43bbf35` | 9.2 / 12.0 | 10.8 / 16.8 | 17.4 / **22.0** | 11.0 / 17.2 | 18.2 / **29.0** |
+
+## Findings at `0d4658a`
+
+1. **A refused connection is sometimes reported as "send queue is full or closed".** This failed
+   `cli.TestEnvironmentAndTLSFilesMayHaveWindowsEncoding` in the only run of `go test ./...`; every other package passed.
+   With six concurrent commands, `quoreg get x --seeds 127.0.0.1:7999` printed it in 4 of 2,000 runs, and in 12 of 2,000 with
+   TLS. The exit code is the correct 3. The probable cause is that the dial fails between `Dial` and `Send` in `Peer.send`.
+2. **A pipeline of dependent operations on one name can time out in a healthy group.** With four other connections
+   reading, 4 pairs of `SET p 1` and `QUOREG.LOOKUP p` gave one `UNAVAILABLE` at `500ms`. 400 pairs gave 292 at `8ms`, and
+   none with no interval. Pairs of `SET` and `GET`, `MGET`, `EXISTS`, `DEL` or `QUOREG.CREATE` took one interval in all.
+   A stream of 100 `SET`s per second waited up to 0.94 s at `500ms`, and 1.94 s on one name. `gateway.md` now excepts pipelines.
+3. A `GET` of a large value waits for the interval; only a write of one does not. `gateway.md` now says so.
+4. `acceptance.md` said that a write waits for two intervals. It waits for one.
+
+## Not checked at `0d4658a`
+
+The earlier [list](#not-checked) applies, except for power loss, partitions, faults with TLS and the gateway's drain. The
+power loss has no torn or reordered blocks. The figures in `performance.md` and the power loss and slow disk steps of the
+acceptance test were not repeated, and no latency run had two members cut off at the demo's load.
