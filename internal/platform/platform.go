@@ -53,7 +53,7 @@ type Network interface {
 // Conn is one end of a connection. Its methods never block and never call the Handler synchronously.
 type Conn interface {
 	// Send copies header and body into the queue as one frame. It returns false, and drops the frame, if the queue
-	// is full or the connection is closed.
+	// is full. A closed connection may accept frames, because HandleClose reports their loss with its cause.
 	Send(header, body []byte) bool
 	// Flush starts the transmission of the queued frames.
 	Flush()

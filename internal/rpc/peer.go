@@ -193,7 +193,7 @@ func (p *Peer) roundTrip(header wire.RequestHeader, body []byte, timeout time.Du
 	case p.isClosed:
 		pending.err = register.ErrClosed
 	default:
-		pending.err = errors.New("send queue is full or closed")
+		pending.err = errors.New("send queue is full")
 	}
 	p.mutex.Unlock()
 	if isSent {

@@ -49,7 +49,7 @@ func newConn(parent context.Context) *conn {
 func (c *conn) Send(header, body []byte) bool {
 	var length [lengthBytes]byte
 	binary.LittleEndian.PutUint32(length[:], uint32(len(header)+len(body)))
-	return c.lifetime.Err() == nil && c.queue.append(maxQueueBytes, length[:], header, body)
+	return c.queue.append(maxQueueBytes, length[:], header, body)
 }
 
 func (c *conn) Flush() {

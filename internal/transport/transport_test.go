@@ -123,9 +123,12 @@ func TestSendDropsFramesWhenThePeerDoesNotRead(t *testing.T) {
 func TestDialReportsRefusal(t *testing.T) {
 	listener := openListener(t)
 	_ = listener.Close()
-	_, handler := dialRecording(t, listener.Addr().String())
+	conn, handler := dialRecording(t, listener.Addr().String())
 	if err := <-handler.closed; !errors.Is(err, platform.ErrConnectionRefused) {
 		t.Errorf("cause = %v, expected ErrConnectionRefused", err)
+	}
+	if !conn.Send(nil, []byte("request")) {
+		t.Error("Send() = false after a fast refusal, expected true: the sender would report a full queue instead of the cause")
 	}
 }
 
