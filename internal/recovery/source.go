@@ -70,7 +70,14 @@ func (p *source) getEndpoint() rpc.Endpoint {
 func (p *source) poll() error {
 	s, endpoint := p.survey, p.getEndpoint()
 	before, err := p.probe(endpoint)
-	if err != nil || (p.answer != nil && isSameRun(&before, p.answer) && before.Message.State == p.answer.Message.State) {
+	if err != nil {
+		return err
+	}
+	if p.answer != nil && isSameRun(&before, p.answer) && before.Message.State == p.answer.Message.State {
+		// The peer may have learned the new address of a member whose answer the survey needs.
+		if before.Stamp.View != s.Replica.Snapshot().Stamp.View {
+			_, err = rpc.SyncDirectory(endpoint, s.Replica)
+		}
 		return err
 	}
 	s.update(func() {

@@ -110,3 +110,23 @@ func TestReplacementOutranksConcurrentRestart(t *testing.T) {
 		s.waitUntilServing(replacement)
 	})
 }
+
+func TestReplacementLearnsOfConcurrentReplacements(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, _, _ := s.getMembers()
+		// D and E answer the first replacement while their directories still name B and C, which it cannot reach.
+		a.host.Pause()
+		first, replace := s.newReplace(a)
+		s.holdPackets(isFrom(first.address), isTo(b, c))
+		s.startCommand(replace)
+		s.waitUntil("the first replacement to join", hasState(wire.StateRecovering, first))
+		s.RunFor(settleDuration)
+		s.holdPackets(isTo(first), negate(isReply)) // Otherwise a later command would bring it the directory.
+		a.host.Resume()
+		for _, old := range []*machine{b, c} {
+			old.decommission()
+			s.replace(old)
+		}
+		s.waitUntilServing(first)
+	})
+}
