@@ -25,6 +25,14 @@ func (r *run) finishCommands() {
 	if len(current.ListGroups(directory.GroupActive)) == 0 {
 		return // Concurrent removals have drained every group, and refuse until one is added.
 	}
+	// After an interrupted group add, only its members may know of the one active group until they gossip.
+	r.awaitProgress("every serving node to know of an active group", func() bool {
+		return slices.ContainsFunc(current.ListGroups(directory.GroupActive), func(group directory.GroupID) bool {
+			return !slices.ContainsFunc(r.machines, func(m *machine) bool {
+				return areServing(m) && m.snapshot.Directory.GetGroupState(group) == directory.GroupUnknown
+			})
+		})
+	})
 	for _, group := range current.ListGroups(directory.GroupDraining, directory.GroupRemoved) {
 		r.requireCommand(r.newGroupRemove(group))
 	}
