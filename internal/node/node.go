@@ -124,7 +124,7 @@ func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
 	stats := store.Stats()
 	status := wire.NodeStatus{
 		Member: n.replica.Member, Target: current.Target, NodeID: current.Metadata.NodeID, State: n.getState(current),
-		Version: n.config.Version, IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
+		Version: n.config.Version, StartID: n.startID, IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
 		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(),
 

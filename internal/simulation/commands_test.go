@@ -195,3 +195,30 @@ func TestF23CompetingSlowMovesFinish(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+func TestF23DelayedGroupAddFormsNoSecondGroup(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		founders := s.addMachines(quorum.MemberCount)
+		var first *machine
+		delayed, resume := s.pauseCommandAt(newGroupAdd(founders), func(packet *network.Packet) bool {
+			isJoin := hasKind(wire.Join.Kind)(packet)
+			if isJoin {
+				first = s.byAddress[packet.Destination]
+			}
+			return isJoin
+		})
+		// The first wipe changes a node ID, and so the group. After the second, that node does not remember the group.
+		wipeAndRestart := func() {
+			first.damageDisk((*disk).Wipe)
+			first.start()
+		}
+		wipeAndRestart()
+		s.runCommand(newGroupAdd(founders))
+		invitations := s.holdPackets(isFrom(listAddresses(founders)...), isTo(first))
+		wipeAndRestart()
+		resume()
+		s.waitUntil("the delayed command to return", delayed.IsTerminated)
+		invitations.Release()
+		s.waitUntilServing(founders...)
+	})
+}

@@ -32,6 +32,8 @@ type NodeStatus struct {
 	NodeID  directory.NodeID `json:"node_id"`
 	State   State            `json:"state"`
 	Version string           `json:"version"`
+	// StartID is random for each start of the process.
+	StartID uint64 `json:"start_id,string"`
 	// Failure is the storage error of a node in StateFailed.
 	Failure     string       `json:"failure,omitempty"`
 	IsTrusted   bool         `json:"is_trusted"`
@@ -76,6 +78,8 @@ type JoinRequest struct {
 	Group       directory.GroupManifest `json:"group"`
 	MemberIndex int                     `json:"member_index"`
 	Secret      []byte                  `json:"secret"`
+	// StartID, unless zero, makes an uninitialized node refuse the request if its NodeStatus.StartID differs.
+	StartID uint64 `json:"start_id,omitempty"`
 	// Replace lets an uninitialized or retired node supersede a member that has another address.
 	Replace bool `json:"replace,omitempty"`
 	// Force makes a node that does not serve merge the disks at these addresses and then trust its own (R19). The first
