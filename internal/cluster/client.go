@@ -31,10 +31,11 @@ type Client struct {
 	// OnChange, if set before the Client is shared, is called after each change of the directory, one call at a time.
 	OnChange func(*directory.Directory)
 
-	seeds      []string
-	directory  atomic.Pointer[directory.Directory]
-	mutex      sync.Mutex
-	responsive map[directory.GroupID]quorum.Set // The last quorum that Gather collected.
+	seeds         []string
+	isTryingSeeds atomic.Bool
+	directory     atomic.Pointer[directory.Directory]
+	mutex         sync.Mutex
+	responsive    map[directory.GroupID]quorum.Set // The last quorum that Gather collected.
 }
 
 // NewClient returns a Client that starts from the directory initial.
@@ -121,16 +122,32 @@ func (c *Client) GetNodeEndpoint(address string) rpc.Endpoint {
 	return rpc.Endpoint{Peer: c.Pool.GetPeer(address), Target: wire.Target{Cluster: c.Directory().Manifest.ClusterID}}
 }
 
-// StartRefresh syncs the directory in the background with a random seed, and with a random member of a group other
-// than unresponsiveGroup.
+// StartRefresh syncs the directory in the background with a seed, and with a random member of a group other than
+// unresponsiveGroup. The caller repeats it while its group does not answer.
 func (c *Client) StartRefresh(unresponsiveGroup directory.GroupID) {
-	runtime, current := c.Pool.Runtime, c.Directory()
-	addresses := []string{c.seeds[runtime.Random()%uint64(len(c.seeds))]}
-	if address, exists := current.SelectAddress(runtime.Random(), unresponsiveGroup); exists {
-		addresses = append(addresses, address)
+	runtime := c.Pool.Runtime
+	firstIndex := int(runtime.Random() % uint64(len(c.seeds)))
+	runtime.Go(func() { c.syncWithSeeds(firstIndex) })
+	if address, exists := c.Directory().SelectAddress(runtime.Random(), unresponsiveGroup); exists {
+		runtime.Go(func() { c.trySync(address) })
 	}
-	for _, address := range addresses {
-		// The caller repeats the refresh while its group does not answer, so a failure needs no handling.
-		runtime.Go(func() { _, _ = rpc.SyncDirectory(c.GetNodeEndpoint(address), c) })
+}
+
+// syncWithSeeds tries the seeds in turn until one answers. Only one task at a time continues past its first seed, so
+// that an outage does not multiply the requests.
+func (c *Client) syncWithSeeds(firstIndex int) {
+	if c.trySync(c.seeds[firstIndex]) || c.isTryingSeeds.Swap(true) {
+		return
 	}
+	defer c.isTryingSeeds.Store(false)
+	for offset := 1; offset < len(c.seeds); offset++ {
+		if c.trySync(c.seeds[(firstIndex+offset)%len(c.seeds)]) {
+			return
+		}
+	}
+}
+
+func (c *Client) trySync(address string) (isSynced bool) {
+	_, err := rpc.SyncDirectory(c.GetNodeEndpoint(address), c)
+	return err == nil
 }

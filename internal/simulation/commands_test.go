@@ -222,3 +222,17 @@ func TestF23DelayedGroupAddFormsNoSecondGroup(t *testing.T) {
 		s.waitUntilServing(founders...)
 	})
 }
+
+func TestClientFindsTheOnlyRemainingSeed(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		s.seeds = append(s.seeds, formatMachineAddress(len(s.machines)))
+		for index := range 50 {
+			s.seeds = append(s.seeds, formatMachineAddress(100+index)) // These never exist.
+		}
+		stale := s.connectClient()
+		s.runCommand(newGroupAdd(s.addMachines(quorum.MemberCount)))
+		s.runCommand(s.newGroupRemove(getGroupID(s.groups[0])))
+		applyToAll((*machine).decommission, s.groups[0]...)
+		s.runOperation(stale, coordinator.KindPut, testName)
+	})
+}
