@@ -198,3 +198,77 @@ time in each. Of the runs with `--max-p99 20ms`, which are all but the first, on
 The earlier [list](#not-checked) applies, except for power loss, partitions, faults with TLS and the gateway's drain. The
 power loss has no torn or reordered blocks. The figures in `performance.md` and the power loss and slow disk steps of the
 acceptance test were not repeated, and no latency run had two members cut off at the demo's load.
+
+# Repeated check at `16a065d`
+
+A model that wrote none of the product code reviewed the changes since `0d4658a` and ran a binary from a fresh clone, on
+Linux with 2 cores. No history had a wrong answer or a lost acknowledged write. **R20's promise that a delayed command forms
+no second group from the same nodes is false**, and the check ended early to report that.
+
+## Finding at `16a065d`
+
+Only the first join of `joinFounders` carries a start ID. A command that is delayed after that join still forms a second group:
+
+1. Run `init` on five nodes, and start `group add` with five others.
+2. Pause the command after it has sent its first join, and let that node apply it.
+3. Kill, wipe and restart that node before it gossips. Run the same `group add` again; it succeeds with another group ID.
+4. Kill, wipe and restart one of the other four, and resume the first command before a peer invites that node.
+
+The wiped node accepts the delayed join, and stays in recovery as a member of the first command's group. `status` lists that
+group as active with no quorum, the real group has four serving members, and `rebalance` exits with 3. This happened in 4 of
+4 runs with real processes, and in 1 of 1 at `0d4658a`, so it is not a regression.
+
+In three runs the node was wiped again. It rejoined the real group, but the other group stayed in the directory: `rebalance`,
+`group remove` and `check-stop` of a healthy group's member exited with 3. `get`, `put`, `scan` and `backup` worked. In the one
+run that tried it, `group recover --accept-data-loss --empty-nodes` with five spare nodes, then `group remove`, repaired that.
+
+## Changes since `0d4658a`
+
+By review, none of the four fixes weakens R9 to R20.
+
+| Change | Reason | Evidence |
+|---|---|---|
+| Dial errors | A frame accepted by a closed connection is a lost message, which `HandleClose` reports. | 2,000 of 2,000 `get` commands against a closed port, six at a time, printed "connection refused" and exited with 3. |
+| Directory sync in recovery | It creates no answer, and a higher incarnation can only disqualify one (R15). | Its simulator test passes. |
+| Start ID | It only adds a refusal, but is incomplete; see above. | With real processes, a delayed first join was refused. At `0d4658a` it formed a second group. One run each. |
+| Every seed in a refresh | The requests still name the cluster (R14), and only merge directories. | Its simulator test passes. |
+
+The old liveness check was wrong. It took the merged directory of all nodes as its precondition, and so required
+`group remove` to know of a group that only that group's members knew. F23 allows the refusal. The new check requires the
+same commands to succeed under the same timeout. Its only allowance is a wait for gossip, which fails after a minute.
+
+| Seed 92527 with the product code of `0d4658a` | Result |
+|---|---|
+| Old check | Fails with "no other group is active" |
+| New check | Passes |
+| New check, with gossip disabled from the start of `finishCommands` | Fails in the new wait |
+
+## Promises at `16a065d`
+
+The driver of `0d4658a` ran once, for 140 s, with one gateway without `--batch-interval` and one with `8ms`. It recorded
+197,406 operations on 2,845 names. The checker rejected 50 of 50 corrupted histories, a success without a quorum, and scans
+with a duplicate or missing name.
+
+Counted per process, the faults were 33 SIGSTOPs, 75 SIGKILLs, 21 power losses, 11 wipes, 5 block-level rollbacks, an old
+file copy and 9 network cuts, of which 4 were one-way. There was also one split between members, one `replace`, one killed and
+repeated `group add` and one `group remove`.
+
+| | Evidence |
+|---|---|
+| P1 | After all faults, including three power losses of all five, a new client read 2,843 names from three restarted members, as part of the histories. |
+| P2 | Every history was linearizable. |
+| P3 | No operation failed with up to two faulty members. All 703 in the five phases without a quorum failed. |
+| P4 | 4,796 Creates, 6,863 Lookups and 7,740 Deletes in the same histories |
+| P5 | Two stale members and a wiped, copied or rolled-back one answered none of 658 operations. |
+| P6 | None of 13,796 operations failed with two members paused for 10 s. p99 was 15.6 ms for reads and 15.1 ms for writes, at the driver's closed-loop load. |
+| P7 | 24,024 reads per second of one name with 2 writers, with a sample of the readers in the history. No recorded operation took over 25 ms. |
+| Errors | No read observed one of 724 unavailable or 11,505 refused writes. Reads observed 464 of 1,082 with an unknown outcome. None of 168 overloaded Puts was applied. |
+| Scans | 328 Go scans and 313 `SCAN` iterations returned each lasting name once. |
+
+The driver's assertions on `backup`, `restore`, `check-stop`, `replace`, `ErrNoSpace` and exit codes passed, as did 13 on
+gateway startup and limits, `backup`, `restore` and `group recover`.
+
+## Not checked at `16a065d`
+
+The [previous list](#not-checked-at-0d4658a) applies. Security, TLS, batch intervals above `8ms`, the demo's open-loop latency,
+the acceptance test, `go test ./...` and a range of simulator seeds were not repeated.
