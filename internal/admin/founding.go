@@ -75,6 +75,7 @@ func prepareJoins(nodes []wire.NodeStatus, groups []directory.GroupManifest, sec
 		if requests[index], isFounder = byAddress[node.Address]; !isFounder {
 			return nil, false
 		}
+		requests[index].StartID = node.StartID // A node that has restarted may have lost the manifest of another command.
 	}
 	return requests, len(nodes) == len(groups)*quorum.MemberCount
 }
@@ -83,11 +84,10 @@ func prepareJoins(nodes []wire.NodeStatus, groups []directory.GroupManifest, sec
 // lists its node ID, so a wiped member recovers from its peers (R20).
 //
 // The first node joins alone. Of two commands that derived different manifests from the same nodes, it refuses one
-// before that has changed anything. It refuses after a restart too, in which it may have lost the other's manifest.
+// before that has changed anything.
 func (c *Client) joinFounders(ctx context.Context, nodes []wire.NodeStatus, requests []wire.JoinRequest, current *directory.Directory) error {
 	encoded := wire.EncodeDirectory(current)
 	join := func(index int) error { return c.sendJoin(ctx, nodes[index].Address, requests[index], encoded) }
-	requests[0].StartID = nodes[0].StartID
 	if err := join(0); err != nil {
 		return err
 	}

@@ -197,30 +197,34 @@ func TestF23CompetingSlowMovesFinish(t *testing.T) {
 }
 
 func TestF23DelayedGroupAddFormsNoSecondGroup(t *testing.T) {
-	runSchedule(t, 1, func(s *schedule) {
-		founders := s.addMachines(quorum.MemberCount)
-		var first *machine
-		delayed, resume := s.pauseCommandAt(newGroupAdd(founders), func(packet *network.Packet) bool {
-			isJoin := hasKind(wire.Join.Kind)(packet)
-			if isJoin {
-				first = s.byAddress[packet.Destination]
-			}
-			return isJoin
+	for name, appliedCount := range map[string]int{"before the first join": 0, "after the first join": 1} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, 1, func(s *schedule) {
+				founders := s.addMachines(quorum.MemberCount)
+				var joinOrder []*machine
+				delayed, resume := s.pauseCommandAt(newGroupAdd(founders), func(packet *network.Packet) bool {
+					if !hasKind(wire.Join.Kind)(packet) {
+						return false
+					}
+					joinOrder = append(joinOrder, s.byAddress[packet.Destination])
+					return len(joinOrder) > appliedCount
+				})
+				wipeAndRestart := func(victim *machine) {
+					victim.damageDisk((*disk).Wipe)
+					victim.start()
+				}
+				// The first wipe changes a node ID, and so the group. The second leaves a node that remembers neither group.
+				wipeAndRestart(joinOrder[0])
+				s.runCommand(newGroupAdd(founders))
+				invitations := s.holdPackets(isFrom(listAddresses(founders)...), isTo(joinOrder[appliedCount]))
+				wipeAndRestart(joinOrder[appliedCount])
+				resume()
+				s.waitUntil("the delayed command to return", delayed.IsTerminated)
+				invitations.Release()
+				s.waitUntilServing(founders...)
+			})
 		})
-		// The first wipe changes a node ID, and so the group. After the second, that node does not remember the group.
-		wipeAndRestart := func() {
-			first.damageDisk((*disk).Wipe)
-			first.start()
-		}
-		wipeAndRestart()
-		s.runCommand(newGroupAdd(founders))
-		invitations := s.holdPackets(isFrom(listAddresses(founders)...), isTo(first))
-		wipeAndRestart()
-		resume()
-		s.waitUntil("the delayed command to return", delayed.IsTerminated)
-		invitations.Release()
-		s.waitUntilServing(founders...)
-	})
+	}
 }
 
 func TestClientFindsTheOnlyRemainingSeed(t *testing.T) {
