@@ -272,3 +272,60 @@ gateway startup and limits, `backup`, `restore` and `group recover`.
 
 The [previous list](#not-checked-at-0d4658a) applies. Security, TLS, batch intervals above `8ms`, the demo's open-loop latency,
 the acceptance test, `go test ./...` and a range of simulator seeds were not repeated.
+
+# Repeated check at `c9b6a15`
+
+A model that wrote none of the product code reviewed that commit and ran a binary from a fresh clone, on Linux with 2 cores.
+No history had a wrong answer or a lost acknowledged write. The reproduction at `16a065d` is fixed, but **an interrupted
+`group add` whose first node is wiped can still leave an active group with no quorum**.
+
+## The fix and its test
+
+With real processes, the wiped node refused the delayed join and served in the real group within 0.6 s, in 2 of 2 runs of each
+variant. The rewritten test is stricter: its first case has the steps and assertion of the old test.
+
+| Product code, 8 seeds per case | Before the first join | After the first join |
+|---|---|---|
+| `c9b6a15` | 8 pass | 8 pass |
+| Start ID on the first join only | 8 pass | 8 fail |
+| No start ID | 8 fail | 8 fail |
+
+## Findings at `c9b6a15`
+
+In both cases `status` lists an active group with no shards and no quorum. `rebalance`, `group remove` and `check-stop` of a
+healthy group's member exit with 3, and the repeated `group add` exits with 1. `get` works, so F23 holds as written.
+
+1. **Two groups from the same nodes**, in 3 of 3 runs, and in 1 of 1 at `16a065d`. Pause `group add` after its first join is
+   applied, and wipe that node before it gossips. Start the same command, kill it after its first join, and resume the first
+   command. The nodes that have not restarted or joined accept its joins. So the lowest ID does not decide between concurrent
+   commands (R20) across a wipe. The refusal of the repeated command wrongly says "formed from other addresses". The repair was
+   to wipe the second group's only member, run `group recover --accept-data-loss --empty-nodes` with five spare nodes, and then
+   `group remove`.
+2. **A group with no member**, in 2 of 2 runs. Kill `group add` after its first join, and wipe that node after it gossips.
+   `group recover --accept-data-loss` and then `group add` repaired that.
+
+## Promises at `c9b6a15`
+
+The same driver ran once, for 142 s, through the Go client and two gateways, and recorded 194,235 operations on 2,878 names.
+The checker rejected 50 of 50 corrupted histories, a success without a quorum, and scans with a duplicate or missing name.
+Counted per process, the faults included 35 SIGSTOPs, 75 SIGKILLs, 19 power losses, 11 wipes, 7 rollbacks and 9 network cuts.
+
+| | Evidence |
+|---|---|
+| P1 | After all faults, including three power losses of all five, a new client read 2,876 names from three restarted members, as part of the histories. |
+| P2 | Every history was linearizable. |
+| P3 | No operation failed in the phases with up to two faulty members. All 700 in the five phases without a quorum failed. |
+| P4 | 4,712 Creates, 6,626 Lookups and 7,724 Deletes in the same histories |
+| P5 | Two stale members and a wiped, copied or rolled-back one answered none of 656 operations. |
+| P6 | None of 13,576 operations failed with two members paused for 10 s. Closed-loop p99 was 15.6 ms for reads and 16.6 ms for writes. |
+| P7 | 19,203 reads per second of one name with 2 writers, with a sample of the readers in the history. Other names had a p99 of 23.4 ms. |
+| Errors | No read observed one of 821 unavailable or 11,050 refused writes. None of 168 overloaded Puts was applied. |
+| Scans | 334 Go scans and 295 `SCAN` iterations returned each lasting name once. |
+
+The driver's other assertions and the 13 on the gateway, `backup`, `restore` and `group recover` passed.
+
+## Not checked at `c9b6a15`
+
+The [previous list](#not-checked-at-16a065d) applies, and no run interrupted `init`. This run does not establish the 20 ms
+target: p99 was 20.1 ms for reads and 24.8 ms for writes in its first 4 s, with no fault. Later phases with two faulty members
+shared the cores with builds and the reproductions, and reached 86 ms.
