@@ -67,3 +67,58 @@ Written before the runs.
    are the final figures for 200 nodes through every fault, and does the same load on 20 nodes, which sends a tenth of the
    frames, keep p99 under 20 ms over a network and separate disks? The same machines repeat the power loss, and the 1,000
    nodes, whose faults and idle CPU time were last measured before their fixes.
+
+## Second attempt: the answers
+
+### The machines without quoreg
+
+A TCP echo over 120 connections, open loop, 3 s per figure, p50 / p99 in ms:
+
+| Requests per second of one sender | 4 peers | 30 peers |
+|---|---|---|
+| 5,000 | 1.7 / 4.0 | 2.1–2.8 / 6–34 |
+| 20,000 | 1.9–2.4 / 5–24 | 4.7–10.5 / 15–28 |
+| 60,000 | 5.3–27 / 19–132 | |
+
+**My wrong guess** was that the limit is packets per machine, so that 50 small machines would do better than 20. They did
+worse (steady p99 79 / 87 ms), and the second echo test showed why: latency also grows with the number of peers. That run
+cost 16 core-hours and the echo test 2. With 31 machines p99 was 47 / 70 ms. The faults were worse than in the first attempt
+(410 against 86 ms in the pause). The layouts and hosts differ, eight read gateways against six, so I cannot say whether the
+changes below had a part in that.
+
+One virtual disk saturates at 23,000 syncs per second. That probably explains the first attempt's write p99 of 64 to 97 ms
+on a quarter of the shape, which asked for 25,000. With 200 nodes on one 32-core machine and the data in memory, read p99 was
+22 to 57 ms in all but three of the short runs, at 25 to 28 cores. Huge pages, pinning and `SCHED_BATCH` each moved it by less
+than the host's noise. The profile was flat: the largest entry, wakeups inside `sendto`, had 5.5%.
+
+### Changes
+
+| Change | By itself |
+|---|---|
+| Only the first round waits for the pacer (5516164) | A write waits one interval, not two (simulator, and 506 ms at `500ms` on real processes). Not timed alone under load. |
+| Ingest divided by name hash (5516164) | 79,000 frames per second from five gateways at 4 ms; undivided would be up to 400,000 by count. No product code. |
+| Instants of the batches: per lane, per process (kept), or by wall clock. All three are in 5516164. | Half of the shape, one run each: 20.6, 17.0 and 18.7 cores; read p99 11.2, 10.8 and 14.2 ms |
+| 5 s of demotion after an outage (5b8eebc) | The 5 s after a pause, one run each: write p99 10 against 21 ms, read p99.9 25 against 45. A review found that it hid slow members (`review-design.md`). |
+| Recovery stops yielding without a quorum (0d4658a) | 29–35 against 90–105 ms in the simulator. Found when my schedule wiped a third member during a recovery. |
+
+A relay on each machine, which would carry the frames of its 20 nodes over one connection, was not built. It would suit these
+tunnels, but a user gets the same effect from fewer nodes.
+
+### Steal time decides the results on one machine
+
+| Run, 20 nodes at the full load | Stolen cores | Steady read / write p99, ms |
+|---|---|---|
+| 1 (BBR) | 2.2 | 24 / 1,420 |
+| 2 | 0.04 | 14 / 56 |
+| 3 | 0.09 | 4.9 / 5.5 |
+| 4 | 0.7 | 13 / 17 |
+| Failing zones in memory, 1 | 10.7 | 350 / failed |
+| Failing zones in memory, 2 | 0.3 | 12 / 13 |
+
+The quarter had 11 / 102 ms with 3.2 stolen cores (BBR), and 38 / failed with 11.7. Steal was sampled only in the steady phase,
+and does not explain everything: runs 2 and 3 used 24 and 18 cores for the same work. The manual's table has runs 2 to 4.
+
+### Still open
+
+P99 under 20 ms on 200 nodes needs separate disks and a network with a round trip of about 1 ms under load. No machines that I
+had offer both.

@@ -72,3 +72,18 @@ The two harness corrections above were reviewed by a second author. Seeds 71754 
 earlier `replace` had timed out and left its node waiting for a quorum. `group recover` supplied one, the waiting node
 superseded a member, and the command reported that retired member as a failure although the group served. It now accepts
 a retired member, and still requires a serving quorum.
+
+## Seeds after the batch interval was added
+
+One more random draw changed every seed's schedule, and the same 100,000 numbers found seven new liveness failures. A range
+that passes therefore does not exclude failures at a few per 100,000 seeds. None was a wrong answer.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 41656, 77031, 80739 at 0d4658a | A replacement kept the answers of two peers and never learned the new addresses of two others. | It syncs again when a probe shows another view. |
+| 23567 at 0d4658a | A paused `group add` joined a wiped node to an abandoned group. | Founding joins carry the node's start ID. I first guarded only the first join; the promise check broke that with the later ones. |
+| 92527 at 0d4658a | The check expected `group remove` to know of a group whose `group add` was killed before it told anyone. | The check first requires gossip to announce it. A reviewer confirmed that it is as strict. |
+| 3257, 30485, after those fixes | A client drew one random seed per refresh, with backoff, and missed the few live ones for 30 s. | It tries every seed. |
+
+Each product fix has a directed test that fails without it. Seeds 0 to 99,999 pass at c9b6a15. A wipe of the only node that has
+joined can still leave an empty group without a quorum (`final-promise-check.md`). The manual gives the repair.
