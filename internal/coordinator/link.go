@@ -192,7 +192,8 @@ func (l *lane) hasQuorumWithoutOutage() bool {
 }
 
 // selectMembers returns the quorum for a phaseQuery, and the members that are due for a probe. It prefers members
-// that are responsive, then those whose demotion ends first, then those in the coordinator's zone.
+// that are responsive, then those whose demotion ends first (or began first, after an outage of a majority), then those
+// in the coordinator's zone.
 func (l *lane) selectMembers() (valueMembers, tagMembers quorum.Set) {
 	var order [quorum.MemberCount]int
 	var costs [quorum.MemberCount]time.Duration
