@@ -14,10 +14,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/coordinator"
-	"github.com/korimo/quoreg/internal/hostport"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/transport"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func startClient(t *testing.T, groupCount int) (*quoreg.Client, *localcluster.Cluster) {

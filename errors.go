@@ -1,6 +1,6 @@
 package quoreg
 
-import "github.com/korimo/quoreg/internal/register"
+import "github.com/korimo/quoreg/internal/protocol/register"
 
 // Errors of a Client, for use with errors.Is. An error caused by a context also matches that context's error.
 var (

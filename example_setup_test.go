@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // startExampleCluster returns the cluster that all examples share. It ends with the test process.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/korimo/quoreg/internal/coordinator"
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // maxTimeout keeps a deadline on the monotonic clock from overflowing.

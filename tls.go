@@ -3,7 +3,7 @@ package quoreg
 import (
 	"crypto/tls"
 
-	"github.com/korimo/quoreg/internal/security"
+	"github.com/korimo/quoreg/internal/network/security"
 )
 
 // LoadTLSConfig returns a value for Config.TLS from the paths of three PEM files: a certificate with the role client,

@@ -12,7 +12,7 @@ import (
 
 	"github.com/korimo/quoreg/bench/internal/results"
 	"github.com/korimo/quoreg/bench/internal/scenario"
-	"github.com/korimo/quoreg/internal/process"
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 // minRecordCount exceeds every batch size, because an etcd transaction cannot write a name twice.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/korimo/quoreg/bench/internal/results"
 	"github.com/korimo/quoreg/bench/internal/scenario"
-	"github.com/korimo/quoreg/internal/process"
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 // runJobs runs each job on the next free element of coreSets, and returns the results in the order of jobs.

@@ -7,8 +7,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/korimo/quoreg/internal/backup"
-	"github.com/korimo/quoreg/internal/coordinator"
+	"github.com/korimo/quoreg/internal/admin/backup"
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform"
 )
 

@@ -13,9 +13,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/loadgen"
-	"github.com/korimo/quoreg/internal/loadgen/report"
-	"github.com/korimo/quoreg/internal/loadgen/target"
+	"github.com/korimo/quoreg/internal/testing/loadgen"
+	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
 
 type benchCommand struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/loadgen"
+	"github.com/korimo/quoreg/internal/testing/loadgen"
 )
 
 // datasetFlags describes the records of the bench command.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/certificates"
-	"github.com/korimo/quoreg/internal/hostport"
+	"github.com/korimo/quoreg/internal/network/certificates"
+	"github.com/korimo/quoreg/internal/network/hostport"
 )
 
 const maxCertificateDays = 3650

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/register"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // runWithClient connects to the cluster, calls operation and disconnects.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/loadgen"
-	"github.com/korimo/quoreg/internal/loadgen/report"
-	"github.com/korimo/quoreg/internal/loadgen/target"
-	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/testing/loadgen"
+	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 const demoGroupCount = 2

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/security"
+	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // Exit codes other than 0. Programs depend on these values.

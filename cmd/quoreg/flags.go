@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"time"
 
-	"github.com/korimo/quoreg/internal/security"
+	"github.com/korimo/quoreg/internal/network/security"
 )
 
 // Addresses of the cluster that the dev command starts.

@@ -10,7 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
-	"github.com/korimo/quoreg/internal/hostport"
+	"github.com/korimo/quoreg/internal/network/hostport"
 )
 
 // listenAddress is a HOST:PORT to bind. An empty host means every interface, and port 0 an ephemeral port.

@@ -12,13 +12,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/coordinator"
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway"
-	"github.com/korimo/quoreg/internal/metrics"
+	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/security"
-	"github.com/korimo/quoreg/internal/transport"
+	"github.com/korimo/quoreg/internal/platform/metrics"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // gatewayDrainMargin is the time that clients get at shutdown, beyond --timeout, to read their last replies.

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/korimo/quoreg/internal/metrics"
+	"github.com/korimo/quoreg/internal/platform/metrics"
 )
 
 // httpFlags is embedded by the servers.

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/korimo/quoreg/internal/admin"
-	"github.com/korimo/quoreg/internal/directory"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 )
 
 type initCommand struct {

@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
-	"github.com/korimo/quoreg/internal/logging"
-	"github.com/korimo/quoreg/internal/recovery"
+	"github.com/korimo/quoreg/internal/node/recovery"
+	"github.com/korimo/quoreg/internal/platform/logging"
 	"github.com/korimo/quoreg/internal/storage"
 )
 

@@ -12,14 +12,14 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/korimo/quoreg/internal/hostport"
-	"github.com/korimo/quoreg/internal/metrics"
+	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/node"
-	"github.com/korimo/quoreg/internal/nodeserver"
+	"github.com/korimo/quoreg/internal/node/nodeserver"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/security"
+	"github.com/korimo/quoreg/internal/platform/metrics"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
-	"github.com/korimo/quoreg/internal/wire"
 )
 
 // minMemoryBytes rejects a number of megabytes or gigabytes whose unit was omitted.

@@ -19,10 +19,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/korimo/quoreg/internal/hostport"
-	"github.com/korimo/quoreg/internal/process"
-	"github.com/korimo/quoreg/internal/security"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/backup"
+	"github.com/korimo/quoreg/internal/admin/backup"
 )
 
 type restoreCommand struct {

@@ -7,9 +7,9 @@ import (
 	"strconv"
 
 	"github.com/korimo/quoreg/internal/admin"
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/quorum"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 type statusCommand struct{ diagnosisFlags }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/quorum"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // AddOptions are the parameters of AddGroup.

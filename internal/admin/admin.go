@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/rpc"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 var nodeCountFlag = flag.Int("node-count", 1000, "nodes of BenchmarkLargeCluster")

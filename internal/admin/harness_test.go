@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/coordinator"
-	"github.com/korimo/quoreg/internal/directory"
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/node/nodetest"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/quorum"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/storage"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/quorum"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/rpc"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // HotName is the estimated rate of the operations on one name.

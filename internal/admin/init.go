@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/cluster"
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // InitOptions are the parameters of Init.

@@ -6,8 +6,8 @@ import (
 	"net"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/quorum"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
 const (

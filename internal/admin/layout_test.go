@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/directory"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 )
 
 func TestDeriveGroupsSpreadsZonesAndHosts(t *testing.T) {

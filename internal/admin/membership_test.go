@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/node"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 func TestReplaceEveryMemberWithKills(t *testing.T) {

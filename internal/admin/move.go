@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/cluster"
-	"github.com/korimo/quoreg/internal/directory"
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/quorum"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/transfer"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 const (

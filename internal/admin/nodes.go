@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/rpc"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 var errNotAdmin = errors.New("permission denied: the command needs a certificate with role admin")

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/cluster"
-	"github.com/korimo/quoreg/internal/directory"
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 )
 
 // RemoveGroup moves every shard away from group, and returns when its nodes can be shut down (R12).

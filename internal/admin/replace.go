@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/korimo/quoreg/internal/cluster"
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // ReplaceOptions are the parameters of Replace.

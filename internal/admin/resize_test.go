@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/directory"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/node"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/transfer"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 func isMoveFrame(_ int, header []byte) bool {

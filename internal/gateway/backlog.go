@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/rawsocket"
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/korimo/quoreg/internal/coordinator"
-	"github.com/korimo/quoreg/internal/resp"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
 // maxSmallValueBytes is the size up to which a value is copied into the arena of each batch that needs it. A larger

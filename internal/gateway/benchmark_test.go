@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/coordinator"
-	"github.com/korimo/quoreg/internal/resp"
-	"github.com/korimo/quoreg/internal/resp/resptest"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 )
 
 var benchmarkValue = strings.Repeat("v", 100)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/korimo/quoreg/internal/coordinator"
-	"github.com/korimo/quoreg/internal/register"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/resp/resptest"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // exchange is an inline command and a prefix of its reply.

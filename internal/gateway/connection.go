@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/resp"
-	"github.com/korimo/quoreg/internal/security"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const (

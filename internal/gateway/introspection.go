@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/coordinator"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/resp"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 func (c *connection) handleInfo(arguments []string) ([]byte, error) {

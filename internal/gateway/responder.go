@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/resp"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // responderIdleTimeout ends the responder of an idle connection, which frees its stack.

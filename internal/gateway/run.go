@@ -3,7 +3,7 @@ package gateway
 import (
 	"encoding/json"
 
-	"github.com/korimo/quoreg/internal/coordinator"
+	"github.com/korimo/quoreg/internal/client/coordinator"
 )
 
 // run is a sequence of accesses to one name, consecutive on their connection, that one operation answers. Without

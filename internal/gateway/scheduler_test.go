@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/coordinator"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/resp"
-	"github.com/korimo/quoreg/internal/resp/resptest"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // generateExchange returns a random command with the reply that sequential execution on values gives.

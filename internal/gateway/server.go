@@ -22,7 +22,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/korimo/quoreg/internal/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
 // Defaults for the zero fields of Config.

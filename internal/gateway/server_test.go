@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 func waitUntilDisconnected(t *testing.T, server *Server) {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/korimo/quoreg/internal/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
 const (

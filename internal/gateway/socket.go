@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/rawsocket"
 )
 
 const (

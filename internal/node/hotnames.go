@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 const (

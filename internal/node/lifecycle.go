@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/korimo/quoreg/internal/directory"
+	"github.com/korimo/quoreg/internal/node/recovery"
+	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/quorum"
-	"github.com/korimo/quoreg/internal/recovery"
-	"github.com/korimo/quoreg/internal/replica"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/table"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage/table"
 )
 
 // lookupBatchLength is the number of names looked up under one acquisition of the table's lock.

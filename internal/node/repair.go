@@ -3,9 +3,9 @@ package node
 import (
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/replication"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // repairState belongs to the running repair task.

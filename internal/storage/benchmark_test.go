@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // diskBenchmark runs a store with default options on the real file system.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // maxUnusedFraction bounds the unused end of a full segment to 1/8 of it. A batch that does not fit in a larger

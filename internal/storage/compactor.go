@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/table"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 const (

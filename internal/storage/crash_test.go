@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // workloadStepCount is enough for several segment rotations and compaction passes.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // FormatVersion is the version of the data directory format that this package reads and writes.

@@ -10,8 +10,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 func TestMain(m *testing.M) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/table"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 const (

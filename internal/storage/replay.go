@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // replayer loads a data directory into a Store that no other task uses yet, and collects the evidence of R18.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/table"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 var testDescriptor = segmentDescriptor{fileNumber: 1, generation: 7, salt: 0x5a17, preparedBytes: smallestSegmentBytes}

@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/table"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // segment is the state of a segment in memory. Its descriptor is immutable. The other fields belong to the task that

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 func TestOpenRejectsInvalidOptionsAndLockedDirectory(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg/internal/admin"
-	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 func TestInitAndStatus(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 func TestReplacePausedNode(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/korimo/quoreg/internal/admin"
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 var (

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestDataCommands(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/loadgen/report"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestDemoReportsEveryPhaseAndTheVerdict(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // scrapeMetrics returns the value of each series, and under each metric name the sum of its series.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestUsageErrorNamesItsCause(t *testing.T) {
@@ -150,7 +150,7 @@ func TestClientPackageDoesNotLinkServerCode(t *testing.T) {
 	t.Parallel()
 	output, err := exec.Command("go", "list", "-deps", "github.com/korimo/quoreg").Output()
 	testkit.RequireNoError(t, err)
-	forbidden := regexp.MustCompile(`(?m)^(.*(prometheus|alecthomas/kong).*|net/http|.*/quoreg/internal/(node|replica|table|storage|vfs|recovery|gateway|admin|metrics))$`)
+	forbidden := regexp.MustCompile(`(?m)^(.*(prometheus|alecthomas/kong).*|net/http|.*/quoreg/internal/(node|storage|gateway|admin|platform/metrics)(/.*)?)$`)
 	if actual := forbidden.FindAllString(string(output), -1); len(actual) > 0 {
 		t.Errorf("package quoreg links %q", actual)
 	}

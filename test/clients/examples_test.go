@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/resp/resptest"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 const exampleDirectory = "../../examples/"

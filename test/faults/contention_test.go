@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 const querySeries = "quoreg_node_queries_total"

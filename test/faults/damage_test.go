@@ -4,8 +4,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/korimo/quoreg/internal/testkit"
-	"github.com/korimo/quoreg/internal/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // diskFault is damage to a data directory that leaves evidence under R18.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // flapInterval is the time for which a flapping link stays up or down.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/history"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/history"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // One value in largeValuePeriod is large enough for the connections of large values.

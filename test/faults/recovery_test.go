@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/testkit"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // The write is on A, B and C only, and A and B lose it. Once they serve again, it must be readable without C.

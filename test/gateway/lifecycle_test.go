@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/resp"
-	"github.com/korimo/quoreg/internal/resp/resptest"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestPausedGatewayDropsWriteOfClientThatFailedOver(t *testing.T) {

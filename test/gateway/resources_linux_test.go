@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/resp"
-	"github.com/korimo/quoreg/internal/resp/resptest"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func getResidentBytes(t *testing.T, server *localcluster.Server) int {

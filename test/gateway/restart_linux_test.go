@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/resp"
-	"github.com/korimo/quoreg/internal/resp/resptest"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // F12: the connections of clients cause no connections to nodes, before or after a restart.

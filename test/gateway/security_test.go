@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/certificates"
-	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/network/certificates"
+	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/resp"
-	"github.com/korimo/quoreg/internal/resp/resptest"
-	"github.com/korimo/quoreg/internal/security"
-	"github.com/korimo/quoreg/internal/testkit"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // issueClientTLS returns a configuration that trusts the gateways of cluster, with a certificate from the CA in directory.

@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/certificates"
-	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/network/certificates"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/rpc"
-	"github.com/korimo/quoreg/internal/security"
-	"github.com/korimo/quoreg/internal/testkit"
-	"github.com/korimo/quoreg/internal/transport"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 const timeout = time.Minute

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/directory"
-	"github.com/korimo/quoreg/internal/localcluster"
-	"github.com/korimo/quoreg/internal/register"
-	"github.com/korimo/quoreg/internal/rpc"
-	"github.com/korimo/quoreg/internal/testkit"
-	"github.com/korimo/quoreg/internal/wire"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func expectForbidden[Request, Reply wire.Message](t *testing.T, endpoint rpc.Endpoint, method wire.Method[Request, Reply], request Request, payload []byte) {

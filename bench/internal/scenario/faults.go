@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/korimo/quoreg/internal/localcluster"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 // fault affects the two replicas from firstIndex.

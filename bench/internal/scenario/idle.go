@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/loadgen/report"
+	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 )
 
 // addMedianLatency makes callCount consecutive calls, with pause before each, and adds their p50 in milliseconds.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/bench/internal/deployment"
-	"github.com/korimo/quoreg/internal/loadgen"
+	"github.com/korimo/quoreg/internal/testing/loadgen"
 )
 
 func addHotRecord(dataset *loadgen.Dataset, _ float64) { dataset.HotRecordCount = 1 }

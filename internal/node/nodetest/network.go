@@ -8,10 +8,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/testkit"
-	"github.com/korimo/quoreg/internal/transport"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // unboundAddress gives a listener an ephemeral port, and refuses every connection.

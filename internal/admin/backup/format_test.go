@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+var smallEntries = []coordinator.Entry{{Name: "driver/1", Value: []byte("north")}, {Name: "\x00\xff\n"}}
+
+func encodeEntries(t *testing.T, entries []coordinator.Entry) ([]byte, Summary) {
+	var file bytes.Buffer
+	summary, err := encode(&file, func(writeEntries func([]coordinator.Entry) error) error { return writeEntries(entries) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes(), summary
+}
+
+func decodeEntries(file []byte) (entries []coordinator.Entry, summary Summary, err error) {
+	summary, err = decode(bytes.NewReader(file), func(name, value []byte) error {
+		entries = append(entries, coordinator.Entry{Name: string(name), Value: bytes.Clone(value)})
+		return nil
+	})
+	return entries, summary, err
+}
+
+func TestEntriesRoundTrip(t *testing.T) {
+	largest := coordinator.Entry{Name: strings.Repeat("n", register.MaxNameBytes), Value: make([]byte, register.MaxValueBytes)}
+	for _, expected := range [][]coordinator.Entry{nil, smallEntries, {largest}} {
+		file, written := encodeEntries(t, expected)
+		actual, read, err := decodeEntries(file)
+		if err != nil || read != written || read.FileBytes != int64(len(file)) || read.RecordCount != int64(len(expected)) {
+			t.Fatalf("decode of %d bytes with %d entries = %+v, %v, expected %+v", len(file), len(expected), read, err, written)
+		}
+		if !slices.EqualFunc(actual, expected, func(a, b coordinator.Entry) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) }) {
+			t.Errorf("decoded entries differ from the %d encoded ones", len(expected))
+		}
+	}
+}
+
+func TestEveryTruncationAndBitFlipIsRefused(t *testing.T) {
+	file, _ := encodeEntries(t, smallEntries)
+	damagedFiles := [][]byte{append(bytes.Clone(file), 0)}
+	for offset := range file {
+		damagedFiles = append(damagedFiles, file[:offset])
+		for bitIndex := range 8 {
+			flipped := bytes.Clone(file)
+			flipped[offset] ^= 1 << bitIndex
+			damagedFiles = append(damagedFiles, flipped)
+		}
+	}
+	for _, damaged := range damagedFiles {
+		if _, _, err := decodeEntries(damaged); !errors.Is(err, ErrInvalid) {
+			t.Errorf("decode(%x) = %v, expected ErrInvalid", damaged, err)
+		}
+	}
+}

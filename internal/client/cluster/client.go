@@ -1,0 +1,153 @@
+// Package cluster is the control path of coordinators and administrative commands: it finds a cluster from its seeds,
+// caches its directory, and collects the replies of a quorum of a group.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+const (
+	// pollInterval paces retries and hedges, and bounds the delay in noticing a canceled context.
+	pollInterval = 25 * time.Millisecond
+	// maxReportedSeeds bounds the length of the error of Connect.
+	maxReportedSeeds = 5
+)
+
+// Client holds the connections to one cluster and a cache of its directory. It is safe for concurrent use.
+type Client struct {
+	Pool *rpc.Pool
+	// OnChange, if set before the Client is shared, is called after each change of the directory, one call at a time.
+	OnChange func(*directory.Directory)
+
+	seeds         []string
+	isTryingSeeds atomic.Bool
+	directory     atomic.Pointer[directory.Directory]
+	mutex         sync.Mutex
+	responsive    map[directory.GroupID]quorum.Set // The last quorum that Gather collected.
+}
+
+// NewClient returns a Client that starts from the directory initial.
+func NewClient(pool *rpc.Pool, seeds []string, initial *directory.Directory) *Client {
+	client := &Client{Pool: pool, seeds: seeds, responsive: make(map[directory.GroupID]quorum.Set)}
+	client.directory.Store(initial)
+	return client
+}
+
+// Connect reads the directory from the first seed that has one. It contacts twice as many seeds at each step, and
+// fails with register.ErrUnavailable when all have failed or ctx ends.
+func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, error) {
+	if len(seeds) == 0 {
+		return nil, fmt.Errorf("%w: the seed list is empty", register.ErrInvalidArgument)
+	}
+	type attempt struct {
+		client *Client
+		err    error
+	}
+	attempts := platform.NewInbox[attempt](pool.Runtime)
+	offset := int(pool.Runtime.Random() % uint64(len(seeds)))
+	// A seed that many clients dial at once is slow, so it gets all the time that the caller allows. Its timeout
+	// ends after the deadline, so that the error matches ctx.Err().
+	timeout := rpc.DefaultTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = max(timeout, time.Until(deadline)+timeout)
+	}
+	var failures []error
+	for startedCount := 0; len(failures) < len(seeds) && ctx.Err() == nil; {
+		for limit := min(2*startedCount+1, len(seeds)); startedCount < limit; startedCount++ {
+			address := seeds[(offset+startedCount)%len(seeds)]
+			pool.Runtime.Go(func() {
+				client, err := connectToSeed(pool, seeds, address, timeout)
+				attempts.Put(attempt{client, err})
+			})
+		}
+		for _, result := range attempts.Take(4 * pollInterval) {
+			if result.err == nil {
+				return result.client, nil
+			}
+			failures = append(failures, result.err)
+		}
+	}
+	failures = append(failures[:min(len(failures), maxReportedSeeds)], ctx.Err())
+	return nil, fmt.Errorf("%w: none of %d seeds returned a directory: %w", register.ErrUnavailable, len(seeds), errors.Join(failures...))
+}
+
+func connectToSeed(pool *rpc.Pool, seeds []string, address string, timeout time.Duration) (*Client, error) {
+	reply, err := rpc.Call(rpc.Endpoint{Peer: pool.GetPeer(address), Timeout: timeout}, wire.GetManifest, wire.Empty{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := directory.ParseManifest(reply.Payload)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	client := NewClient(pool, seeds, directory.New(manifest))
+	endpoint := client.GetNodeEndpoint(address)
+	endpoint.Timeout = timeout
+	_, err = rpc.SyncDirectory(endpoint, client)
+	return client, err
+}
+
+// Directory returns the cached directory, which may be stale.
+func (c *Client) Directory() *directory.Directory { return c.directory.Load() }
+
+// MergeDirectory merges registers into the cache. It never fails.
+func (c *Client) MergeDirectory(registers []directory.Register) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if merged := c.Directory().Merge(registers); c.directory.Swap(merged) != merged && c.OnChange != nil {
+		c.OnChange(merged)
+	}
+	return nil
+}
+
+// GetMemberEndpoint returns the endpoint of a member at its cached address.
+func (c *Client) GetMemberEndpoint(group directory.GroupID, memberIndex int) rpc.Endpoint {
+	return c.Pool.GetMemberEndpoint(c.Directory(), group, memberIndex)
+}
+
+// GetNodeEndpoint returns the endpoint of whichever node of the cluster listens at address.
+func (c *Client) GetNodeEndpoint(address string) rpc.Endpoint {
+	return rpc.Endpoint{Peer: c.Pool.GetPeer(address), Target: wire.Target{Cluster: c.Directory().Manifest.ClusterID}}
+}
+
+// StartRefresh syncs the directory in the background with a seed, and with a random member of a group other than
+// unresponsiveGroup. The caller repeats it while its group does not answer.
+func (c *Client) StartRefresh(unresponsiveGroup directory.GroupID) {
+	runtime := c.Pool.Runtime
+	firstIndex := int(runtime.Random() % uint64(len(c.seeds)))
+	runtime.Go(func() { c.syncWithSeeds(firstIndex) })
+	if address, exists := c.Directory().SelectAddress(runtime.Random(), unresponsiveGroup); exists {
+		runtime.Go(func() { c.trySync(address) })
+	}
+}
+
+// syncWithSeeds tries the seeds in turn until one answers. Only one task at a time continues past its first seed, so
+// that an outage does not multiply the requests.
+func (c *Client) syncWithSeeds(firstIndex int) {
+	if c.trySync(c.seeds[firstIndex]) || c.isTryingSeeds.Swap(true) {
+		return
+	}
+	defer c.isTryingSeeds.Store(false)
+	for offset := 1; offset < len(c.seeds); offset++ {
+		if c.trySync(c.seeds[(firstIndex+offset)%len(c.seeds)]) {
+			return
+		}
+	}
+}
+
+func (c *Client) trySync(address string) (isSynced bool) {
+	_, err := rpc.SyncDirectory(c.GetNodeEndpoint(address), c)
+	return err == nil
+}

@@ -1,0 +1,140 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// RefreshInterval is the time for which a group may be silent before, and between, calls to Client.StartRefresh.
+const RefreshInterval = 200 * time.Millisecond
+
+// ErrObsolete reports that the directory changed in a way that invalidates a Request.
+var ErrObsolete = errors.New("directory changed")
+
+// Request is a control request to a quorum of one group.
+type Request[Result any] struct {
+	Group   directory.GroupID
+	Timeout time.Duration
+	// IsHedged asks one quorum at first, and the other members only after a failure or a delay.
+	IsHedged bool
+	// IsObsolete, if set, ends Gather with ErrObsolete as soon as it returns true.
+	IsObsolete func(current *directory.Directory) bool
+	// Ask sends the request to one member. It is called concurrently, is repeated after a failure, and may still
+	// run after Gather has returned.
+	Ask func(endpoint rpc.Endpoint) (Result, quorum.Stamp, error)
+}
+
+type memberReply[Result any] struct {
+	memberIndex int
+	result      Result
+	stamp       quorum.Stamp
+	err         error
+}
+
+// Gather returns the results of a quorum that satisfies R15, or register.ErrUnavailable when request.Timeout elapses
+// or ctx ends.
+func Gather[Result any](ctx context.Context, client *Client, request Request[Result]) ([]Result, error) {
+	var (
+		runtime     = client.Pool.Runtime
+		startedAt   = runtime.Now()
+		refreshedAt = startedAt
+		replies     = platform.NewInbox[memberReply[Result]](runtime)
+		collector   quorum.Collector
+		outstanding quorum.Set
+		results     [quorum.MemberCount]Result
+		failures    [quorum.MemberCount]error
+		askAt       [quorum.MemberCount]time.Duration
+	)
+	if request.IsHedged {
+		for memberIndex := range (quorum.AllMembers &^ client.getResponsiveQuorum(request.Group)).All() {
+			askAt[memberIndex] = startedAt + pollInterval
+		}
+	}
+	for now := startedAt; !collector.Counted().IsQuorum(); now = runtime.Now() {
+		switch {
+		case request.IsObsolete != nil && request.IsObsolete(client.Directory()):
+			return nil, ErrObsolete
+		case client.Pool.IsClosed():
+			return nil, register.ErrClosed
+		case ctx.Err() != nil || now-startedAt >= request.Timeout:
+			summary := fmt.Errorf("%w: no quorum of group %v after %v", register.ErrUnavailable, request.Group, (now - startedAt).Round(time.Millisecond))
+			return nil, errors.Join(summary, ctx.Err(), errors.Join(failures[:]...))
+		case now-refreshedAt >= RefreshInterval:
+			refreshedAt = now
+			client.StartRefresh(request.Group)
+		}
+		for memberIndex := range (quorum.AllMembers &^ outstanding &^ collector.Counted()).All() {
+			if now >= askAt[memberIndex] {
+				outstanding |= quorum.SetOf(memberIndex)
+				askAt[memberIndex] = now + min(max(now-startedAt, pollInterval), RefreshInterval)
+				runtime.Go(func() { replies.Put(askMember(client, request, memberIndex)) })
+			}
+		}
+		for _, reply := range replies.Take(pollInterval) {
+			outstanding &^= quorum.SetOf(reply.memberIndex)
+			if failures[reply.memberIndex] = reply.err; reply.err == nil {
+				results[reply.memberIndex] = reply.result
+				collector.Add(reply.memberIndex, reply.stamp)
+			}
+		}
+	}
+	client.mutex.Lock()
+	client.responsive[request.Group] = collector.Counted()
+	client.mutex.Unlock()
+	var counted []Result
+	for memberIndex := range collector.Counted().All() {
+		counted = append(counted, results[memberIndex])
+	}
+	return counted, nil
+}
+
+// askMember sends request to one member, and syncs the directory if the reply suggests that either side is stale.
+func askMember[Result any](client *Client, request Request[Result], memberIndex int) memberReply[Result] {
+	endpoint := client.GetMemberEndpoint(request.Group, memberIndex)
+	reply := memberReply[Result]{memberIndex: memberIndex}
+	reply.result, reply.stamp, reply.err = request.Ask(endpoint)
+	_, isRefused := errors.AsType[*wire.RefusalError](reply.err)
+	if isRefused || (reply.err == nil && reply.stamp.View != client.Directory().GetGroup(request.Group).View) {
+		if _, err := rpc.SyncDirectory(endpoint, client); err == nil && errors.Is(reply.err, wire.StatusPlacementMismatch) {
+			reply.result, reply.stamp, reply.err = request.Ask(endpoint)
+		}
+	}
+	return reply
+}
+
+func (c *Client) getResponsiveQuorum(group directory.GroupID) quorum.Set {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if members, isKnown := c.responsive[group]; isKnown {
+		return members
+	}
+	return quorum.AllMembers
+}
+
+// SyncQuorum stores the cached directory at a quorum of serving members of group, and merges theirs into the cache.
+// It returns ErrObsolete if the cache learns in the meantime that group has been removed.
+func (c *Client) SyncQuorum(ctx context.Context, group directory.GroupID, timeout time.Duration) error {
+	isRemoved := func(current *directory.Directory) bool { return current.GetGroupState(group) == directory.GroupRemoved }
+	request := Request[wire.Empty]{Group: group, Timeout: timeout}
+	if !isRemoved(c.Directory()) {
+		request.IsObsolete = isRemoved
+	}
+	request.Ask = func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
+		reply, err := rpc.SyncDirectory(endpoint, c)
+		if err == nil && reply.Message.State != wire.StateServing {
+			err = fmt.Errorf("member %d is %s: %w", endpoint.Target.MemberIndex, reply.Message.State, wire.StatusNotServing)
+		}
+		return wire.Empty{}, reply.Stamp, err
+	}
+	_, err := Gather(ctx, c, request)
+	return err
+}

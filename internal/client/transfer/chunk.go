@@ -1,0 +1,124 @@
+// Package transfer streams records by ranges of name hashes, for recovery, repair, moves and Scan. A cursor is a hash,
+// so it is valid on every member, across restarts and across table resizes.
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Entry is the highest version of one name in a Chunk. It may be a tombstone.
+type Entry struct {
+	Record register.Record
+	Hash   uint64
+	// IsConfirmed reports that a quorum of every group replied with this version, so a read needs no write-back (R4).
+	IsConfirmed bool
+
+	groupIndex int
+}
+
+// Chunk holds every name from the first requested hash to LastHash, in ascending order of hash.
+type Chunk struct {
+	Entries  []Entry
+	LastHash uint64
+}
+
+// ReadChunk reads the start of request.Hashes from a quorum of every group of placement, which each shard in that range
+// must have. It returns cluster.ErrObsolete if the placement changes.
+func ReadChunk(
+	ctx context.Context, client *cluster.Client, placement *directory.Placement, request wire.TransferRequest, timeout time.Duration,
+) (Chunk, error) {
+	request.Fingerprint = placement.Fingerprint
+	lastHash := request.Hashes.Last
+	var copies []Entry
+	for groupIndex, group := range placement.Groups {
+		replies, err := cluster.Gather(ctx, client, cluster.Request[rpc.Reply[wire.TransferReply]]{
+			Group: group, Timeout: timeout, IsHedged: true, IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
+			Ask: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
+				reply, err := FetchRecords(endpoint, request, nil)
+				return reply, reply.Stamp, err
+			},
+		})
+		if err != nil {
+			return Chunk{}, err
+		}
+		for _, reply := range replies {
+			lastHash = min(lastHash, reply.Message.LastHash)
+			for record := range register.Records(reply.Payload) {
+				copies = append(copies, Entry{Record: record, Hash: register.HashName(record.Name()), groupIndex: groupIndex})
+			}
+		}
+	}
+	copies = slices.DeleteFunc(copies, func(entry Entry) bool { return entry.Hash > lastHash })
+	return Chunk{Entries: mergeCopies(copies, len(placement.Groups)), LastHash: lastHash}, nil
+}
+
+// mergeCopies reduces the members' copies of each name to one Entry.
+func mergeCopies(copies []Entry, groupCount int) []Entry {
+	slices.SortFunc(copies, func(a, b Entry) int {
+		if a.Hash != b.Hash {
+			return cmp.Compare(a.Hash, b.Hash)
+		}
+		return cmp.Or(bytes.Compare(a.Record.Name(), b.Record.Name()), b.Record.Tag().Compare(a.Record.Tag()))
+	})
+	merged, holderCounts := copies[:0], make([]int, groupCount)
+	for index := 0; index < len(copies); {
+		highest := copies[index]
+		clear(holderCounts)
+		for ; index < len(copies) && bytes.Equal(copies[index].Record.Name(), highest.Record.Name()); index++ {
+			if copies[index].Record.Tag() == highest.Record.Tag() {
+				holderCounts[copies[index].groupIndex]++
+			}
+		}
+		highest.IsConfirmed = slices.Min(holderCounts) >= quorum.Size
+		merged = append(merged, highest)
+	}
+	return merged
+}
+
+// StoreChunk stores records, which must fit in one frame, at a quorum of group as one chunk of a move (R11). It returns
+// cluster.ErrObsolete if the placement changes or group is no longer active. records must not be modified afterwards.
+func StoreChunk(
+	ctx context.Context, client *cluster.Client, group directory.GroupID, request wire.MoveRequest, records []byte, timeout time.Duration,
+) error {
+	hasPlacementChanged := newPlacementCheck(request.Hashes, request.Fingerprint)
+	_, err := cluster.Gather(ctx, client, cluster.Request[wire.Empty]{
+		Group: group, Timeout: timeout,
+		IsObsolete: func(current *directory.Directory) bool {
+			return hasPlacementChanged(current) || current.GetGroupState(group) != directory.GroupActive
+		},
+		Ask: func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
+			reply, err := rpc.Call(endpoint, wire.Move, request, records)
+			return reply.Message, reply.Stamp, err
+		},
+	})
+	return err
+}
+
+func newPlacementCheck(hashes register.HashRange, fingerprint uint64) func(*directory.Directory) bool {
+	return func(current *directory.Directory) bool { return !current.HasFingerprint(hashes, fingerprint) }
+}
+
+// FetchRecords requests one chunk from one member and validates it.
+func FetchRecords(endpoint rpc.Endpoint, request wire.TransferRequest, digests []byte) (rpc.Reply[wire.TransferReply], error) {
+	reply, err := rpc.Call(endpoint, wire.Transfer, request, digests)
+	if err != nil {
+		return reply, err
+	}
+	if lastHash := reply.Message.LastHash; lastHash < request.Hashes.First || lastHash > request.Hashes.Last {
+		return reply, fmt.Errorf("%w: chunk ends at hash %d, outside %+v", wire.ErrMalformed, lastHash, request.Hashes)
+	}
+	_, err = wire.ValidateUserRecords(reply.Payload)
+	return reply, err
+}

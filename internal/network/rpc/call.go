@@ -1,0 +1,82 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// DefaultTimeout bounds one control call.
+const DefaultTimeout = 2 * time.Second
+
+// Endpoint is the destination of a control call.
+type Endpoint struct {
+	Peer   *Peer
+	Target wire.Target
+	// Timeout bounds each call. Zero means DefaultTimeout.
+	Timeout time.Duration
+}
+
+// Reply is the successful result of a control call.
+type Reply[M wire.Message] struct {
+	Message M
+	Payload []byte
+	Stamp   quorum.Stamp
+}
+
+// Call sends one request and waits for its reply. A refusal is returned as an error that matches its wire.Status.
+func Call[Request, Response wire.Message](
+	endpoint Endpoint, method wire.Method[Request, Response], request Request, payload []byte,
+) (reply Reply[Response], err error) {
+	if endpoint.Timeout == 0 {
+		endpoint.Timeout = DefaultTimeout
+	}
+	requestHeader := wire.RequestHeader{Kind: method.Kind, Target: endpoint.Target}
+	header, body, err := endpoint.Peer.roundTrip(requestHeader, wire.EncodeControl(request, payload), endpoint.Timeout)
+	if err != nil {
+		return reply, err
+	}
+	reply.Stamp = header.Stamp
+	reply.Message, reply.Payload, err = wire.ParseControl[Response](body)
+	return reply, err
+}
+
+// DirectoryStore is the local side of SyncDirectory.
+type DirectoryStore interface {
+	Directory() *directory.Directory
+	MergeDirectory(registers []directory.Register) error
+}
+
+// SyncDirectory merges the directories of local and of a node in both directions. On success the node durably holds
+// everything that local held at the start, and local everything that the node held after that merge. Incarnations that
+// differ only by a restart are exchanged for endpoint.Target.Group alone.
+func SyncDirectory(endpoint Endpoint, local DirectoryStore) (reply Reply[wire.ExchangeReply], err error) {
+	// The first round assumes equal digests. If they differ, the next sends what the node lacked, which is
+	// sufficient unless the node has restarted in between.
+	remote := local.Directory().Digests()
+	for {
+		previousStartID := reply.Message.StartID
+		payload := wire.EncodeExchange(local.Directory(), remote, endpoint.Target.Group)
+		if reply, err = Call(endpoint, wire.ExchangeDirectory, wire.Empty{}, payload); err != nil {
+			return reply, err
+		}
+		var registers []directory.Register
+		if remote, registers, err = wire.ParseExchange(reply.Payload); err != nil {
+			return reply, err
+		}
+		err = local.MergeDirectory(registers)
+		if err != nil || reply.Message.StartID == previousStartID || local.Directory().Digests() == remote {
+			return reply, err
+		}
+	}
+}
+
+// GetMemberEndpoint returns the endpoint of a member at the address that current holds for it.
+func (p *Pool) GetMemberEndpoint(current *directory.Directory, group directory.GroupID, memberIndex int) Endpoint {
+	return Endpoint{
+		Peer:   p.GetPeer(current.GetGroup(group).Members[memberIndex].Address),
+		Target: wire.Target{Cluster: current.Manifest.ClusterID, Group: group, MemberIndex: memberIndex},
+	}
+}

@@ -1,0 +1,222 @@
+// Package rpc sends requests to nodes: it keeps connections open, and matches control replies to their calls.
+package rpc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+const (
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+	// minSilenceTimeout closes a connection whose requests get no reply. A new connection recovers from a partition
+	// sooner than TCP's retransmission backoff would.
+	minSilenceTimeout = 3 * time.Second
+	// maxSilenceTimeout applies to the connections that replace a silent one. It exceeds the 5 s after which a resolver
+	// asks its second name server.
+	maxSilenceTimeout = 6 * time.Second
+)
+
+// ErrTimeout is matched by the error of a call that got no reply in time.
+var ErrTimeout = errors.New("no reply")
+
+// Listener receives the replies to the frames of Peer.Send. Its methods are called with no lock of the Peer held.
+type Listener interface {
+	// HandleReply processes a query or store reply. body is valid only during the call. An error closes the connection.
+	HandleReply(header wire.ReplyHeader, body []byte) error
+	// HandleDisconnect reports that requests sent so far may never be answered.
+	HandleDisconnect()
+}
+
+// Peer is a connection to one address that is opened on demand. It is safe for concurrent use.
+type Peer struct {
+	runtime  platform.Runtime
+	network  platform.Network
+	listener Listener
+
+	mutex          sync.Mutex
+	address        string
+	conn           platform.Conn
+	isClosed       bool
+	lastError      error
+	redialAt       time.Duration
+	redialDelay    time.Duration
+	lastSendAt     time.Duration
+	silentSince    time.Duration // The time of the first request since the last reply, or 0.
+	silenceTimeout time.Duration
+	lastCallID     uint64
+	calls          []*call
+	header         [wire.RequestHeaderBytes]byte
+}
+
+type call struct {
+	id     uint64
+	signal platform.Signal
+	header wire.ReplyHeader
+	body   []byte
+	err    error
+}
+
+// NewPeer returns a Peer without a connection. listener may be nil if Send is not used.
+func NewPeer(runtime platform.Runtime, network platform.Network, address string, listener Listener) *Peer {
+	return &Peer{runtime: runtime, network: network, address: address, listener: listener, silenceTimeout: minSilenceTimeout}
+}
+
+// SetAddress closes the connection if address differs from the current one.
+func (p *Peer) SetAddress(address string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if address != p.address {
+		p.disconnect(fmt.Errorf("member moved to %s", address))
+		p.address, p.redialAt, p.lastError = address, 0, nil
+	}
+}
+
+// Send queues a query or store for the next Flush. It returns false if the frame was dropped, because the queue is
+// full or the last connection failed too recently to dial again.
+func (p *Peer) Send(header wire.RequestHeader, body []byte, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return (p.conn != nil || now >= p.redialAt) && p.send(header, body, now)
+}
+
+func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) bool {
+	if p.isClosed {
+		return false
+	}
+	if p.silentSince != 0 && now-p.silentSince > p.silenceTimeout {
+		p.disconnect(fmt.Errorf("%w within %v", ErrTimeout, p.silenceTimeout))
+		p.silenceTimeout = maxSilenceTimeout
+	}
+	if p.conn == nil {
+		p.conn = p.network.Dial(p.address, p)
+	}
+	if p.lastSendAt = now; p.silentSince == 0 {
+		p.silentSince = now
+	}
+	return p.conn.Send(header.Append(p.header[:0]), body)
+}
+
+// Flush starts the transmission of the queued frames.
+func (p *Peer) Flush() {
+	p.mutex.Lock()
+	conn := p.conn
+	p.mutex.Unlock()
+	if conn != nil {
+		conn.Flush()
+	}
+}
+
+// Err returns the cause of the last connection failure, or nil if a reply has arrived since.
+func (p *Peer) Err() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastError
+}
+
+// Close fails the current and all later calls with register.ErrClosed.
+func (p *Peer) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	p.disconnect(register.ErrClosed)
+}
+
+// disconnect closes the connection and fails its calls. The caller holds p.mutex.
+func (p *Peer) disconnect(cause error) {
+	if p.conn != nil {
+		p.conn.Close()
+	}
+	for _, pending := range p.calls {
+		pending.err = cause
+		pending.signal.Notify()
+	}
+	p.conn, p.calls, p.silentSince, p.lastError = nil, nil, 0, cause
+}
+
+// HandleFrame implements platform.Handler.
+func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
+	header, body, err := wire.ParseReply(frame)
+	if err != nil {
+		return err
+	}
+	isControl := header.Kind > wire.KindStore
+	p.mutex.Lock()
+	if conn == p.conn {
+		p.silentSince, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
+	}
+	if index := slices.IndexFunc(p.calls, func(pending *call) bool { return isControl && pending.id == header.ID }); index >= 0 {
+		pending := p.calls[index]
+		pending.header, pending.body = header, bytes.Clone(body)
+		p.calls = slices.Delete(p.calls, index, index+1)
+		pending.signal.Notify()
+	}
+	p.mutex.Unlock()
+	if isControl || p.listener == nil {
+		return nil
+	}
+	return p.listener.HandleReply(header, body)
+}
+
+// HandleClose implements platform.Handler.
+func (p *Peer) HandleClose(conn platform.Conn, cause error) {
+	p.mutex.Lock()
+	if conn == p.conn {
+		p.disconnect(cause)
+		p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
+		p.redialAt = p.runtime.Now() + platform.AddJitter(p.runtime, p.redialDelay)
+	}
+	p.mutex.Unlock()
+	if p.listener != nil {
+		p.listener.HandleDisconnect()
+	}
+}
+
+// roundTrip sends one control request and waits for its reply. It dials at once; callers pace their own retries.
+func (p *Peer) roundTrip(header wire.RequestHeader, body []byte, timeout time.Duration) (wire.ReplyHeader, []byte, error) {
+	p.mutex.Lock()
+	p.lastCallID++
+	header.ID = p.lastCallID
+	address, pending := p.address, &call{id: header.ID, signal: p.runtime.NewSignal()}
+	isSent := p.send(header, body, p.runtime.Now())
+	switch {
+	case isSent:
+		p.calls = append(p.calls, pending)
+	case p.isClosed:
+		pending.err = register.ErrClosed
+	default:
+		pending.err = errors.New("send queue is full")
+	}
+	p.mutex.Unlock()
+	if isSent {
+		p.Flush()
+		p.awaitReply(pending, timeout)
+	}
+	if pending.err == nil && pending.header.Status != wire.StatusOK {
+		pending.err = pending.header.Status.Refuse(string(pending.body))
+	}
+	if pending.err != nil {
+		return pending.header, nil, fmt.Errorf("%s: %w", address, pending.err)
+	}
+	return pending.header, pending.body, nil
+}
+
+func (p *Peer) awaitReply(pending *call, timeout time.Duration) {
+	if pending.signal.Wait(timeout) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.Index(p.calls, pending); index >= 0 {
+		p.calls = slices.Delete(p.calls, index, index+1)
+		pending.err = fmt.Errorf("%w within %v", ErrTimeout, timeout)
+	}
+}

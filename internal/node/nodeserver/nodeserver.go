@@ -1,0 +1,41 @@
+// Package nodeserver runs a node on the real clock, network and file system.
+package nodeserver
+
+import (
+	"crypto/tls"
+	"net"
+
+	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/network/transport"
+	"github.com/korimo/quoreg/internal/node"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// Server is a node with its listener.
+type Server struct {
+	Node        *node.Node
+	connections *transport.Server
+}
+
+// Start opens a node and serves it on listener, which it closes on failure. It sets the runtime, network and file
+// system of config, whose Logger is required. credentials is nil without TLS.
+func Start(listener net.Listener, credentials *security.Credentials, config node.Config) (*Server, error) {
+	config.Runtime = platform.System{}
+	config.Network = transport.Dialer{TLS: credentials.ClientConfig()}
+	config.Storage.FileSystem = vfs.OS{}
+	opened, err := node.Open(config)
+	if err != nil {
+		_ = listener.Close()
+		return nil, err
+	}
+	tlsConfig := credentials.ServerConfig(tls.RequireAndVerifyClientCert)
+	return &Server{opened, transport.Serve(listener, tlsConfig, opened, config.Logger)}, nil
+}
+
+// Shutdown answers the accepted requests, closes the connections and releases the data directory.
+func (s *Server) Shutdown() error {
+	s.Node.Drain()
+	s.connections.Close()
+	return s.Node.Close()
+}

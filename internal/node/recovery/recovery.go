@@ -1,0 +1,110 @@
+// Package recovery brings a member up to date before it counts in any quorum (R16 to R19).
+package recovery
+
+import (
+	"errors"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// DefaultGracePeriod is the default of Config.GracePeriod.
+const DefaultGracePeriod = 2 * time.Second
+
+const maxRestartIncrement = 1 << 24
+
+// ErrInterrupted reports that Run must start again, if the node still has to recover.
+var ErrInterrupted = errors.New("recovery was interrupted")
+
+// Config configures Run.
+type Config struct {
+	Replica *replica.Replica
+	Pool    *rpc.Pool
+	// GracePeriod is the time for which a quorum of trusted disks waits for a silent peer (R17).
+	GracePeriod time.Duration
+	// ForcedSources is wire.JoinRequest.Force. If set, recovery needs all of these nodes, and no trusted disk (R19).
+	ForcedSources []string
+	// IsInterrupted is polled while recovery waits for peers.
+	IsInterrupted func() bool
+}
+
+type attempt struct {
+	Config
+	start *replica.Snapshot
+	// startProgress is the pair that the disk held when the attempt began.
+	startProgress wire.Progress
+}
+
+// Run performs R16 once. It is the only writer of the replica's metadata while it runs.
+func Run(config Config) error {
+	a := &attempt{Config: config, start: config.Replica.Snapshot(), startProgress: config.Replica.GetProgress()}
+	for _, step := range []func() error{
+		a.Replica.ClaimSegments,
+		a.restoreOwnRegisters,
+		func() error { return a.survey(false) },
+		a.persistIncarnation,
+		a.Replica.EnableDrops,
+		func() error { return a.survey(true) },
+		a.Replica.Store.RemoveDamage,
+		a.markTrusted,
+		a.Replica.StartServing,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreOwnRegisters gives a node that lost its directory the founders' addresses to start from.
+func (a *attempt) restoreOwnRegisters() error {
+	return a.Replica.MergeDirectory(a.start.Metadata.Group.Registers())
+}
+
+// persistIncarnation is step 2 of R16.
+func (a *attempt) persistIncarnation() error {
+	current, runtime := a.Replica.Snapshot(), a.Pool.Runtime
+	if current.State != wire.StateRecovering {
+		return ErrInterrupted
+	}
+	incarnation := current.Metadata.Incarnation
+	if current.IsTrusted {
+		incarnation.WriterID += 1 + runtime.Random()%maxRestartIncrement
+	} else {
+		counter := max(incarnation.Counter, current.Group.View[current.Target.MemberIndex].Counter) + 1
+		// The top bit of the writer ID is clear, so that restarts cannot overflow it.
+		incarnation = register.Tag{Counter: counter, Sequence: runtime.WallClock(), WriterID: runtime.Random() >> 2 << 1}
+	}
+	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) {
+		next.Incarnation, next.IsTrusted, next.IsReplacing = incarnation, current.IsTrusted, false
+	})
+	if err != nil {
+		return err
+	}
+	member := directory.NewMemberRegister(current.Target.Group, current.Target.MemberIndex, incarnation, a.Replica.Member)
+	return a.Replica.MergeDirectory([]directory.Register{member})
+}
+
+func (a *attempt) markTrusted() error {
+	if a.Replica.Snapshot().Metadata.IsTrusted {
+		return nil
+	}
+	return a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted = true })
+}
+
+// checkRollback marks the disk untrusted if a peer has recorded a higher progress than it holds (R18). A higher
+// incarnation needs no mark, because the member register that shows it is durable.
+func (a *attempt) checkRollback(observed wire.Progress) error {
+	if !a.startProgress.Less(observed) || !a.Replica.Snapshot().Metadata.IsTrusted {
+		return nil
+	}
+	a.Replica.Logger.Warn("disk is untrusted", "evidence", "a peer has seen a later commit", "disk", a.startProgress, "peer", observed)
+	if err := a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted = false }); err != nil {
+		return err
+	}
+	return ErrInterrupted
+}

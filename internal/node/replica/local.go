@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// localRecordName is the one system record that is not a directory register. It never leaves the node.
+const localRecordName = "local"
+
+// localState is the value of the local record, as JSON.
+type localState struct {
+	// Owner identifies the origin of the segments even if the metadata is lost.
+	Owner wire.Target `json:"owner"`
+	// Observed is the highest progress that each member has reported while serving (R18).
+	Observed [quorum.MemberCount]wire.Progress `json:"observed"`
+
+	tag register.Tag
+}
+
+// loadSystemRecords restores the local state and returns the stored directory registers.
+func (r *Replica) loadSystemRecords() ([]directory.Register, error) {
+	var directoryRecords []byte
+	for record := range register.Records(r.Store.Table().AppendSystemRecords(nil)) {
+		if string(record.Name()) != localRecordName {
+			directoryRecords = append(directoryRecords, record...)
+			continue
+		}
+		if err := json.Unmarshal(record.Value(), &r.local); err != nil {
+			return nil, fmt.Errorf("parse local record: %w", err)
+		}
+		r.local.tag = record.Tag()
+	}
+	return directory.ParseRegisters(directoryRecords)
+}
+
+// updateLocal applies update and, if that changes the local state, returns the record to commit.
+func (r *Replica) updateLocal(update func(*localState)) ([]byte, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.local
+	if update(&r.local); r.local == previous {
+		return nil, nil
+	}
+	r.local.tag.Counter++
+	value, err := json.Marshal(r.local)
+	return register.AppendRecord(nil, localRecordName, r.local.tag, register.FlagSystem, value), err
+}
+
+// GetSegmentOwner returns the member whose records the segments hold, or the zero Target.
+func (r *Replica) GetSegmentOwner() wire.Target {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.local.Owner
+}
+
+// ClaimSegments durably marks the segments as this member's.
+func (r *Replica) ClaimSegments() error {
+	record, err := r.updateLocal(func(local *localState) { local.Owner = r.Snapshot().Target })
+	if record == nil || err != nil {
+		return err
+	}
+	return r.Commit(record, nil)
+}
+
+// RecordAcknowledgement makes GetProgress cover every commit so far. The node calls it before it acknowledges a store.
+func (r *Replica) RecordAcknowledgement() { r.dataSequence.Store(r.Store.CommitSequence()) }
+
+// GetProgress returns the pair that the node reports (R18). Until the first step 2 of R16, it is the pair at start.
+func (r *Replica) GetProgress() wire.Progress {
+	return wire.Progress{Incarnation: r.Snapshot().Metadata.Incarnation, CommitSequence: r.dataSequence.Load()}
+}
+
+// GetObservedProgress returns the highest progress recorded for each member.
+func (r *Replica) GetObservedProgress() [quorum.MemberCount]wire.Progress {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.local.Observed
+}
+
+// ObserveProgress records the progress of a serving member, and persists it in the background.
+func (r *Replica) ObserveProgress(memberIndex int, progress wire.Progress) {
+	record, err := r.updateLocal(func(local *localState) {
+		if local.Observed[memberIndex].Less(progress) {
+			local.Observed[memberIndex] = progress
+		}
+	})
+	if record != nil && err == nil {
+		err = r.Store.Commit(record, func(error) {}) // A failed commit puts the node in wire.StateFailed.
+	}
+	if err != nil {
+		r.Logger.Warn("progress of a peer was not persisted", "member_index", memberIndex, "error", err)
+	}
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const secretBytes = 32
+
+// Metadata is the durable identity of a data directory. It is stored as one line of JSON followed by the manifest.
+type Metadata struct {
+	NodeID directory.NodeID `json:"node_id"`
+	Secret []byte           `json:"secret"`
+
+	// Manifest is nil, and the remaining fields are zero, until the node joins a cluster.
+	Manifest    *directory.Manifest     `json:"-"`
+	Group       directory.GroupManifest `json:"group,omitzero"`
+	MemberIndex int                     `json:"member_index"`
+	// Incarnation is zero from an untrusted join until step 2 of R16.
+	Incarnation register.Tag `json:"incarnation"`
+	IsTrusted   bool         `json:"is_trusted"`
+	// IsReplacing lets the next incarnation supersede one that has another address.
+	IsReplacing bool `json:"is_replacing"`
+}
+
+func newMetadata(runtime platform.Runtime) Metadata {
+	metadata := Metadata{NodeID: directory.NodeID(max(runtime.Random(), 1))}
+	for len(metadata.Secret) < secretBytes {
+		metadata.Secret = binary.LittleEndian.AppendUint64(metadata.Secret, runtime.Random())
+	}
+	return metadata
+}
+
+func (m *Metadata) encode() ([]byte, error) {
+	encoded, err := json.Marshal(m)
+	if m.Manifest != nil {
+		encoded = append(append(encoded, '\n'), m.Manifest.Encoded...)
+	}
+	return encoded, err
+}
+
+func parseMetadata(encoded []byte) (metadata Metadata, err error) {
+	line, manifest, hasManifest := bytes.Cut(encoded, []byte{'\n'})
+	if err = json.Unmarshal(line, &metadata); err == nil && hasManifest {
+		metadata.Manifest, err = directory.ParseManifest(manifest)
+	}
+	if err != nil {
+		return metadata, fmt.Errorf("parse node metadata: %w", err)
+	}
+	return metadata, nil
+}

@@ -1,0 +1,203 @@
+// Package replica holds the durable state of one node: its records, its identity and its copy of the directory.
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
+)
+
+// Config configures a Replica.
+type Config struct {
+	Runtime platform.Runtime
+	Storage storage.Options
+	// Member is what the node advertises.
+	Member directory.Member
+	Logger *slog.Logger
+	// OnStateChange is called after each change of Snapshot.State. It must not block.
+	OnStateChange func()
+}
+
+// Replica is safe for concurrent use, except that calls of UpdateMetadata must not overlap.
+type Replica struct {
+	Config
+	Store *storage.Store
+
+	snapshot atomic.Pointer[Snapshot]
+	// dataSequence is the commit sequence at the last acknowledged store. Other commits do not advance it, so that
+	// recording each other's progress does not keep the members of an idle group writing.
+	dataSequence atomic.Uint64
+	// areDropsEnabled belongs to the commit task.
+	areDropsEnabled bool
+
+	mutex sync.Mutex
+	local localState
+}
+
+// Open replays the data directory and persists the untrusted mark if it shows evidence of damage (R18).
+func Open(config Config) (*Replica, error) {
+	store, err := storage.Open(config.Runtime, config.Storage)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{Config: config, Store: store}
+	r.snapshot.Store(&Snapshot{})
+	r.dataSequence.Store(store.CommitSequence())
+	if err := r.load(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) load() error {
+	var metadata Metadata
+	registers, err := r.loadSystemRecords()
+	if encoded := r.Store.Metadata(); err == nil && encoded != nil {
+		metadata, err = parseMetadata(encoded)
+	}
+	if err != nil {
+		return err
+	}
+	r.publish(func(next *Snapshot) {
+		next.Metadata = metadata
+		if next.derive(r.Member.Address); next.Directory != nil {
+			next.Directory = next.Directory.Merge(registers)
+		}
+	})
+	damage := r.Store.Damage()
+	if damage != nil {
+		r.Logger.Warn("disk is untrusted", "evidence", damage)
+	}
+	// A copy of a founder's empty directory must not start as trusted (R20), so it gets another node ID.
+	needsIdentity := metadata.Manifest == nil && (metadata.NodeID == 0 || damage != nil)
+	if needsIdentity {
+		err = r.UpdateMetadata(func(next *Metadata) { *next = newMetadata(r.Runtime) })
+	} else if damage != nil {
+		err = r.UpdateMetadata(func(next *Metadata) { next.IsTrusted = false })
+	}
+	if err != nil {
+		return err
+	}
+	if r.Store.Start(); needsIdentity {
+		return r.Store.RemoveDamage()
+	}
+	return nil
+}
+
+// Snapshot returns the current state.
+func (r *Replica) Snapshot() *Snapshot { return r.snapshot.Load() }
+
+// Directory implements rpc.DirectoryStore.
+func (r *Replica) Directory() *directory.Directory { return r.Snapshot().Directory }
+
+// publish replaces the snapshot with an updated copy.
+func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot) {
+	r.mutex.Lock()
+	previous = r.Snapshot()
+	next = new(*previous)
+	update(next)
+	next.derive(r.Member.Address)
+	r.snapshot.Store(next)
+	r.mutex.Unlock()
+	if next.State != previous.State {
+		r.Logger.Info("node is "+string(next.State), "group", next.Target.Group, "incarnation", next.Metadata.Incarnation.String())
+		r.OnStateChange()
+	}
+	return previous, next
+}
+
+// UpdateMetadata persists an updated copy of the metadata and then publishes it.
+func (r *Replica) UpdateMetadata(update func(next *Metadata)) error {
+	metadata := r.Snapshot().Metadata
+	update(&metadata)
+	encoded, err := metadata.encode()
+	if err == nil {
+		err = r.Store.SetMetadata(encoded)
+	}
+	if err == nil {
+		r.publish(func(next *Snapshot) { next.Metadata = metadata })
+	}
+	return err
+}
+
+// Commit makes records durable, and then calls apply, if it is not nil, on the commit task.
+func (r *Replica) Commit(records []byte, apply func()) error {
+	return platform.Await(r.Runtime, func(done func(error)) error { return r.startCommit(records, apply, done) })
+}
+
+func (r *Replica) startCommit(records []byte, apply func(), done func(error)) error {
+	return r.Store.Commit(records, func(err error) {
+		if err == nil && apply != nil {
+			apply()
+		}
+		done(err)
+	})
+}
+
+// StartDirectoryMerge signs and persists the new ones among registers, publishes them and calls done. It does not call
+// done if it returns an error.
+func (r *Replica) StartDirectoryMerge(registers []directory.Register, done func(error)) error {
+	current := r.Snapshot()
+	registers = slices.DeleteFunc(slices.Clone(registers), current.Directory.Supersedes)
+	if len(registers) == 0 {
+		done(nil)
+		return nil
+	}
+	for index := range registers {
+		registers[index].Sign(current.Metadata.Secret)
+	}
+	return r.startCommit(directory.AppendRegisters(nil, registers), func() {
+		previous, next := r.publish(func(next *Snapshot) { next.Directory = next.Directory.Merge(registers) })
+		if !next.Directory.SharesPlacements(previous.Directory) {
+			r.DropForeignShards()
+		}
+	}, done)
+}
+
+// MergeDirectory implements rpc.DirectoryStore.
+func (r *Replica) MergeDirectory(registers []directory.Register) error {
+	return platform.Await(r.Runtime, func(done func(error)) error { return r.StartDirectoryMerge(registers, done) })
+}
+
+// EnableDrops drops the shards that replay has restored, so that the rest of recovery has their space. The caller has
+// merged the directories of a recovery quorum: a damaged disk's own may lack the placement that names the group.
+func (r *Replica) EnableDrops() error {
+	return r.Commit(nil, func() {
+		r.areDropsEnabled = true
+		r.DropForeignShards()
+	})
+}
+
+// StartServing ends recovery, unless the disk is no longer trusted.
+func (r *Replica) StartServing() error {
+	return r.Commit(nil, func() {
+		r.publish(func(next *Snapshot) { next.isRecovered = true })
+		r.RecordAcknowledgement()
+	})
+}
+
+// DropForeignShards removes the records of the shards whose placement does not name the group (R11). It must run on the
+// commit task, which publishes placements, so no request that matches another placement can see the removal.
+func (r *Replica) DropForeignShards() {
+	current := r.Snapshot()
+	if !r.areDropsEnabled || current.State == wire.StateRetired {
+		return
+	}
+	for firstShard := 0; firstShard < current.Directory.Manifest.ShardCount; {
+		lastShard := current.Directory.GetLastShardOfRun(firstShard)
+		if !current.Directory.GetPlacement(firstShard).Contains(current.Target.Group) {
+			r.Store.Table().DropRange(current.Directory.GetHashRange(firstShard, lastShard))
+		}
+		firstShard = lastShard + 1
+	}
+}
+
+// CommitFromPeer makes records from a peer durable, and drops those of shards that have been moved away.
+func (r *Replica) CommitFromPeer(records []byte) error { return r.Commit(records, r.DropForeignShards) }

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Snapshot is an immutable view of a replica's durable identity and directory, and of the state that follows from them.
+type Snapshot struct {
+	Metadata Metadata
+	// Directory is nil in wire.StateUninitialized.
+	Directory *directory.Directory
+	Group     directory.Group
+	Target    wire.Target
+	Stamp     quorum.Stamp
+	State     wire.State
+	// IsTrusted reports that the disk counts toward R17: it is marked trusted, and no higher incarnation is known.
+	IsTrusted bool
+
+	isRecovered bool // R16 has finished under Metadata.Incarnation.
+}
+
+// derive computes the fields that follow from Metadata, Directory and isRecovered.
+func (s *Snapshot) derive(address string) {
+	if s.Metadata.Manifest == nil {
+		s.State = wire.StateUninitialized
+		return
+	}
+	if s.Directory == nil {
+		s.Directory = directory.New(s.Metadata.Manifest)
+		s.Target = wire.Target{Cluster: s.Metadata.Manifest.ClusterID, Group: s.Metadata.Group.ID(), MemberIndex: s.Metadata.MemberIndex}
+	}
+	s.Group = s.Directory.GetGroup(s.Target.Group)
+	s.Stamp = quorum.Stamp{Incarnation: s.Metadata.Incarnation, View: s.Group.View}
+	isSuperseded := s.Metadata.Incarnation.Less(s.Group.View[s.Target.MemberIndex])
+	s.IsTrusted = s.Metadata.IsTrusted && !isSuperseded
+	s.isRecovered = s.isRecovered && s.IsTrusted
+	switch {
+	case isSuperseded && !s.Metadata.IsReplacing && s.Group.Members[s.Target.MemberIndex].Address != address:
+		s.State = wire.StateRetired
+	case s.isRecovered:
+		s.State = wire.StateServing
+	default:
+		s.State = wire.StateRecovering
+	}
+}

@@ -1,0 +1,55 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway"
+)
+
+// NewGatewaySource reports the statistics of a gateway and of its coordinator.
+func NewGatewaySource(getGatewayStats func() gateway.Stats, getCoordinatorStats func() coordinator.Stats) Source {
+	return func(s scrape) {
+		s.addGatewayStats(getGatewayStats())
+		s.addCoordinatorStats(getCoordinatorStats())
+	}
+}
+
+func (s scrape) addGatewayStats(stats gateway.Stats) {
+	s.addGauge("gateway_connections", "Open client connections.", float64(stats.ConnectionCount))
+	s.addCounter("gateway_accepted_connections_total", "Client connections accepted.", float64(stats.AcceptedConnectionCount))
+	s.addCounter("gateway_refused_connections_total", "Connections refused at the connection limit.", float64(stats.RefusedConnectionCount))
+	s.addCounter("gateway_commands_total", "Commands received.", float64(stats.CommandCount))
+	s.addCounter("gateway_error_replies_total", "Commands answered with an error.", float64(stats.ErrorReplyCount))
+	s.addCounter("gateway_protocol_errors_total", "Connections closed for malformed or oversized input.", float64(stats.ProtocolErrorCount))
+	s.addCounter("gateway_authentication_failures_total", "Wrong passwords and failed TLS handshakes.", float64(stats.AuthenticationFailureCount))
+	s.addCounter("gateway_output_limit_disconnects_total", "Connections closed because of unread replies.", float64(stats.OutputLimitCount))
+}
+
+func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
+	s.addHistogram("coordinator_read_duration_seconds", "Latency of successful reads.", &stats.ReadLatency)
+	s.addHistogram("coordinator_write_duration_seconds", "Latency of successful writes.", &stats.WriteLatency)
+	s.addCounter("coordinator_reads_total", "Successful reads.", float64(stats.ReadCount))
+	s.addCounter("coordinator_one_round_reads_total", "Reads that finished in one round trip.", float64(stats.OneRoundReadCount))
+	s.addCounter("coordinator_write_backs_total", "Reads that had to store their result.", float64(stats.WriteBackCount))
+	s.addCounter("coordinator_writes_total", "Successful writes.", float64(stats.WriteCount))
+	s.addCounter("coordinator_errors_total", "Failed operations.", float64(stats.ErrorCount))
+	s.addCounter("coordinator_overloads_total", "Operations refused because a queue was full.", float64(stats.OverloadCount))
+	s.addCounter("coordinator_batches_total", "Query and store batches.", float64(stats.BatchCount))
+	s.addCounter("coordinator_batched_operations_total", "Operations in query and store batches.", float64(stats.BatchedOperationCount))
+	s.addCounter("coordinator_frames_total", "Query and store frames sent to nodes.", float64(stats.FrameCount))
+	s.addCounter("coordinator_hedges_total", "Overdue batches sent to further members.", float64(stats.HedgeCount))
+	s.addCounter("coordinator_queue_drops_total", "Frames dropped at a full queue or a failed connection.", float64(stats.QueueDropCount))
+}
+
+func (s scrape) addHistogram(name, help string, histogram *coordinator.LatencyHistogram) {
+	buckets := map[float64]uint64{}
+	var cumulativeCount uint64
+	for index, count := range histogram.Counts {
+		cumulativeCount += count
+		if index < len(histogram.Counts)-1 { // The last bucket is unbounded.
+			buckets[histogram.GetUpperBound(index).Seconds()] = cumulativeCount
+		}
+	}
+	s <- prometheus.MustNewConstHistogram(describeMetric(name, help, nil), cumulativeCount, histogram.SumSeconds, buckets)
+}

@@ -1,0 +1,83 @@
+// Package metrics serves the Prometheus metrics and the health checks of nodes and gateways.
+package metrics
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/korimo/quoreg/internal/network/security"
+)
+
+const (
+	readHeaderTimeout    = 10 * time.Second
+	writeTimeout         = 30 * time.Second
+	idleTimeout          = 2 * time.Minute
+	maxHeaderBytes       = 16 << 10
+	maxConcurrentScrapes = 4
+)
+
+// Config describes the process that is monitored.
+type Config struct {
+	// Source reports the metrics of the node or the gateway. It may be nil.
+	Source Source
+	// CheckReady returns the reason why the process cannot serve requests, or nil.
+	CheckReady func() error
+	// Credentials is nil without TLS.
+	Credentials *security.Credentials
+	Version     string
+	// EnablePprof adds /debug/pprof/. It is off by default because a profile costs CPU time and needs no
+	// authentication; turn it on to diagnose a slow process.
+	EnablePprof bool
+}
+
+// Serve answers /metrics, /livez and /readyz on listener until stop is called.
+func Serve(listener net.Listener, config Config, logger *slog.Logger) (stop func()) {
+	server := &http.Server{
+		Handler:           newHandler(config),
+		ReadHeaderTimeout: readHeaderTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("HTTP server failed", "error", err)
+		}
+	}()
+	return func() { _ = server.Close() }
+}
+
+func newHandler(config Config) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collector{config})
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		MaxRequestsInFlight: maxConcurrentScrapes,
+		DisableCompression:  true, // A gzip writer takes about 1 MB for a reply of about 15 kB.
+	}))
+	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
+		if err := config.CheckReady(); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	})
+	if config.EnablePprof {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	return mux
+}

@@ -1,0 +1,115 @@
+package directory
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// Assignment is the group and tag of an owner or target register.
+type Assignment struct {
+	Group GroupID
+	Tag   register.Tag
+}
+
+// Placement is the owner and the active targets of a shard. It is immutable.
+type Placement struct {
+	Owner Assignment
+	// Targets are in ascending order of tag.
+	Targets []Assignment
+	// Groups are the distinct groups that each phase needs a quorum of (R10), the owner first.
+	Groups []GroupID
+	// HighestTag also covers the targets whose groups have been removed. A new target must exceed it.
+	HighestTag register.Tag
+	// Fingerprint is a hash of Owner and Targets (R9).
+	Fingerprint uint64
+}
+
+func newPlacement(owner Assignment, targets []Assignment, highestTag register.Tag) *Placement {
+	slices.SortStableFunc(targets, func(a, b Assignment) int { return a.Tag.Compare(b.Tag) })
+	placement := &Placement{Owner: owner, Targets: targets, HighestTag: highestTag}
+	var encoded []byte
+	for _, assignment := range append([]Assignment{owner}, targets...) {
+		encoded = register.AppendTag(binary.LittleEndian.AppendUint64(encoded, uint64(assignment.Group)), assignment.Tag)
+		if !placement.Contains(assignment.Group) {
+			placement.Groups = append(placement.Groups, assignment.Group)
+		}
+	}
+	placement.Fingerprint = xxhash.Sum64(encoded)
+	return placement
+}
+
+// Contains reports whether group is the owner or an active target.
+func (p *Placement) Contains(group GroupID) bool { return slices.Contains(p.Groups, group) }
+
+// GetShard returns the shard of a name hash.
+func (d *Directory) GetShard(hash uint64) int {
+	shard, _ := bits.Mul64(hash, uint64(len(d.fingerprints)))
+	return int(shard)
+}
+
+// GetHashRange returns the name hashes of the shards from firstShard to lastShard inclusive.
+func (d *Directory) GetHashRange(firstShard, lastShard int) register.HashRange {
+	shardCount := uint64(d.Manifest.ShardCount)
+	getFirstHash := func(shard int) uint64 {
+		quotient, _ := bits.Div64(uint64(shard), shardCount-1, shardCount)
+		return quotient
+	}
+	hashes := register.HashRange{First: getFirstHash(firstShard), Last: math.MaxUint64}
+	if lastShard+1 < d.Manifest.ShardCount {
+		hashes.Last = getFirstHash(lastShard+1) - 1
+	}
+	return hashes
+}
+
+// GetPlacement returns the placement of shard.
+func (d *Directory) GetPlacement(shard int) *Placement { return d.placements[shard] }
+
+// GetFingerprint returns the placement fingerprint of the shard of a name hash.
+func (d *Directory) GetFingerprint(hash uint64) uint64 { return d.fingerprints[d.GetShard(hash)] }
+
+// HasFingerprint reports whether every shard that overlaps hashes has this placement fingerprint.
+func (d *Directory) HasFingerprint(hashes register.HashRange, fingerprint uint64) bool {
+	return !slices.ContainsFunc(d.fingerprints[d.GetShard(hashes.First):d.GetShard(hashes.Last)+1],
+		func(other uint64) bool { return other != fingerprint })
+}
+
+// GetLastShardOfRun returns the end of the run of consecutive shards that have the fingerprint of firstShard.
+func (d *Directory) GetLastShardOfRun(firstShard int) int {
+	lastShard := firstShard
+	for lastShard+1 < len(d.fingerprints) && d.fingerprints[lastShard+1] == d.fingerprints[firstShard] {
+		lastShard++
+	}
+	return lastShard
+}
+
+func (d *Directory) computePlacement(shard int) *Placement {
+	owner := d.GetRegister(Key{Kind: KindOwner, Index: shard})
+	highestTag := owner.Tag
+	var targets []Assignment
+	bucket := d.buckets[d.getBucketIndex(owner.Key)]
+	start, _ := slices.BinarySearchFunc(bucket, Key{Kind: KindTarget, Index: shard}, compareKey)
+	for _, target := range bucket[start:] {
+		if target.Key.Index != shard {
+			break
+		}
+		if highestTag.Less(target.Tag) {
+			highestTag = target.Tag
+		}
+		if d.GetGroupState(target.Key.Group) != GroupRemoved {
+			targets = append(targets, Assignment{Group: target.Key.Group, Tag: target.Tag})
+		}
+	}
+	ownerGroup := GroupID(binary.LittleEndian.Uint64([]byte(owner.value)))
+	return newPlacement(Assignment{Group: ownerGroup, Tag: owner.Tag}, targets, highestTag)
+}
+
+// SharesPlacements reports whether d was derived from earlier without a change to any owner or target.
+func (d *Directory) SharesPlacements(earlier *Directory) bool {
+	return &d.fingerprints[0] == &earlier.fingerprints[0]
+}

@@ -1,0 +1,159 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// Empty is a message without fields.
+type Empty struct{}
+
+// State is the lifecycle state of a node.
+type State string
+
+// States of a node. No node reports StateUnreachable about itself.
+const (
+	StateUninitialized State = "uninitialized"
+	StateRecovering    State = "recovering"
+	StateServing       State = "serving"
+	StateRetired       State = "retired"
+	StateFailed        State = "failed"
+	StateUnreachable   State = "unreachable"
+)
+
+// NodeStatus is the reply of GetStatus.
+type NodeStatus struct {
+	directory.Member
+	Target
+	NodeID  directory.NodeID `json:"node_id"`
+	State   State            `json:"state"`
+	Version string           `json:"version"`
+	// StartID is random for each start of the process.
+	StartID uint64 `json:"start_id,string"`
+	// Failure is the storage error of a node in StateFailed.
+	Failure     string       `json:"failure,omitempty"`
+	IsTrusted   bool         `json:"is_trusted"`
+	Incarnation register.Tag `json:"incarnation"`
+	// HasData reports that the disk has belonged to a group, even if the node has lost its identity.
+	HasData       bool                    `json:"has_data"`
+	GroupManifest directory.GroupManifest `json:"group_manifest,omitzero"`
+	// Secret is the cluster secret, or a random candidate if the node is uninitialized. Only platform.RoleAdmin gets it.
+	Secret []byte `json:"secret,omitempty"`
+	// ServingMemberCount is the number of members of the group, this one included, that served at their last heartbeat.
+	ServingMemberCount int `json:"serving_member_count"`
+
+	IsNearLimit          bool          `json:"is_near_limit"`
+	RecordCount          int64         `json:"record_count"`
+	TombstoneCount       int64         `json:"tombstone_count"`
+	MemoryBytes          int64         `json:"memory_bytes"`
+	DiskBytes            int64         `json:"disk_bytes"`
+	FreeMemoryBytes      int64         `json:"free_memory_bytes"`
+	FreeDiskBytes        int64         `json:"free_disk_bytes"`
+	SyncP99              time.Duration `json:"sync_p99_ns"`
+	SyncTotal            time.Duration `json:"sync_total_ns"`
+	CommitCount          uint64        `json:"commit_count"`
+	CommittedRecordCount uint64        `json:"committed_record_count"`
+	QueryFrameCount      uint64        `json:"query_frame_count"`
+	QueryCount           uint64        `json:"query_count"`
+	StoreFrameCount      uint64        `json:"store_frame_count"`
+	StoreCount           uint64        `json:"store_count"`
+	RefusalCount         uint64        `json:"refusal_count"`
+	QueueDropCount       uint64        `json:"queue_drop_count"`
+	RepairedRecordCount  uint64        `json:"repaired_record_count"`
+}
+
+// ExchangeReply is the reply of ExchangeDirectory.
+type ExchangeReply struct {
+	// StartID is random per start of the process, and never zero.
+	StartID uint64 `json:"start_id"`
+	State   State  `json:"state"`
+}
+
+// JoinRequest is the request of Join. Repeating it has no effect.
+type JoinRequest struct {
+	Group       directory.GroupManifest `json:"group"`
+	MemberIndex int                     `json:"member_index"`
+	Secret      []byte                  `json:"secret"`
+	// StartID, unless zero, makes an uninitialized node refuse the request if its NodeStatus.StartID differs.
+	StartID uint64 `json:"start_id,omitempty"`
+	// Replace lets an uninitialized or retired node supersede a member that has another address.
+	Replace bool `json:"replace,omitempty"`
+	// Force makes a node that does not serve merge the disks at these addresses and then trust its own (R19). The first
+	// five are the nodes of the members by index. Any others are retired nodes of the group. It implies Replace.
+	Force []string `json:"force,omitempty"`
+}
+
+// Progress is the pair that R18 compares to detect a disk that was rolled back.
+type Progress struct {
+	Incarnation    register.Tag `json:"incarnation,omitzero"`
+	CommitSequence uint64       `json:"commit_sequence,omitzero"`
+}
+
+// Less reports whether p precedes other.
+func (p Progress) Less(other Progress) bool {
+	return cmp.Or(p.Incarnation.Compare(other.Incarnation), cmp.Compare(p.CommitSequence, other.CommitSequence)) < 0
+}
+
+// ProbeRequest is the request of Probe.
+type ProbeRequest struct {
+	MemberIndex int `json:"member_index"`
+	// Progress is zero unless the caller serves.
+	Progress    Progress `json:"progress,omitzero"`
+	TableDigest uint64   `json:"table_digest,omitzero"`
+}
+
+// ProbeReply is the reply of Probe.
+type ProbeReply struct {
+	ExchangeReply
+	IsTrusted bool     `json:"is_trusted"`
+	Progress  Progress `json:"progress"`
+	// Observed is the highest Progress recorded for each member. Only a caller that does not serve gets it.
+	Observed        [quorum.MemberCount]Progress `json:"observed,omitzero"`
+	DirectoryDigest uint64                       `json:"directory_digest"`
+	TableDigest     uint64                       `json:"table_digest"`
+}
+
+// TransferRequest is the request of Transfer.
+type TransferRequest struct {
+	Hashes register.HashRange `json:"hashes"`
+	// Fingerprint is the placement that every shard in Hashes must have (R9), unless IsReplication is set.
+	Fingerprint uint64 `json:"fingerprint,omitempty"`
+	// IsReplication marks recovery and repair, which a node answers in any state. It needs platform.RoleNode.
+	IsReplication bool   `json:"is_replication,omitempty"`
+	Prefix        []byte `json:"prefix,omitempty"`
+	OmitValues    bool   `json:"omit_values,omitempty"`
+	// MaxBytes lowers the node's limit on the size of the records that one chunk examines.
+	MaxBytes int `json:"max_bytes,omitempty"`
+}
+
+// TransferReply is the reply of Transfer.
+type TransferReply struct {
+	// LastHash ends the range that the chunk covers completely.
+	LastHash uint64 `json:"last_hash"`
+	// IsBusy reports that the sender has client traffic, to which a stream should yield.
+	IsBusy bool `json:"is_busy,omitempty"`
+}
+
+// MoveRequest is the request of Move.
+type MoveRequest struct {
+	Hashes register.HashRange `json:"hashes"`
+	// Fingerprint is the placement that every shard in Hashes must have when the chunk commits (R9).
+	Fingerprint uint64 `json:"fingerprint"`
+	// UsesReserve lets a move that cannot be canceled fill the space between the soft and the hard limit.
+	UsesReserve bool `json:"uses_reserve,omitempty"`
+}
+
+// HotNames is the reply of GetHotNames, in descending order of rate.
+type HotNames struct {
+	Names []HotName `json:"names"`
+}
+
+// HotName is the estimated rate of the operations on one name whose queries reached one node.
+type HotName struct {
+	Name          []byte  `json:"name"`
+	RatePerSecond float64 `json:"rate_per_second"`
+}

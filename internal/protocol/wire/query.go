@@ -1,0 +1,129 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	// MaxBatchEntries bounds the entries of a query.
+	MaxBatchEntries = 4096
+	// MaxInlineValueBytes bounds one value in a frame without FlagBulk, so that small values never wait behind it.
+	MaxInlineValueBytes = 32 << 10
+	// MaxReplyValueBytes bounds the sum of the values in one query reply.
+	MaxReplyValueBytes = 2 << 20
+
+	queryHeaderBytes  = 12
+	answerHeaderBytes = register.TagBytes + 4
+	needsValueBit     = 1 << 15
+)
+
+// Query is one entry of a query request:
+//
+//	placement fingerprint (8) | operation count (2) | name length, with NeedsValue in the top bit (2) | name
+type Query []byte
+
+// AppendQuery appends one Query to body.
+func AppendQuery(body []byte, name string, fingerprint uint64, operationCount int, needsValue bool) []byte {
+	lengthField := uint32(len(name))
+	if needsValue {
+		lengthField |= needsValueBit
+	}
+	body = binary.LittleEndian.AppendUint64(body, fingerprint)
+	body = binary.LittleEndian.AppendUint32(body, uint32(min(operationCount, math.MaxUint16))|lengthField<<16)
+	return append(body, name...)
+}
+
+// Fingerprint returns the coordinator's placement of the name's shard (R9).
+func (q Query) Fingerprint() uint64 { return binary.LittleEndian.Uint64(q) }
+
+// OperationCount returns the number of operations that share the entry (R7).
+func (q Query) OperationCount() int { return int(binary.LittleEndian.Uint16(q[8:])) }
+
+// NeedsValue reports whether a request with FlagValues asks for this value.
+func (q Query) NeedsValue() bool { return binary.LittleEndian.Uint16(q[10:])&needsValueBit != 0 }
+
+// Name returns the name. It aliases q.
+func (q Query) Name() []byte { return q[queryHeaderBytes:] }
+
+// CutQuery splits body after its first Query.
+func CutQuery(body []byte) (query Query, remaining []byte, isValid bool) {
+	if len(body) < queryHeaderBytes {
+		return nil, nil, false
+	}
+	size := queryHeaderBytes + int(binary.LittleEndian.Uint16(body[10:])&^needsValueBit)
+	if size > len(body) || size > queryHeaderBytes+register.MaxNameBytes {
+		return nil, nil, false
+	}
+	return body[:size], body[size:], true
+}
+
+// AnswerFlags qualify an Answer.
+type AnswerFlags uint8
+
+const (
+	// AnswerExists is clear for a tombstone and for a name that was never written.
+	AnswerExists AnswerFlags = 1 << iota
+	// AnswerHasValue reports that the value follows the header.
+	AnswerHasValue
+	// AnswerTooLarge reports that a requested value exceeded the limits of this reply.
+	AnswerTooLarge
+	// AnswerMismatch reports that the placements differ, so the answer does not count (R9).
+	AnswerMismatch
+)
+
+// Answer is the entry of a query reply for the Query with the same index:
+//
+//	tag (24) | value length (3) | flags (1) | value, if AnswerHasValue
+type Answer []byte
+
+// AppendAnswer appends one Answer to body.
+func AppendAnswer(body []byte, tag register.Tag, flags AnswerFlags, value []byte) []byte {
+	body = binary.LittleEndian.AppendUint32(register.AppendTag(body, tag), uint32(len(value))|uint32(flags)<<24)
+	if flags&AnswerHasValue != 0 {
+		body = append(body, value...)
+	}
+	return body
+}
+
+// Tag returns the durable tag of the register.
+func (a Answer) Tag() register.Tag { return register.DecodeTag(a) }
+
+// Has reports whether one of flags is set.
+func (a Answer) Has(flags AnswerFlags) bool { return AnswerFlags(a[answerHeaderBytes-1])&flags != 0 }
+
+// ValueLength returns the length of the register's value, whether or not the answer carries it.
+func (a Answer) ValueLength() int {
+	return int(binary.LittleEndian.Uint32(a[register.TagBytes:]) & (1<<24 - 1))
+}
+
+// Value returns the value, which is empty without AnswerHasValue. It aliases a.
+func (a Answer) Value() []byte { return a[answerHeaderBytes:] }
+
+func getAnswerSize(body Answer) int {
+	if body.Has(AnswerHasValue) {
+		return answerHeaderBytes + body.ValueLength()
+	}
+	return answerHeaderBytes
+}
+
+// CutAnswer splits a body that ValidateAnswers accepts after its first Answer.
+func CutAnswer(body []byte) (answer Answer, remaining []byte) {
+	size := getAnswerSize(body)
+	return body[:size], body[size:]
+}
+
+// ValidateAnswers checks that body consists of exactly entryCount answers.
+func ValidateAnswers(body []byte, entryCount int) error {
+	offset, answerCount := 0, 0
+	for ; offset+answerHeaderBytes <= len(body); answerCount++ {
+		offset += getAnswerSize(body[offset:])
+	}
+	if offset != len(body) || answerCount != entryCount {
+		return fmt.Errorf("%w: query reply of %d bytes does not consist of %d answers", ErrMalformed, len(body), entryCount)
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package table
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	cellAlignmentBytes = 16
+	// maxSharedCellBytes is the size of the largest cell that shares a page with others.
+	maxSharedCellBytes = hugePageBytes / 8
+	// maxPrefetchBytes is the part of a cell that is prefetched. Hardware prefetches the remainder during a copy.
+	maxPrefetchBytes = 256
+)
+
+// computeCellBytes returns the size class of a record: its length rounded up to 16 bytes or by at most 1/8.
+func computeCellBytes(recordBytes int) int {
+	step := max(cellAlignmentBytes, 1<<bits.Len(uint(recordBytes-1))/16)
+	return (recordBytes + step - 1) &^ (step - 1)
+}
+
+// fitsCell reports whether a record overwrites a cell in place. It accepts some waste, so that a value whose length
+// varies around the boundary of a size class stays where it is.
+func fitsCell(recordBytes, cellBytes int) bool {
+	return recordBytes <= cellBytes && 4*(recordBytes+cellAlignmentBytes) > 3*cellBytes
+}
+
+// page is an array of cells of one size class.
+type page struct {
+	content   []byte
+	cellBytes int
+}
+
+// sizeClass holds its records in its first cellCount cells, with no gap, so memory cannot fragment.
+type sizeClass struct {
+	cellCount    int
+	cellsPerPage int
+	pageNumbers  []uint32
+}
+
+// arena stores the records. The first page of a size class grows on the Go heap, which keeps a small table small.
+// Its other pages are huge pages outside the heap, which need few TLB entries and no garbage collector headroom.
+type arena struct {
+	pages           []page
+	freePageNumbers []uint32
+	classes         map[int]*sizeClass
+	mappings        map[uint32]*hugePage
+	occupiedBytes   int64
+
+	// spare is a huge page that reserveHugePage mapped without the lock. needsSpare is set once a huge page is in use.
+	spare      atomic.Pointer[hugePage]
+	needsSpare atomic.Bool
+}
+
+func (a *arena) getCell(location *slot) []byte {
+	owner := &a.pages[location.pageNumber-1]
+	start := int(location.cellIndex) * owner.cellBytes
+	return owner.content[start : start+owner.cellBytes]
+}
+
+// prefetchCell is getCell that also starts loading the cell into the cache.
+func (a *arena) prefetchCell(location *slot) []byte {
+	cell := a.getCell(location)
+	prefetch(unsafe.Pointer(unsafe.SliceData(cell)), min(len(cell), maxPrefetchBytes))
+	return cell
+}
+
+func (a *arena) getRecord(location *slot) register.Record {
+	return register.FirstRecord(a.getCell(location))
+}
+
+// allocateCell sets the location of a slot to a new cell for recordBytes. It invalidates all records and cells.
+func (a *arena) allocateCell(location *slot, recordBytes int) {
+	cellBytes := computeCellBytes(recordBytes)
+	class := a.classes[cellBytes]
+	if class == nil {
+		class = a.addClass(cellBytes)
+	}
+	cellIndex := class.cellCount % class.cellsPerPage
+	if cellIndex == 0 {
+		class.pageNumbers = append(class.pageNumbers, a.addPage(cellBytes))
+	}
+	class.cellCount++
+	a.occupiedBytes += int64(cellBytes)
+	location.pageNumber, location.cellIndex = class.pageNumbers[len(class.pageNumbers)-1], uint16(cellIndex)
+
+	last := &a.pages[location.pageNumber-1]
+	if (cellIndex+1)*cellBytes <= len(last.content) {
+		return
+	}
+	previous := last.content
+	if class.cellsPerPage == 1 || class.cellCount*cellBytes <= hugePageBytes/2 {
+		last.content = make([]byte, max(cellBytes, 2*len(previous)))
+	} else {
+		a.mappings[location.pageNumber] = a.takeHugePage()
+		last.content = a.mappings[location.pageNumber].content
+	}
+	copy(last.content, previous)
+}
+
+func (a *arena) addClass(cellBytes int) *sizeClass {
+	if a.classes == nil {
+		a.classes, a.mappings = map[int]*sizeClass{}, map[uint32]*hugePage{}
+	}
+	class := &sizeClass{cellsPerPage: 1}
+	if cellBytes <= maxSharedCellBytes {
+		class.cellsPerPage = hugePageBytes / cellBytes
+	}
+	a.classes[cellBytes] = class
+	return class
+}
+
+// addPage returns the number of a page without content.
+func (a *arena) addPage(cellBytes int) (pageNumber uint32) {
+	if last := len(a.freePageNumbers) - 1; last >= 0 {
+		pageNumber, a.freePageNumbers = a.freePageNumbers[last], a.freePageNumbers[:last]
+		a.pages[pageNumber-1].cellBytes = cellBytes
+		return pageNumber
+	}
+	a.pages = append(a.pages, page{cellBytes: cellBytes})
+	return uint32(len(a.pages))
+}
+
+// locateLastCell returns the location of the last occupied cell in the size class of location.
+func (a *arena) locateLastCell(location *slot) slot {
+	class := a.classes[a.pages[location.pageNumber-1].cellBytes]
+	return slot{
+		pageNumber: class.pageNumbers[len(class.pageNumbers)-1],
+		cellIndex:  uint16((class.cellCount - 1) % class.cellsPerPage),
+	}
+}
+
+// releaseLastCell frees the cell that locateLastCell returned, and its page if that becomes empty.
+func (a *arena) releaseLastCell(location *slot) {
+	last := &a.pages[location.pageNumber-1]
+	class := a.classes[last.cellBytes]
+	class.cellCount--
+	a.occupiedBytes -= int64(last.cellBytes)
+	if location.cellIndex > 0 {
+		return
+	}
+	last.content, class.pageNumbers = nil, class.pageNumbers[:len(class.pageNumbers)-1]
+	a.freePageNumbers = append(a.freePageNumbers, location.pageNumber)
+	if mapping := a.mappings[location.pageNumber]; mapping != nil && !a.spare.CompareAndSwap(nil, mapping) {
+		mapping.unmap()
+	}
+	delete(a.mappings, location.pageNumber)
+}
+
+func (a *arena) takeHugePage() *hugePage {
+	a.needsSpare.Store(true)
+	if spare := a.spare.Swap(nil); spare != nil {
+		return spare
+	}
+	return mapHugePage()
+}
+
+// reserveHugePage maps the next huge page in advance. The caller does not hold the lock, so readers do not wait for
+// the page faults.
+func (a *arena) reserveHugePage() {
+	if a.needsSpare.Load() && a.spare.Load() == nil {
+		a.spare.Store(mapHugePage())
+	}
+}

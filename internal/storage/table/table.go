@@ -1,0 +1,198 @@
+// Package table holds the registers of one node in memory.
+//
+// The table has no Go pointer per record. Each of PartitionCount hash ranges has its own open-addressing index, so a
+// resize, a range visit and a range drop touch one small array at a time. An index slot holds the name hash and the
+// location of the record in an arena of size classes.
+package table
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// PartitionCount is the number of equal hash ranges that the user namespace is divided into.
+const PartitionCount = 1 << (64 - partitionShift)
+
+const (
+	partitionShift = 52
+	// systemPartitionIndex holds the records with register.FlagSystem, whatever their hash.
+	systemPartitionIndex = PartitionCount
+	// Partitions are allocated in groups on first use, so a nearly empty table is small.
+	partitionsPerGroup = 16
+)
+
+// Key is a name with its register.HashName.
+type Key struct {
+	Hash uint64
+	Name []byte
+}
+
+// Stats describes the content of a Table.
+type Stats struct {
+	// RecordCount counts the user names that exist, and TombstoneCount the deleted ones.
+	RecordCount, TombstoneCount int64
+	// RecordBytes is the encoded size of all records, system records included.
+	RecordBytes int64
+	// MemoryBytes is the size of the indexes and of the occupied arena cells.
+	MemoryBytes int64
+}
+
+// Table maps each name to its record with the highest tag. A method that returns or visits records requires the caller
+// to hold RLock unless it says otherwise, and the records are valid until RUnlock.
+type Table struct {
+	mutex  sync.RWMutex
+	digest uint64
+	stats  Stats
+	arena  arena
+	groups [PartitionCount/partitionsPerGroup + 1][]partition
+}
+
+// emptyGroup stands in for every unallocated group. It is never modified.
+var emptyGroup [partitionsPerGroup]partition
+
+// New returns an empty table.
+func New() *Table {
+	t := &Table{}
+	for index := range t.groups {
+		t.groups[index] = emptyGroup[:]
+	}
+	return t
+}
+
+// RLock locks the table for reading. It is not reentrant.
+func (t *Table) RLock() { t.mutex.RLock() }
+
+// RUnlock releases RLock.
+func (t *Table) RUnlock() { t.mutex.RUnlock() }
+
+// Find returns the user record of key, or nil if the name was never written.
+func (t *Table) Find(key Key) register.Record {
+	_, record := t.getPartition(key.Hash>>partitionShift).find(key, &t.arena)
+	return record
+}
+
+// PartitionDigest returns an order-independent checksum of the name hashes and tags in one partition, or 0 if it is
+// empty. The caller holds RLock.
+func (t *Table) PartitionDigest(index int) uint64 { return t.getPartition(uint64(index)).digest }
+
+// Digest returns the sum of all partition digests. The caller holds RLock.
+func (t *Table) Digest() uint64 { return t.digest }
+
+// Stats returns the current totals. It takes the lock.
+func (t *Table) Stats() Stats {
+	t.RLock()
+	defer t.RUnlock()
+	stats := t.stats
+	stats.MemoryBytes += t.arena.occupiedBytes
+	return stats
+}
+
+// AppendSystemRecords appends every record with register.FlagSystem to buffer. It takes the lock.
+func (t *Table) AppendSystemRecords(buffer []byte) []byte {
+	t.RLock()
+	defer t.RUnlock()
+	for occupied := range t.getPartition(systemPartitionIndex).occupiedSlots {
+		buffer = append(buffer, t.arena.getRecord(occupied)...)
+	}
+	return buffer
+}
+
+// VisitChanges calls visit, until it returns false, for each of the concatenated records whose tag is above that of
+// the stored record, which is nil for a new name. It takes the lock.
+func (t *Table) VisitChanges(records []byte, visit func(stored, record register.Record) bool) {
+	t.RLock()
+	defer t.RUnlock()
+	for record := range register.Records(records) {
+		key := makeKey(record)
+		_, stored := t.getPartition(selectPartition(record, key.Hash)).find(key, &t.arena)
+		if (stored == nil || stored.Tag().Less(record.Tag())) && !visit(stored, record) {
+			return
+		}
+	}
+}
+
+func makeKey(record register.Record) Key { return Key{register.HashName(record.Name()), record.Name()} }
+
+func selectPartition(record register.Record, hash uint64) (partitionIndex uint64) {
+	if record.IsSystem() {
+		return systemPartitionIndex
+	}
+	return hash >> partitionShift
+}
+
+func (t *Table) getPartition(index uint64) *partition {
+	return &t.groups[index/partitionsPerGroup][index%partitionsPerGroup]
+}
+
+func (t *Table) hasGroup(partitionIndex uint64) bool {
+	return &t.groups[partitionIndex/partitionsPerGroup][0] != &emptyGroup[0]
+}
+
+// mergeRecord stores record if its tag is above the stored one. The caller holds the write lock.
+func (t *Table) mergeRecord(record register.Record, hash uint64, generation Generation) {
+	partitionIndex := selectPartition(record, hash)
+	if !t.hasGroup(partitionIndex) {
+		t.groups[partitionIndex/partitionsPerGroup] = make([]partition, partitionsPerGroup)
+	}
+	owner := t.getPartition(partitionIndex)
+	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
+	switch {
+	case found == nil:
+		if owner.recordCount == 0 {
+			owner.oldestGeneration = generation
+		}
+		t.stats.MemoryBytes += owner.resizeFor(owner.recordCount + 1)
+		found = owner.insert(hash)
+		t.arena.allocateCell(found, len(record))
+	case !stored.Tag().Less(record.Tag()):
+		return
+	default:
+		t.countRecord(owner, hash, stored, -1)
+		if len(stored) != len(record) && !fitsCell(len(record), len(t.arena.getCell(found))) {
+			t.freeCell(found)
+			t.arena.allocateCell(found, len(record))
+		}
+	}
+	found.generation = generation
+	copy(t.arena.getCell(found), record)
+	t.countRecord(owner, hash, record, 1)
+}
+
+// freeCell releases the cell of a slot by moving the last record of its size class into it. The slot keeps its stale
+// location until the caller reassigns or removes it.
+func (t *Table) freeCell(freed *slot) {
+	last := t.arena.locateLastCell(freed)
+	if !freed.hasLocationOf(&last) {
+		moved := t.arena.getRecord(&last)
+		hash := register.HashName(moved.Name())
+		movedSlot := t.getPartition(selectPartition(moved, hash)).findByLocation(hash, &last)
+		copy(t.arena.getCell(freed), moved)
+		movedSlot.pageNumber, movedSlot.cellIndex = freed.pageNumber, freed.cellIndex
+	}
+	t.arena.releaseLastCell(&last)
+}
+
+// countRecord adds a record to the totals and digests (sign 1) or subtracts it (sign -1).
+func (t *Table) countRecord(owner *partition, hash uint64, record register.Record, sign int64) {
+	t.stats.RecordBytes += sign * int64(len(record))
+	switch {
+	case record.IsSystem():
+		return
+	case record.IsTombstone():
+		t.stats.TombstoneCount += sign
+	default:
+		t.stats.RecordCount += sign
+	}
+	tag := record.Tag()
+	digest := uint64(sign) * mixBits(mixBits(mixBits(hash^tag.Counter)^tag.Sequence)^tag.WriterID)
+	owner.digest += digest
+	t.digest += digest
+}
+
+// mixBits is the folded multiplication of wyhash. Nodes compare digests, so it is part of the protocol.
+func mixBits(value uint64) uint64 {
+	high, low := bits.Mul64(value^0xa0761d6478bd642f, value^0xe7037ed1a0b428db)
+	return high ^ low
+}

@@ -1,0 +1,137 @@
+package loadgen
+
+import (
+	"fmt"
+	"math/bits"
+	"strings"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	nameDigitCount = 8
+	// Drivers write in blocks of adjacent records, which share cache lines in the generator. The blocks are permuted
+	// by a prime stride, so that the most frequently read records are not all written at once.
+	writeBlockSize   = 8
+	writeBlockStride = 2_654_435_761
+)
+
+// A recordClass is a set of records whose latency is reported separately.
+type recordClass uint8
+
+const (
+	classOrdinary recordClass = iota
+	classHot
+	classLarge
+	classAffected
+	classAll
+	classCount
+)
+
+var classNames = [classAll]string{"ordinary", "hot", "large", "affected"}
+
+// recordSet describes the records of one generator without a pointer per record. The drivers come first, in
+// descending order of read frequency, and then the hot records.
+type recordSet struct {
+	dataset        Dataset
+	driverCount    int
+	totalCount     int
+	names          string // concatenated, nameBytes each
+	nameBytes      int
+	classes        []recordClass // nil if all records are ordinary
+	maxSizeIndexes map[uint32]bool
+	popularity     *zipfSampler
+}
+
+func newRecordSet(dataset Dataset) *recordSet {
+	firstNumber := dataset.RecordCount * dataset.GeneratorIndex / dataset.GeneratorCount
+	driverCount := dataset.RecordCount*(dataset.GeneratorIndex+1)/dataset.GeneratorCount - firstNumber
+	records := &recordSet{
+		dataset: dataset, driverCount: driverCount, totalCount: driverCount + dataset.HotRecordCount,
+		nameBytes: len(dataset.NamePrefix) + nameDigitCount, maxSizeIndexes: map[uint32]bool{},
+		popularity: newZipfSampler(driverCount, dataset.ZipfExponent),
+	}
+	var names strings.Builder
+	names.Grow(records.totalCount * records.nameBytes)
+	for index := range records.totalCount {
+		number := firstNumber + index
+		if index >= driverCount {
+			number = dataset.RecordCount + dataset.GeneratorIndex*dataset.HotRecordCount + index - driverCount
+			records.setClass(index, classHot)
+		}
+		fmt.Fprintf(&names, "%s%0*d", dataset.NamePrefix, nameDigitCount, number)
+	}
+	records.names = names.String()
+	for _, index := range records.spreadIndexes(int(dataset.LargeValueShare * float64(driverCount))) {
+		records.setClass(index, classLarge)
+	}
+	for _, index := range records.spreadIndexes(dataset.MaxSizeRecordCount) {
+		records.setClass(index, classLarge)
+		records.maxSizeIndexes[uint32(index)] = true
+	}
+	return records
+}
+
+// spreadIndexes returns count evenly spaced drivers.
+func (r *recordSet) spreadIndexes(count int) []int {
+	indexes := make([]int, count)
+	for position := range indexes {
+		indexes[position] = (2*position + 1) * r.driverCount / (2 * count)
+	}
+	return indexes
+}
+
+func (r *recordSet) setClass(index int, class recordClass) {
+	if r.classes == nil {
+		r.classes = make([]recordClass, r.totalCount)
+	}
+	r.classes[index] = class
+}
+
+func (r *recordSet) getClass(index uint32) recordClass {
+	if r.classes == nil {
+		return classOrdinary
+	}
+	return r.classes[index]
+}
+
+func (r *recordSet) getName(index uint32) string {
+	return r.names[int(index)*r.nameBytes:][:r.nameBytes]
+}
+
+func (r *recordSet) getValueBytes(index uint32) int {
+	switch {
+	case r.getClass(index) != classLarge:
+		return r.dataset.ValueBytes
+	case r.maxSizeIndexes[index]:
+		return register.MaxValueBytes
+	}
+	return r.dataset.LargeValueBytes
+}
+
+// countFittingValues returns how many values of the mean size fit in maxBytes, and at least 1.
+func (r *recordSet) countFittingValues(maxBytes int) int {
+	meanBytes := r.dataset.ValueBytes + int(r.dataset.LargeValueShare*float64(r.dataset.LargeValueBytes)) +
+		r.dataset.MaxSizeRecordCount*register.MaxValueBytes/r.driverCount
+	return max(1, maxBytes/meanBytes)
+}
+
+// getIndexInWriteOrder is a permutation of the drivers. It maps a hot record to itself.
+func (r *recordSet) getIndexInWriteOrder(position int) uint32 {
+	block, blockCount := uint64(position)/writeBlockSize, uint64(r.driverCount)/writeBlockSize
+	if block >= blockCount {
+		return uint32(position)
+	}
+	return uint32(block*writeBlockStride%blockCount*writeBlockSize + uint64(position)%writeBlockSize)
+}
+
+// partitionWriteOrder returns the drivers in each of partitionCount equal ranges of name hashes, in write order.
+func (r *recordSet) partitionWriteOrder(partitionCount int) [][]uint32 {
+	partitions := make([][]uint32, partitionCount)
+	for position := range r.driverCount {
+		index := r.getIndexInWriteOrder(position)
+		partition, _ := bits.Mul64(register.HashNameString(r.getName(index)), uint64(partitionCount))
+		partitions[partition] = append(partitions[partition], index)
+	}
+	return partitions
+}

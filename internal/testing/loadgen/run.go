@@ -1,0 +1,205 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+)
+
+const (
+	// laneRequestRate is the requests per second above which traffic is divided among lanes, to limit lock contention.
+	laneRequestRate     = 50_000
+	maxBatchBytes       = 8 << 20
+	concurrentOpenCount = 32
+)
+
+// Run is traffic in progress. One goroutine at a time may call its methods.
+type Run struct {
+	load       Load
+	store      target.Target
+	records    *recordSet
+	origin     time.Duration // the start of the measurement on readClock
+	timeline   timeline
+	lanes      []*lane
+	tasks      sync.WaitGroup
+	firstError atomic.Pointer[string]
+	isFinished chan struct{}
+	result     report.Report
+
+	readCompletions, writeCompletions completionTimes
+}
+
+// Start opens the sessions and starts the traffic. The end of ctx stops it.
+func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (*Run, error) {
+	if err := load.Validate(); err != nil {
+		return nil, err
+	}
+	run := &Run{load: load, store: store, records: g.records, isFinished: make(chan struct{})}
+	run.timeline.endTime.Store(int64(cmp.Or(load.Duration, maxDuration)))
+	run.timeline.phases.Store(&load.Phases)
+	dataset := g.records.dataset
+	writeShare := 1 / (1 + load.ReadsPerWrite) / float64(dataset.GeneratorCount)
+	run.addWriteLanes(writeShare)
+	if load.ReadsPerWrite > 0 {
+		run.addLanes(false, store, load.Reads, writeShare*load.ReadsPerWrite, g.records.driverCount)
+	}
+	err := run.openSessions(ctx, g)
+	startTime := time.Now().Add(load.Warmup)
+	if lateness := startTime.Sub(load.StartTime); err == nil && !load.StartTime.IsZero() && lateness > 0 {
+		err = fmt.Errorf("start time %s is %v too early for the preload, the connections and the warmup",
+			load.StartTime.Format(time.RFC3339), lateness.Round(time.Millisecond))
+	}
+	if err != nil {
+		run.closeSessions()
+		return nil, err
+	}
+	startTime = cmp.Or(load.StartTime, startTime)
+	run.origin = readClock() + time.Until(startTime)
+	run.result = report.Report{
+		GeneratorIndex: dataset.GeneratorIndex, GeneratorCount: dataset.GeneratorCount, StartTime: startTime.UTC(),
+		RecordCount: g.records.totalCount, OfferedRate: load.Rate / float64(dataset.GeneratorCount),
+	}
+	for _, current := range run.lanes {
+		run.tasks.Go(current.dispatchRequests)
+	}
+	go run.collectResults(ctx)
+	return run, nil
+}
+
+func (r *Run) addWriteLanes(rateShare float64) {
+	records, stores := r.records, r.load.WriteTargets
+	if len(stores) == 0 {
+		stores = []target.Target{r.store}
+	}
+	for partition, drivers := range records.partitionWriteOrder(len(stores)) {
+		shape := r.load.Writes
+		shape.SessionCount = (shape.SessionCount + partition) / len(stores)
+		lanes := r.addLanes(true, stores[partition], shape, rateShare*float64(len(drivers))/float64(records.driverCount), len(drivers))
+		for index, added := range lanes {
+			added.writeOrder = drivers[len(drivers)*index/len(lanes) : len(drivers)*(index+1)/len(lanes)]
+			added.schedule.nextSequence = rand.IntN(len(added.writeOrder)) // Short runs write different drivers.
+		}
+	}
+	for index := uint32(records.driverCount); index < uint32(records.totalCount); index++ {
+		// The writers of a hot record ignore the ranges, so that they compete through different coordinators.
+		for writerIndex := range r.load.HotWriterCount {
+			r.addLane(true, stores[writerIndex%len(stores)], Shape{SessionCount: 1}, float64(r.load.HotWriteInterval)).writeOrder = []uint32{index}
+		}
+	}
+}
+
+// addLanes divides rateShare and the sessions of shape among at most maxLaneCount lanes.
+func (r *Run) addLanes(isWrite bool, store target.Target, shape Shape, rateShare float64, maxLaneCount int) []*lane {
+	shape.BatchSize = min(shape.BatchSize, r.records.countFittingValues(maxBatchBytes))
+	requestRate := r.load.Rate * rateShare / float64(max(shape.BatchSize, 1))
+	lanes := make([]*lane, min(max(1, min(int(requestRate/laneRequestRate), runtime.GOMAXPROCS(0)/2)), shape.SessionCount, maxLaneCount))
+	for index := range lanes {
+		laneShape, laneShare := shape, rateShare/float64(len(lanes))
+		laneShape.SessionCount = (shape.SessionCount + index) / len(lanes)
+		lanes[index] = r.addLane(isWrite, store, laneShape, computeSpacing(r.load.Rate*laneShare))
+		lanes[index].rateShare = laneShare
+	}
+	return lanes
+}
+
+// computeSpacing returns the nanoseconds between two operations at rate.
+func computeSpacing(rate float64) float64 {
+	return min(float64(time.Second)/rate, float64(maxDuration))
+}
+
+func (r *Run) addLane(isWrite bool, store target.Target, shape Shape, spacing float64) *lane {
+	added := &lane{
+		run: r, isWrite: isWrite, workers: make([]worker, shape.SessionCount),
+		schedule: schedule{shape: shape, nextTime: -float64(r.load.Warmup), spacing: spacing},
+		recorder: recorder{timeline: &r.timeline, records: r.records, completions: &r.readCompletions, cells: map[slot]*cell{}},
+	}
+	if isWrite {
+		added.recorder.completions = &r.writeCompletions
+	}
+	for index := range added.workers {
+		added.workers[index].store = store
+		added.idle = append(added.idle, &added.workers[index])
+	}
+	r.lanes = append(r.lanes, added)
+	return added
+}
+
+func (r *Run) listWorkers() (workers []*worker) {
+	for _, current := range r.lanes {
+		for index := range current.workers {
+			workers = append(workers, &current.workers[index])
+		}
+	}
+	return workers
+}
+
+func (r *Run) openSessions(ctx context.Context, generator *Generator) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(concurrentOpenCount)
+	for index, current := range r.listWorkers() {
+		tasks.Go(func() (err error) {
+			current.caller, err = generator.openCaller(ctx, current.store, index)
+			return err
+		})
+	}
+	return tasks.Wait()
+}
+
+func (r *Run) closeSessions() {
+	for _, current := range r.listWorkers() {
+		if current.session != nil {
+			current.session.Close()
+		}
+	}
+}
+
+func (r *Run) getElapsedTime() time.Duration { return max(0, readClock()-r.origin) }
+
+func (r *Run) recordError(err error) {
+	if r.firstError.Load() == nil {
+		r.firstError.Store(new(err.Error()))
+	}
+}
+
+// BeginPhase attributes the operations scheduled from now on to a new element of Report.Phases.
+func (r *Run) BeginPhase(name string) {
+	r.timeline.beginPhase(Phase{Name: name, Start: r.getElapsedTime()})
+}
+
+// SetRate changes Load.Rate for the operations scheduled from now on. The backlog remains.
+func (r *Run) SetRate(rate float64) {
+	for _, current := range r.lanes {
+		if current.rateShare > 0 {
+			current.mutex.Lock()
+			current.schedule.changeTime = float64(r.getElapsedTime())
+			current.schedule.changedSpacing = computeSpacing(rate * current.rateShare)
+			current.mutex.Unlock()
+		}
+	}
+}
+
+func (r *Run) endSchedule() {
+	r.timeline.endTime.Store(int64(min(r.timeline.getEndTime(), r.getElapsedTime())))
+}
+
+// Stop ends the schedule now, and returns the result of Wait.
+func (r *Run) Stop() *report.Report {
+	r.endSchedule()
+	return r.Wait()
+}
+
+// Wait blocks until every scheduled operation has ended. The caller sets the report's Verdict from Generator.Verify.
+func (r *Run) Wait() *report.Report {
+	<-r.isFinished
+	return &r.result
+}

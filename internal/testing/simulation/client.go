@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/testing/simulation/network"
+)
+
+const reconnectDelay = 100 * time.Millisecond
+
+// client is a process with one coordinator. It records each of its operations.
+type client struct {
+	*network.Host
+	cluster *cluster
+	id      int
+	// coordinator is nil until the client has connected.
+	coordinator *coordinator.Coordinator
+	timeout     time.Duration
+	// pendingCallCount counts the calls and scans that have not ended.
+	pendingCallCount int
+}
+
+// startClient starts a client whose calls end after timeout. It connects in the background.
+func (c *cluster) startClient(timeout time.Duration) *client {
+	started := &client{Host: c.newHost(platform.RoleClient), cluster: c, timeout: timeout}
+	started.id = c.processCount
+	config := coordinator.Config{
+		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout, ProcessorCount: drawElement(c.Scheduler, 1, 1, 16),
+		BatchInterval: c.config.batchInterval,
+	}
+	started.Go(func() {
+		for {
+			var err error
+			if started.coordinator, err = coordinator.Connect(context.Background(), config); err == nil {
+				return
+			}
+			platform.Sleep(started, reconnectDelay)
+		}
+	})
+	return started
+}
+
+func (c *client) isReady() bool { return c.coordinator != nil && !c.IsPaused() && !c.IsTerminated() }
+
+func (c *client) isIdle() bool { return c.pendingCallCount == 0 }
+
+// submit starts operations as one call.
+func (c *client) submit(operations ...*operation) *coordinator.Call {
+	log := &c.cluster.recorder
+	call := &coordinator.Call{Deadline: c.Now() + c.timeout, Operations: make([]coordinator.Operation, len(operations))}
+	for index, started := range operations {
+		log.recordStart(started, c.id, log.advanceClock())
+		c.cluster.tracef("%s: start %v", c.Address, started)
+		call.Operations[index] = coordinator.Operation{Kind: started.kind, Name: started.name, Value: started.encodeValue()}
+	}
+	call.Done = func() {
+		if c.IsTerminated() {
+			return
+		}
+		c.pendingCallCount--
+		for index, ended := range operations {
+			c.recordResult(ended, &call.Operations[index])
+			clear(call.Operations[index].Value) // The caller may reuse its buffers.
+		}
+	}
+	c.pendingCallCount++
+	c.coordinator.Submit(call)
+	return call
+}
+
+func (c *client) recordResult(ended *operation, result *coordinator.Operation) {
+	c.cluster.Fail(c.cluster.recorder.recordEnd(ended, result))
+	c.cluster.tracef("%s: end %v", c.Address, ended)
+}
+
+// startScan reads every page, and then calls done with the first error.
+func (c *client) startScan(request coordinator.ScanRequest, done func(error)) {
+	c.pendingCallCount++
+	c.Go(func() {
+		var err error
+		for isFirst := true; err == nil && (isFirst || request.Cursor != 0); isFirst = false {
+			request.Cursor, err = c.scanPage(request)
+		}
+		c.pendingCallCount--
+		done(err)
+	})
+}
+
+// scanPage records a page as one read of each name in its range of hashes, listed or not.
+func (c *client) scanPage(request coordinator.ScanRequest) (nextCursor uint64, err error) {
+	log := &c.cluster.recorder
+	startedAt := log.advanceClock()
+	page, err := c.coordinator.ScanPage(context.Background(), request)
+	if err != nil {
+		if !errors.Is(err, register.ErrUnavailable) {
+			c.cluster.Fail(fmt.Errorf("%w: scan returned an undocumented error: %w", errWrongAnswer, err))
+		}
+		return 0, err
+	}
+	for _, name := range log.names {
+		if hash := register.HashNameString(name); hash < request.Cursor || hash > page.NextCursor-1 || !strings.HasPrefix(name, request.Prefix) {
+			continue
+		}
+		read, result := &operation{kind: coordinator.KindGet, name: name, isScan: true}, coordinator.Operation{}
+		if request.OmitValues {
+			read.kind = coordinator.KindExists
+		}
+		if index := slices.IndexFunc(page.Entries, func(entry coordinator.Entry) bool { return entry.Name == name }); index >= 0 {
+			result.Found, result.Value = true, page.Entries[index].Value
+			page.Entries = slices.Delete(page.Entries, index, index+1)
+		}
+		log.recordStart(read, c.id, startedAt)
+		c.recordResult(read, &result)
+	}
+	for _, entry := range page.Entries {
+		c.cluster.Fail(fmt.Errorf("%w: scan listed %q twice or outside the range of its page", errWrongAnswer, entry.Name))
+	}
+	return page.NextCursor, nil
+}

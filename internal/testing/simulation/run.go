@@ -1,0 +1,170 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/testing/history"
+	"github.com/korimo/quoreg/internal/testing/simulation/network"
+	"github.com/korimo/quoreg/internal/testing/simulation/scheduler"
+)
+
+// maxOperationCount ends the faults of a run in which fewer than MinOperationCount operations succeed.
+const maxOperationCount = 2 * MinOperationCount
+
+// run is a cluster with the workload and the faults that its seed has chosen.
+type run struct {
+	*cluster
+	groupCount int
+	workload   workload
+	clients    []*client
+
+	// faults lists each enabled kind as often as its weight.
+	faults []fault
+	// faultProbability is the probability of a fault after each call.
+	faultProbability float64
+	maxFaultDuration time.Duration
+	// maxDamagedCount bounds the members of a group that have not recovered from damage.
+	maxDamagedCount int
+	lastVictim      *machine
+	faultEnds       []func()
+
+	operator operator
+	isHealed bool
+	// isOver skips the remaining phases.
+	isOver bool
+}
+
+func newRun(seed uint64, trace io.Writer) *run {
+	events := scheduler.New(seed)
+	events.MaxWakeDelay = events.DrawDuration(time.Microsecond, time.Millisecond)
+	r := &run{cluster: newCluster(events, drawClusterConfig(events, trace))}
+	r.groupCount = drawElement(events, 1, 1, 1, 2, 2, 3)
+	r.workload = workload{kinds: drawElement(events, kindMixes...), largeValueProbability: drawElement(events, 0, 0, 0, 0.05)}
+	r.drawNames("driver/")
+	r.drawFaults()
+	return r
+}
+
+func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConfig {
+	return clusterConfig{
+		shardCount:     drawElement(events, 4, 6, 16),
+		networkLatency: events.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
+		diskLatency:    events.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
+		storage: storage.Options{
+			CommitInterval:  drawElement(events, 0, storage.DefaultCommitInterval),
+			MinSegmentBytes: drawElement[int64](events, 16<<10, 32<<10, 64<<10),
+		},
+		awaitsEveryPeer: events.DrawBool(1.0 / 3),
+		batchInterval:   drawElement(events, 0, 0, 0, 3*time.Millisecond),
+		trace:           trace,
+	}
+}
+
+// drawFaults enables a random subset of the faults of the run's model. A few frequent kinds reach deeper states than
+// all kinds at once.
+func (r *run) drawFaults() {
+	r.faultProbability = drawElement(r.Scheduler, 0.1, 0.2, 0.4)
+	r.maxFaultDuration = r.DrawDuration(30*time.Millisecond, 10*time.Second)
+	r.maxDamagedCount = quorum.MemberCount - quorum.Size
+	candidates := slices.Concat(crashFaults, evidentDamageFaults, slices.Repeat(operatorActions, drawElement(r.Scheduler, 0, 1, 1)+2*min(r.groupCount-1, 1)))
+	if r.config.awaitsEveryPeer {
+		r.counts["model: (b) damage without evidence"]++
+		r.faults = slices.Repeat(silentDamageFaults, 3)
+	} else {
+		r.counts["model: (a) damage with evidence"]++
+		if r.DrawBool(0.25) {
+			r.maxDamagedCount = quorum.MemberCount
+		}
+	}
+	r.faults = append(r.faults, drawElement(r.Scheduler, crashFaults...))
+	for _, candidate := range candidates {
+		for range drawElement(r.Scheduler, 0, 0, 0, 1, 1, 3) {
+			r.faults = append(r.faults, candidate)
+		}
+	}
+}
+
+// awaitProgress runs until condition returns true, and fails the simulation if that exceeds livenessTimeout.
+func (c *cluster) awaitProgress(description string, condition func() bool) bool {
+	if !c.RunUntil(livenessTimeout, condition) {
+		c.failWithTimeout(description)
+	}
+	return c.Err() == nil
+}
+
+func (c *cluster) failWithTimeout(description string) {
+	c.Fail(fmt.Errorf("%w: waited %v for %s; nodes:%s", errNoProgress, livenessTimeout, description, c.describeMachines()))
+}
+
+func (r *run) formCluster() {
+	for index := range r.groupCount*quorum.MemberCount + maxAddedMachineCount {
+		r.seeds = append(r.seeds, formatMachineAddress(index))
+	}
+	r.requireCommand(newInit(r.addMachines(r.groupCount*quorum.MemberCount), r.config.shardCount))
+	for range 2 + r.Random.IntN(3) {
+		r.clients = append(r.clients, r.startRandomClient())
+	}
+	for _, founder := range r.machines {
+		founder.disk.saveImage()
+	}
+}
+
+func (r *run) runWithFaults() {
+	drawRate := func() float64 { return drawElement(r.Scheduler, 0, 0, 0.01, 0.1) }
+	r.network.Conditions = network.Conditions{
+		Latency: r.config.networkLatency, MaxDelay: r.DrawDuration(10*time.Millisecond, time.Second),
+		LossProbability: drawRate() / 4, DuplicationProbability: drawRate(), DelayProbability: drawRate(), ReorderProbability: drawRate(),
+	}
+	// Slowing one kind of request keeps its effect at a minority for many round trips of the other kinds.
+	slowKind := drawElement(r.Scheduler, 0, wire.KindStore, wire.KindStore, drawElement(r.Scheduler, delayableKinds...))
+	r.network.IsSlow = func(packet *network.Packet) bool {
+		return !packet.IsReply && getFrameKind(packet) == slowKind && r.DrawBool(0.7)
+	}
+	for r.Err() == nil && r.recorder.successCount < MinOperationCount && r.counts[operationCountName] < maxOperationCount && r.awaitClient() {
+		r.startRandomCall()
+		r.RunFor(r.drawCallInterval())
+		if r.DrawBool(r.faultProbability) {
+			r.injectFault(drawElement(r.Scheduler, r.faults...))
+			drawElement(r.Scheduler, r.machines...).disk.saveImage()
+		}
+	}
+}
+
+// drawCallInterval usually lets calls overlap, and sometimes leaves time for recoveries and heartbeats.
+func (r *run) drawCallInterval() time.Duration {
+	if r.DrawBool(0.05) {
+		return r.DrawDuration(10*time.Millisecond, 2*time.Second)
+	}
+	return r.DrawDuration(r.config.networkLatency/10, 8*(r.config.networkLatency+r.config.diskLatency))
+}
+
+func (r *run) injectFault(injected fault) {
+	injected.inject(r, func() {
+		r.tracef("fault: %s", injected.name)
+		r.counts["fault: "+injected.name]++
+	})
+}
+
+func (r *run) countOutcomes() {
+	frames := r.network.Stats
+	r.counts["fault: lost frame"], r.counts["fault: duplicated frame"] = frames.LossCount, frames.DuplicationCount
+	r.counts["fault: delayed frame"], r.counts["fault: reordered frame"] = frames.DelayCount, frames.ReorderCount
+	for _, counted := range r.recorder.operations {
+		switch {
+		case counted.isScan:
+			r.counts["outcome: name read by Scan"]++
+		case counted.hasSucceeded():
+			r.counts["outcome: success"]++
+		case counted.getOutcome() == history.OutcomeUnknown:
+			r.counts["outcome: unknown"]++
+		default:
+			r.counts["outcome: not applied"]++
+		}
+	}
+}
