@@ -20,6 +20,11 @@ type request struct {
 // HandleFrame implements platform.Handler. It returns an error only for a malformed frame.
 func (n *Node) HandleFrame(conn platform.Conn, frame []byte) error {
 	header, body, err := wire.ParseRequest(frame)
+	if errors.Is(err, wire.ErrVersion) {
+		// Every release reads the version from the first byte of a reply, and reports it together with its own.
+		conn.Send((&wire.ReplyHeader{Status: wire.StatusRefused}).Append(nil), []byte(err.Error()))
+		conn.Flush()
+	}
 	if err != nil {
 		return err
 	}
@@ -92,11 +97,15 @@ func (n *Node) checkServing(current *replica.Snapshot) error {
 // incarnation, and the view as it is now (R15).
 func (r request) reply(basis *replica.Snapshot, status wire.Status, body []byte) {
 	header := wire.ReplyHeader{Kind: r.header.Kind, Status: status, ID: r.header.ID}
-	if status != wire.StatusWrongTarget {
-		header.Stamp.Incarnation, header.Stamp.View = basis.Stamp.Incarnation, r.node.Snapshot().Stamp.View
+	header.Clock = r.node.config.Runtime.WallClock() / 1000
+	switch current := r.node.Snapshot(); {
+	case status == wire.StatusOK && basis == current && r.header.StampHash != 0 && r.header.StampHash == current.StampHash:
+		header.Flags = wire.FlagExpectedStamp
+	case status != wire.StatusWrongTarget:
+		header.Stamp.Incarnation, header.Stamp.View = basis.Stamp.Incarnation, current.Stamp.View
 	}
 	if r.node.replica.Store.IsNearLimit() {
-		header.Flags = wire.FlagNearLimit
+		header.Flags |= wire.FlagNearLimit
 	}
 	if !r.conn.Send(header.Append(make([]byte, 0, wire.ReplyHeaderBytes)), body) {
 		r.node.queueDropCount.Add(1)

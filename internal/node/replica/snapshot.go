@@ -14,6 +14,7 @@ type Snapshot struct {
 	Group     directory.Group
 	Target    wire.Target
 	Stamp     quorum.Stamp
+	StampHash uint64
 	State     wire.State
 	// IsTrusted reports that the disk counts toward R17: it is marked trusted, and no higher incarnation is known.
 	IsTrusted bool
@@ -33,6 +34,7 @@ func (s *Snapshot) derive(address string) {
 	}
 	s.Group = s.Directory.GetGroup(s.Target.Group)
 	s.Stamp = quorum.Stamp{Incarnation: s.Metadata.Incarnation, View: s.Group.View}
+	s.StampHash = s.Stamp.Hash()
 	isSuperseded := s.Metadata.Incarnation.Less(s.Group.View[s.Target.MemberIndex])
 	s.IsTrusted = s.Metadata.IsTrusted && !isSuperseded
 	s.isRecovered = s.isRecovered && s.IsTrusted

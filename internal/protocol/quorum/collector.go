@@ -4,8 +4,6 @@ package quorum
 import (
 	"iter"
 	"math/bits"
-
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const (
@@ -39,17 +37,6 @@ func (s Set) All() iter.Seq[int] {
 			}
 		}
 	}
-}
-
-// View holds the highest known incarnation of each member of a group.
-type View [MemberCount]register.Tag
-
-// Stamp is the part of every reply that R15 checks.
-type Stamp struct {
-	// Incarnation is the incarnation under which the sender runs.
-	Incarnation register.Tag
-	// View was read no earlier than the state that the reply reports.
-	View View
 }
 
 // Collector counts the replies of one group to one request by member index. The zero value is empty.

@@ -10,5 +10,7 @@ var (
 	ErrOverloaded      = errors.New("overloaded")
 	ErrNoSpace         = errors.New("no space")
 	ErrInvalidArgument = errors.New("invalid argument")
+	ErrSuperseded      = errors.New("superseded by a later version")
+	ErrExpired         = errors.New("expired")
 	ErrClosed          = errors.New("closed")
 )

@@ -1,8 +1,9 @@
 // Package wire encodes the frames that nodes and their clients exchange. Integers are little-endian.
 //
-//	request: version (1) | kind (1) | flags (1) | member index (1) | ID (8) | cluster (8) | group (8) | body
-//	reply:   version (1) | kind (1) | flags (1) | status (1) | ID (8) | incarnation (24) | view (120) | body
+//	request: version (1) | kind (1) | flags (1) | member index (1) | ID (8) | cluster (8) | group (8) | stamp hash (8) | body
+//	reply:   version (1) | kind (1) | flags (1) | status (1) | ID (8) | clock (8) | incarnation (24) | view (120) | body
 //
+// A reply with FlagExpectedStamp omits the incarnation and the view.
 // Every request names its target (R14), so a connection has no protocol state.
 package wire
 
@@ -13,19 +14,24 @@ import (
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // Protocol constants.
 const (
-	Version            = 1
+	Version            = 2
 	MaxFrameBytes      = 6 << 20
-	RequestHeaderBytes = 28
-	ReplyHeaderBytes   = 12 + (1+quorum.MemberCount)*register.TagBytes
+	RequestHeaderBytes = 36
+	// ReplyHeaderBytes is the size of a reply header with its stamp.
+	ReplyHeaderBytes = shortReplyHeaderBytes + quorum.StampBytes
+
+	shortReplyHeaderBytes = 20
 )
 
 // ErrMalformed is matched by the error for a frame that cannot be decoded.
 var ErrMalformed = errors.New("malformed frame")
+
+// ErrVersion is matched, like ErrMalformed, by the error for a frame of another protocol version.
+var ErrVersion = fmt.Errorf("%w: incompatible releases", ErrMalformed)
 
 // Kind is the type of a request and of its reply. Control methods use the values above KindStore.
 type Kind uint8
@@ -46,6 +52,8 @@ const (
 	FlagBulk
 	// FlagNearLimit, in a reply, reports that the replica is near its memory or disk limit.
 	FlagNearLimit
+	// FlagExpectedStamp, in a reply, replaces a stamp whose hash is RequestHeader.StampHash.
+	FlagExpectedStamp
 )
 
 // Target is the member that a request is for. A zero Group matches any node of Cluster, and the zero Target any node.
@@ -66,6 +74,8 @@ type RequestHeader struct {
 	Flags  Flags
 	ID     uint64
 	Target Target
+	// StampHash is the hash of the stamp that the sender expects in the reply, or 0.
+	StampHash uint64
 }
 
 // Append appends the encoding of h to buffer.
@@ -73,7 +83,8 @@ func (h RequestHeader) Append(buffer []byte) []byte {
 	buffer = append(buffer, Version, byte(h.Kind), byte(h.Flags), byte(h.Target.MemberIndex))
 	buffer = binary.LittleEndian.AppendUint64(buffer, h.ID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.Target.Cluster))
-	return binary.LittleEndian.AppendUint64(buffer, uint64(h.Target.Group))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.Target.Group))
+	return binary.LittleEndian.AppendUint64(buffer, h.StampHash)
 }
 
 // ParseRequest splits frame into its header and body.
@@ -87,6 +98,7 @@ func ParseRequest(frame []byte) (header RequestHeader, body []byte, err error) {
 		Group:       directory.GroupID(binary.LittleEndian.Uint64(frame[20:])),
 		MemberIndex: int(frame[3]),
 	}
+	header.StampHash = binary.LittleEndian.Uint64(frame[28:])
 	return header, frame[RequestHeaderBytes:], nil
 }
 
@@ -96,36 +108,48 @@ type ReplyHeader struct {
 	Flags  Flags
 	Status Status
 	ID     uint64
-	// Stamp is zero if Status is StatusWrongTarget or StatusUninitialized.
+	// Clock is the node's wall clock in Unix microseconds (R2).
+	Clock uint64
+	// Stamp is zero with FlagExpectedStamp, and if Status is StatusWrongTarget or StatusUninitialized.
 	Stamp quorum.Stamp
 }
 
 // Append appends the encoding of h to buffer.
 func (h *ReplyHeader) Append(buffer []byte) []byte {
 	buffer = append(buffer, Version, byte(h.Kind), byte(h.Flags), byte(h.Status))
-	buffer = register.AppendTag(binary.LittleEndian.AppendUint64(buffer, h.ID), h.Stamp.Incarnation)
-	for _, incarnation := range h.Stamp.View {
-		buffer = register.AppendTag(buffer, incarnation)
+	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, h.ID), h.Clock)
+	if h.Flags&FlagExpectedStamp != 0 {
+		return buffer
 	}
-	return buffer
+	return h.Stamp.Append(buffer)
 }
 
 // ParseReply splits frame into its header and body.
 func ParseReply(frame []byte) (header ReplyHeader, body []byte, err error) {
+	body, err = header.Parse(frame)
+	return header, body, err
+}
+
+// Parse is ParseReply into h. With FlagExpectedStamp, it leaves h.Stamp unchanged.
+func (h *ReplyHeader) Parse(frame []byte) (body []byte, err error) {
+	if err := validateHeader(frame, shortReplyHeaderBytes); err != nil {
+		return nil, err
+	}
+	h.Kind, h.Flags, h.Status = Kind(frame[1]), Flags(frame[2]), Status(frame[3])
+	h.ID, h.Clock = binary.LittleEndian.Uint64(frame[4:]), binary.LittleEndian.Uint64(frame[12:])
+	if h.Flags&FlagExpectedStamp != 0 {
+		return frame[shortReplyHeaderBytes:], nil
+	}
 	if err := validateHeader(frame, ReplyHeaderBytes); err != nil {
-		return header, nil, err
+		return nil, err
 	}
-	header = ReplyHeader{Kind: Kind(frame[1]), Flags: Flags(frame[2]), Status: Status(frame[3]), ID: binary.LittleEndian.Uint64(frame[4:])}
-	header.Stamp.Incarnation = register.DecodeTag(frame[12:])
-	for index := range header.Stamp.View {
-		header.Stamp.View[index] = register.DecodeTag(frame[12+(1+index)*register.TagBytes:])
-	}
-	return header, frame[ReplyHeaderBytes:], nil
+	h.Stamp = quorum.DecodeStamp(frame[shortReplyHeaderBytes:])
+	return frame[ReplyHeaderBytes:], nil
 }
 
 func validateHeader(frame []byte, headerBytes int) error {
 	if len(frame) > 0 && frame[0] != Version {
-		return fmt.Errorf("%w: protocol version is %d, expected %d", ErrMalformed, frame[0], Version)
+		return fmt.Errorf("%w: protocol version is %d, expected %d", ErrVersion, frame[0], Version)
 	}
 	if len(frame) < headerBytes {
 		return fmt.Errorf("%w: header has %d of %d bytes", ErrMalformed, len(frame), headerBytes)

@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Version string           `json:"version"`
 	// StartID is random for each start of the process.
 	StartID uint64 `json:"start_id,string"`
+	// RelayPort is the port of a relay on the node's host that forwards queries and stores to it, or 0.
+	RelayPort int `json:"relay_port,omitempty"`
 	// Failure is the storage error of a node in StateFailed.
 	Failure     string       `json:"failure,omitempty"`
 	IsTrusted   bool         `json:"is_trusted"`

@@ -17,11 +17,14 @@ const (
 	StatusDraining
 	StatusOverloaded
 	StatusNoSpace
+	// StatusNoRoute is the answer of a relay that has no connection to the target.
+	StatusNoRoute
 )
 
 var statusNames = [...]string{
 	"ok", "refused", "node is uninitialized", "wrong cluster or member", "node is not serving", "permission denied",
 	"placement mismatch", "group is draining", "node is overloaded", "node has no space",
+	"relay cannot reach the node",
 }
 
 // Error implements error.

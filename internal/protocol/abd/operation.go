@@ -1,0 +1,185 @@
+// Package abd is the coordinator's side of docs/protocol.md. It performs no I/O, takes no lock and reads no clock: the
+// caller passes in the replies of a group, and executes the Action that it gets back.
+//
+// An Operation runs a query phase and at most one store phase. Each phase visits the groups of the shard's placement in
+// turn (R10). A Round collects the replies of one group to one request, which many operations may share (R7).
+package abd
+
+import (
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Kind selects what an Operation does.
+type Kind uint8
+
+// Kinds of operations.
+const (
+	KindGet Kind = iota
+	// KindExists is KindGet without the value.
+	KindExists
+	KindLookup
+	KindPut
+	KindDelete
+	KindCreate
+	// KindRestore stores Value unless the name has been written or deleted (R5).
+	KindRestore
+	// KindPutAt stores Value at the version Timestamp, or fails with register.ErrSuperseded (R23).
+	KindPutAt
+)
+
+// IsRead reports whether operations of this kind never change the state of a name.
+func (k Kind) IsRead() bool { return k < KindPut }
+
+func (k Kind) hasInputValue() bool { return k == KindPut || k == KindRestore || k == KindPutAt }
+
+// Phase is the type of request that an operation needs next.
+type Phase uint8
+
+const (
+	// PhaseQuery asks three members, and one of them for the value.
+	PhaseQuery Phase = iota
+	// PhaseWideQuery asks every member for the value, after a PhaseQuery that was inconclusive.
+	PhaseWideQuery
+	// PhaseStore stores the operation's own version or a write-back.
+	PhaseStore
+	// PhaseCount is the number of phases.
+	PhaseCount
+)
+
+// Action tells the caller what an operation needs next.
+type Action uint8
+
+const (
+	// ActionNone leaves the operation where it is, for example in a round that expects further replies.
+	ActionNone Action = iota
+	// ActionSend needs a request of Operation.Phase to the group at Operation.GroupIndex.
+	ActionSend
+	// ActionSyncDirectory is ActionSend after the caller has merged its directory with those of the members (R9, R13).
+	ActionSyncDirectory
+	// ActionAdmitWrite needs a call of Operation.StartWrite, or of Operation.Fail if the write is too late (R8, R24).
+	ActionAdmitWrite
+	// ActionReturn reports that the operation has ended, and that its results are set.
+	ActionReturn
+)
+
+// Location is the shard of a name, the group that owns it and the addresses of that group's members.
+type Location struct {
+	Shard    int      `json:"shard"`
+	Group    string   `json:"group"`
+	Replicas []string `json:"replicas"`
+}
+
+// Operation is one read or write, with its arguments, its results and its protocol state.
+type Operation struct {
+	Name string
+	// Value is the input of a Put, PutAt or Restore. A Get appends its result to Value[:0]. Other kinds reset it.
+	Value []byte
+	Kind  Kind
+	// Found reports that the name existed. For a Restore it reports a conflict: another value, or a tombstone.
+	Found bool
+
+	state
+
+	// Timestamp is in Unix microseconds. It is the version of a PutAt, and otherwise the time of invocation (R2), for
+	// which Start replaces 0 with the current time.
+	Timestamp uint64
+	Location  *Location
+	// Err wraps one of the errors of package register, or the cause given to Fail.
+	Err error
+}
+
+// state is the part of an Operation that Start resets.
+type state struct {
+	phase      Phase
+	exists     bool // The selected or stored version is not a tombstone.
+	isBulk     bool
+	lacksSpace bool
+	isWrite    bool // The stored version is the operation's own, not a write-back.
+	isSent     bool // The operation's own version may have left the coordinator (R8).
+	groupIndex uint16
+
+	hash      uint64
+	placement *directory.Placement
+	// selection is the result of the query so far. In PhaseStore its Tag is being stored, and never changes (R3).
+	selection quorum.Selection
+	// valueHash identifies the input value of a PutAt or Restore.
+	valueHash [2]uint64
+	// selectedValue is the value of the selected version if Value holds an input, which belongs to the caller.
+	selectedValue *[]byte
+}
+
+// Start validates the operation and resets its results. wallClock is the time in Unix microseconds. The caller then
+// passes the placement for Hash to SetPlacement, unless the result is ActionReturn.
+func (o *Operation) Start(wallClock uint64) Action {
+	o.state = state{hash: register.HashNameString(o.Name)}
+	o.Found, o.Location = false, nil
+	switch {
+	case o.Kind == KindGet:
+		o.Value = o.Value[:0]
+	case !o.Kind.hasInputValue():
+		o.Value = nil
+	}
+	o.Err = o.validate()
+	if o.Err != nil {
+		return ActionReturn
+	}
+	o.isBulk = len(o.Value) > wire.MaxInlineValueBytes
+	if o.Kind == KindPutAt || o.Kind == KindRestore {
+		o.valueHash = hashValue(o.Value)
+	}
+	if o.Timestamp == 0 {
+		o.Timestamp = wallClock
+	}
+	return ActionSend
+}
+
+func (o *Operation) validate() error {
+	if err := register.ValidateNameLength(len(o.Name)); err != nil {
+		return err
+	}
+	if o.Kind == KindPutAt && o.Timestamp < minTimestamp {
+		return newTimestampError(o.Timestamp, "before the year 2001")
+	}
+	return register.ValidateValueLength(len(o.Value))
+}
+
+// SetPlacement repeats the operation's phase, with the same tag, if current is not the placement that it has used (R9).
+func (o *Operation) SetPlacement(current *directory.Placement) Action {
+	if o.placement != nil && o.placement.Fingerprint == current.Fingerprint {
+		return ActionNone
+	}
+	o.placement, o.groupIndex = current, 0
+	return ActionSend
+}
+
+// Fail ends the operation with cause, or with an unknown outcome if its own version has been sent (R8).
+func (o *Operation) Fail(cause error) Action {
+	if o.isSent {
+		cause = fmt.Errorf("%w: %w", register.ErrUnknownOutcome, cause)
+	}
+	o.Err, o.Found, o.Location = cause, false, nil
+	return ActionReturn
+}
+
+// Hash returns the hash of the name.
+func (o *Operation) Hash() uint64 { return o.hash }
+
+// Phase returns the type of the next request.
+func (o *Operation) Phase() Phase { return o.phase }
+
+// GroupIndex returns the index, in the groups of the placement, of the destination of the next request.
+func (o *Operation) GroupIndex() int { return int(o.groupIndex) }
+
+// IsBulk reports whether the next request or its reply has a value above wire.MaxInlineValueBytes.
+func (o *Operation) IsBulk() bool { return o.isBulk }
+
+// IsSent reports whether the operation's own version may have left the coordinator (R8).
+func (o *Operation) IsSent() bool { return o.isSent }
+
+// IsWriteBack reports whether the operation stores a version that it has read (R4).
+func (o *Operation) IsWriteBack() bool { return o.phase == PhaseStore && !o.isWrite }

@@ -1,0 +1,147 @@
+package abd
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+var errGroupFull = fmt.Errorf("%w: fewer than 3 replicas are below their memory and disk limits", register.ErrNoSpace)
+
+// HandleQueryResult applies what a quorum of one group has answered. isFinal reports that no further reply is expected.
+func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action {
+	if !o.isConclusive(result, isFinal && o.phase == PhaseWideQuery) {
+		return o.repeatQuery(isFinal)
+	}
+	needsValue := o.needsValue(result)
+	if needsValue && !result.answer.Has(wire.AnswerHasValue) {
+		if !result.answer.Has(wire.AnswerTooLarge) {
+			return o.repeatQuery(isFinal)
+		}
+		o.isBulk = true
+		return ActionSend
+	}
+	o.mergeResult(result, needsValue)
+	if int(o.groupIndex)+1 < len(o.placement.Groups) {
+		o.groupIndex++
+		return ActionSend
+	}
+	return o.finishQuery(result.round)
+}
+
+// isConclusive reports whether further replies are unnecessary. isExhaustive reports that every member was asked and
+// none is still expected to reply, so that a write-back or a lack of space is unavoidable.
+func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
+	switch {
+	case result.answer == nil, o.Kind == KindLookup && !result.round.hasExpectedView():
+		return false
+	case isExhaustive:
+		return true
+	case o.overwrites(result.Tag, result.answer.Has(wire.AnswerExists)):
+		return result.round.hasSpace() || !o.addsData(result.answer)
+	}
+	return result.IsConfirmed
+}
+
+func (o *Operation) repeatQuery(isFinal bool) Action {
+	switch {
+	case !isFinal:
+		return ActionNone
+	case o.phase == PhaseQuery:
+		o.phase = PhaseWideQuery
+		return ActionSend
+	}
+	return ActionSyncDirectory
+}
+
+// overwrites reports whether the operation stores its own version after a query that selects this one. Otherwise it
+// completes as a Get (R2, R5, R6, R23).
+func (o *Operation) overwrites(selected register.Tag, exists bool) bool {
+	switch o.Kind {
+	case KindPut, KindDelete:
+		return true
+	case KindCreate:
+		return !exists
+	case KindRestore:
+		return selected.IsZero() || selected == register.Tag{}.Successor()
+	case KindPutAt:
+		return !o.getTimestampedTag().Less(selected)
+	default:
+		return false
+	}
+}
+
+// needsValue reports whether the operation needs the selected value, as its result or for a write-back.
+func (o *Operation) needsValue(result *QueryResult) bool {
+	if !result.answer.Has(wire.AnswerExists) || o.overwrites(result.Tag, true) {
+		return false
+	}
+	mayWriteBack := !result.IsConfirmed || len(o.placement.Groups) > 1
+	return o.Kind == KindGet || o.Kind == KindRestore || mayWriteBack
+}
+
+// addsData reports whether the operation's own version would enlarge a replica that holds answer.
+func (o *Operation) addsData(answer wire.Answer) bool {
+	return answer.Tag().IsZero() || (o.Kind.hasInputValue() && len(o.Value) > answer.ValueLength())
+}
+
+// mergeResult combines the result of one group with those of the earlier groups of the placement (R10).
+func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
+	if o.groupIndex == 0 {
+		o.selection, o.lacksSpace = result.Selection, false
+	} else {
+		o.selection = o.selection.Merge(result.Selection)
+	}
+	if o.selection.Tag != result.Tag {
+		return
+	}
+	o.exists = result.answer.Has(wire.AnswerExists)
+	o.lacksSpace = o.lacksSpace || (!result.round.hasSpace() && o.addsData(result.answer))
+	switch {
+	case !o.Kind.hasInputValue() && (needsValue || !o.exists):
+		o.Value = append(o.Value[:0], result.answer.Value()...)
+	case needsValue:
+		o.selectedValue = new(bytes.Clone(result.answer.Value()))
+	}
+}
+
+// finishQuery chooses what follows the query phase. round is that of the last group.
+func (o *Operation) finishQuery(round *Round) Action {
+	if o.Kind == KindPutAt {
+		if err := o.checkTimestamp(round); err != nil {
+			return o.Fail(err)
+		}
+	}
+	o.Found = o.exists && o.Kind != KindRestore
+	switch {
+	case !o.overwrites(o.selection.Tag, o.exists):
+		return o.completeAsGet()
+	case o.lacksSpace && o.Kind == KindDelete && o.selection.Tag.IsZero():
+		return o.completeAsGet() // The tombstone of a name that was never written needs space (R5).
+	case o.lacksSpace && o.Kind != KindDelete:
+		return o.Fail(errGroupFull)
+	}
+	return ActionAdmitWrite
+}
+
+// completeAsGet returns the selected version, after a write-back unless a quorum is known to hold it (R4).
+func (o *Operation) completeAsGet() Action {
+	if o.selection.IsConfirmed {
+		return o.finishRead()
+	}
+	return o.startStore()
+}
+
+// finishRead sets the results of an operation whose selected version is durable at a quorum.
+func (o *Operation) finishRead() Action {
+	switch o.Kind {
+	case KindPutAt:
+		o.Err = register.ErrSuperseded
+	case KindRestore:
+		o.Found = !o.exists || !bytes.Equal(*o.selectedValue, o.Value)
+	default:
+	}
+	return ActionReturn
+}

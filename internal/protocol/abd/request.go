@@ -1,0 +1,102 @@
+package abd
+
+import (
+	"math/bits"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// RequestBuilder encodes the request of one round. Operations with the same name and placement share an entry (R7).
+type RequestBuilder struct {
+	phase   Phase
+	entries []entry
+	// slots is an open-addressing hash table. It holds the index of each entry plus 1.
+	slots []uint16
+}
+
+type entry struct {
+	// representative is encoded for all operations: the store with the highest tag, or a query that needs the value.
+	representative *Operation
+	operationCount int
+}
+
+// Reset starts a request of phase for at most maxOperationCount operations.
+func (b *RequestBuilder) Reset(phase Phase, maxOperationCount int) {
+	slotCount := 2 << bits.Len(uint(min(maxOperationCount, wire.MaxBatchEntries)))
+	b.phase, b.entries = phase, b.entries[:0]
+	b.slots = append(b.slots[:0], make([]uint16, slotCount)...)
+}
+
+// EntryCount returns the number of entries. Add must not be called once it is wire.MaxBatchEntries.
+func (b *RequestBuilder) EntryCount() int { return len(b.entries) }
+
+// Add includes operation, which must have begun, and returns the index of its entry. From here on, the operation's
+// own version counts as sent (R8).
+func (b *RequestBuilder) Add(operation *Operation) (entryIndex int) {
+	operation.isSent = operation.isWrite
+	mask := len(b.slots) - 1
+	slot := int(operation.hash>>16) & mask
+	for ; b.slots[slot] != 0; slot = (slot + 1) & mask {
+		entryIndex = int(b.slots[slot]) - 1
+		shared := &b.entries[entryIndex]
+		if !operation.canShareEntry(shared.representative) {
+			continue
+		}
+		if operation.supersedes(shared.representative) {
+			shared.representative = operation
+		}
+		shared.operationCount++
+		return entryIndex
+	}
+	b.entries = append(b.entries, entry{representative: operation, operationCount: 1})
+	b.slots[slot] = uint16(len(b.entries))
+	return len(b.entries) - 1
+}
+
+// AppendBody appends the body of the request.
+func (b *RequestBuilder) AppendBody(body []byte) []byte {
+	defer clear(b.entries) // The operations return to their callers.
+	if b.phase != PhaseStore {
+		for _, shared := range b.entries {
+			o := shared.representative
+			body = wire.AppendQuery(body, o.Name, o.placement.Fingerprint, shared.operationCount, o.asksForValue())
+		}
+		return body
+	}
+	body = wire.AppendStorePrefix(body, len(b.entries), func(index int) uint64 {
+		return b.entries[index].representative.placement.Fingerprint
+	})
+	for _, shared := range b.entries {
+		body = shared.representative.appendRecord(body)
+	}
+	return body
+}
+
+func (o *Operation) canShareEntry(other *Operation) bool {
+	return o.hash == other.hash && o.placement.Fingerprint == other.placement.Fingerprint && o.Name == other.Name
+}
+
+// supersedes reports whether the request of other does not cover that of o.
+func (o *Operation) supersedes(other *Operation) bool {
+	if o.phase == PhaseStore {
+		return other.selection.Tag.Less(o.selection.Tag)
+	}
+	return o.asksForValue() && !other.asksForValue()
+}
+
+// asksForValue reports whether the operation's query requests the value, as its result or for a possible write-back.
+func (o *Operation) asksForValue() bool {
+	if o.phase == PhaseWideQuery || o.isBulk {
+		return o.Kind != KindPut && o.Kind != KindDelete
+	}
+	return o.Kind == KindGet || o.Kind == KindRestore
+}
+
+func (o *Operation) appendRecord(body []byte) []byte {
+	var flags register.Flags
+	if !o.exists {
+		flags = register.FlagTombstone
+	}
+	return register.AppendRecord(body, o.Name, o.selection.Tag, flags, o.getStoredValue())
+}

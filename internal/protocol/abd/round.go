@@ -1,0 +1,155 @@
+package abd
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Round holds the replies of one group to one query or store request. Reset reuses its memory.
+type Round struct {
+	phase      Phase
+	tally      quorum.Tally
+	nearLimit  quorum.Set
+	mismatched quorum.Set
+	entryCount int
+	// wallClock is the coordinator's time of the first send, and medianClock caches that of the replies.
+	wallClock, medianClock uint64
+	replies                [quorum.MemberCount]reply
+}
+
+type reply struct {
+	body []byte
+	// offsets holds the start of each answer in the body of a query reply, and then the end of the body.
+	offsets    []uint32
+	clock      uint64
+	staleCount int
+}
+
+// QueryResult is what the counted replies to one query say about one name.
+type QueryResult struct {
+	quorum.Selection
+	// answer has the selected tag, and the value if any such answer does. It is nil without a quorum of equal placements.
+	answer wire.Answer
+	round  *Round
+}
+
+// ValueLength returns the length of the selected value, whether or not a reply carries it.
+func (r *QueryResult) ValueLength() int {
+	if r.answer == nil {
+		return 0
+	}
+	return r.answer.ValueLength()
+}
+
+// Reset starts a round for a request with entryCount entries. view is the coordinator's view of the group, and must not
+// change. wallClock is in Unix microseconds.
+func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock uint64) {
+	r.phase, r.entryCount, r.wallClock = phase, entryCount, wallClock
+	r.tally, r.nearLimit, r.mismatched = quorum.Tally{Expected: view}, 0, 0
+}
+
+// AddReply copies a reply with wire.StatusOK, which replaces any earlier one from memberIndex.
+func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte) error {
+	added, member := &r.replies[memberIndex], quorum.SetOf(memberIndex)
+	var err error
+	if r.phase == PhaseStore {
+		err = wire.ValidateStoreReply(body, r.entryCount)
+	} else {
+		added.offsets, err = wire.AppendAnswerOffsets(added.offsets[:0], body, r.entryCount)
+	}
+	if err != nil {
+		r.tally.Remove(memberIndex)
+		return fmt.Errorf("reply of member %d: %w", memberIndex, err)
+	}
+	added.body = append(added.body[:0], body...)
+	added.clock, added.staleCount, r.medianClock = header.Clock, 0, 0
+	if header.Flags&wire.FlagNearLimit != 0 {
+		r.nearLimit |= member
+	}
+	if r.phase == PhaseStore && len(body) > 0 {
+		r.mismatched |= member
+	}
+	if header.Flags&wire.FlagExpectedStamp != 0 {
+		r.tally.AddExpected(memberIndex)
+	} else {
+		r.tally.Add(memberIndex, header.Stamp)
+	}
+	return nil
+}
+
+// Counted returns the members whose replies count (R15).
+func (r *Round) Counted() quorum.Set { return r.tally.Counted() }
+
+// Mismatched returns the members that are known to have had another placement for some entry (R9).
+func (r *Round) Mismatched() quorum.Set { return r.mismatched }
+
+// CountStaleAnswers returns the number of calls of Select in which the member's tag was below the selected one.
+func (r *Round) CountStaleAnswers(memberIndex int) int { return r.replies[memberIndex].staleCount }
+
+// IsAcknowledged reports whether a quorum has stored the entry under the coordinator's placement (R9).
+func (r *Round) IsAcknowledged(entryIndex int) bool {
+	acknowledged := r.Counted()
+	for memberIndex := range (acknowledged & r.mismatched).All() {
+		if body := r.replies[memberIndex].body; len(body) > 0 && body[entryIndex] != 0 {
+			acknowledged &^= quorum.SetOf(memberIndex)
+		}
+	}
+	return acknowledged.IsQuorum()
+}
+
+// Select applies R9 and R4 to the counted answers for one entry of a query, and overwrites result.
+func (r *Round) Select(entryIndex int, result *QueryResult) {
+	var answers [quorum.MemberCount]wire.Answer
+	var matching quorum.Set
+	tags := make([]register.Tag, 0, quorum.MemberCount)
+	for memberIndex := range r.Counted().All() {
+		source := &r.replies[memberIndex]
+		answers[memberIndex] = source.body[source.offsets[entryIndex]:source.offsets[entryIndex+1]]
+		if !answers[memberIndex].Has(wire.AnswerMismatch) {
+			matching |= quorum.SetOf(memberIndex)
+			tags = append(tags, answers[memberIndex].Tag())
+		}
+	}
+	r.mismatched |= r.Counted() &^ matching
+	result.answer, result.round = nil, r
+	if !matching.IsQuorum() {
+		return
+	}
+	result.Selection = quorum.Select(tags)
+	var selected wire.Answer
+	for memberIndex := range matching.All() {
+		switch answer := answers[memberIndex]; {
+		case answer.Tag() != result.Tag:
+			if answer.Tag().Less(result.Tag) {
+				r.replies[memberIndex].staleCount++
+			}
+		case selected == nil, answer.Has(wire.AnswerHasValue), !selected.Has(wire.AnswerHasValue | wire.AnswerTooLarge):
+			selected = answer
+		}
+	}
+	result.answer = selected
+}
+
+// hasSpace reports whether a quorum is below its memory and disk limits.
+func (r *Round) hasSpace() bool { return (r.Counted() &^ r.nearLimit).IsQuorum() }
+
+// hasExpectedView reports whether a quorum has the incarnations that the coordinator has cached (R13).
+func (r *Round) hasExpectedView() bool { return r.tally.GetMembersWithExpectedView().IsQuorum() }
+
+// capClock limits a reading of the coordinator's clock by the median clock of the counted replies, so that one wrong
+// clock cannot put a counter far into the future (R2).
+func (r *Round) capClock(clock uint64) uint64 {
+	if r.medianClock == 0 {
+		clocks := make([]uint64, 0, quorum.MemberCount)
+		for memberIndex := range r.Counted().All() {
+			clocks = append(clocks, r.replies[memberIndex].clock)
+		}
+		slices.Sort(clocks)
+		r.medianClock = clocks[len(clocks)/2]
+	}
+	return min(clock, r.medianClock+maxClockLead)
+}

@@ -1,0 +1,113 @@
+package abd
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Times are in Unix microseconds.
+const (
+	// maxClockLead is how far the clock of R2 may be ahead of the median clock of the members that replied.
+	maxClockLead = 1_000_000
+	// maxTimestampLead is how far the timestamp of a PutAt may be ahead of the clock of R2.
+	maxTimestampLead = 60_000_000
+	// minTimestamp is the start of 2001. A current time in seconds or milliseconds is below it.
+	minTimestamp = 978_307_200_000_000
+)
+
+const (
+	// restoreSequence orders a Restore after a Create of a new name and before every Put with the same counter.
+	restoreSequence  = 1
+	minWriteSequence = 2
+)
+
+// Writer is the source of the unique tags of Puts and Deletes (R2).
+type Writer struct {
+	id, lastSequence uint64
+}
+
+// NewWriter returns a Writer whose ID is derived from 64 random bits.
+func NewWriter(random uint64) Writer { return Writer{id: random &^ 1} }
+
+// HasLaterWrite reports whether the query found a counter above the operation's time of invocation (R24).
+func (o *Operation) HasLaterWrite() bool { return o.selection.HighestCounter > o.Timestamp }
+
+// StartWrite follows ActionAdmitWrite in round. It chooses the one tag of the write (R3) and starts the store phase.
+func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
+	switch o.Kind {
+	case KindCreate:
+		o.selection.Tag = o.selection.Tag.Successor()
+	case KindRestore:
+		o.selection.Tag = register.Tag{Sequence: restoreSequence, WriterID: o.valueHash[1]}
+	case KindPutAt:
+		o.selection.Tag = o.getTimestampedTag()
+	default:
+		writer.lastSequence = max(writer.lastSequence+1, o.Timestamp, minWriteSequence)
+		counter := max(o.selection.HighestCounter+1, round.capClock(o.Timestamp))
+		o.selection.Tag = register.Tag{Counter: counter, Sequence: writer.lastSequence, WriterID: writer.id}
+	}
+	o.exists, o.isWrite = o.Kind != KindDelete, true
+	return o.startStore()
+}
+
+func (o *Operation) startStore() Action {
+	o.phase, o.groupIndex = PhaseStore, 0
+	o.isBulk = len(o.getStoredValue()) > wire.MaxInlineValueBytes
+	return ActionSend
+}
+
+// getStoredValue returns the value of the version in PhaseStore.
+func (o *Operation) getStoredValue() []byte {
+	switch {
+	case !o.exists:
+		return nil
+	case o.Kind.hasInputValue() && !o.isWrite:
+		return *o.selectedValue
+	}
+	return o.Value
+}
+
+// HandleStoreResult applies the result of Round.IsAcknowledged. isFinal reports that no further reply is expected.
+func (o *Operation) HandleStoreResult(isAcknowledged, isFinal bool) Action {
+	switch {
+	case !isAcknowledged && isFinal:
+		return ActionSyncDirectory
+	case !isAcknowledged:
+		return ActionNone
+	case int(o.groupIndex)+1 < len(o.placement.Groups):
+		o.groupIndex++
+		return ActionSend
+	case o.isWrite:
+		return ActionReturn
+	}
+	return o.finishRead()
+}
+
+// getTimestampedTag returns the tag of a PutAt, which is the same for every repetition (R23).
+func (o *Operation) getTimestampedTag() register.Tag {
+	return register.Tag{Counter: o.Timestamp, Sequence: o.valueHash[0], WriterID: o.valueHash[1]}
+}
+
+// hashValue returns a valid sequence and a valid writer ID, with 127 bits of a collision-resistant hash.
+func hashValue(value []byte) [2]uint64 {
+	digest := sha256.Sum256(value)
+	sequence, writerID := binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])
+	return [2]uint64{max(sequence, minWriteSequence), writerID &^ 1}
+}
+
+// checkTimestamp refuses a PutAt that would supersede the writes of the next minute and more.
+func (o *Operation) checkTimestamp(round *Round) error {
+	if clock := round.capClock(round.wallClock); o.Timestamp > clock+maxTimestampLead {
+		return newTimestampError(o.Timestamp, fmt.Sprintf("more than a minute ahead of the current time %d", clock))
+	}
+	return nil
+}
+
+func newTimestampError(timestamp uint64, problem string) error {
+	return fmt.Errorf("%w: timestamp %d is %s, expected microseconds since the Unix epoch",
+		register.ErrInvalidArgument, timestamp, problem)
+}
