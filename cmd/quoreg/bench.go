@@ -30,14 +30,28 @@ type reportFlags struct {
 	MaxP99 time.Duration `name:"max-p99" env:"QUOREG_MAX_P99" placeholder:"DURATION" help:"Also fail if an operation failed, or if the p99 of reads or writes of any phase or class of records reaches this."`
 }
 
-// publishReport writes result, and returns an error unless it passes.
+// AfterApply is called by kong after parsing.
+func (f reportFlags) AfterApply() error {
+	if f.MaxP99 != 0 && f.MaxP99 < time.Microsecond {
+		return fmt.Errorf("--max-p99=%v: expected at least 1us", f.MaxP99)
+	}
+	return nil
+}
+
+// publishReport writes result, and returns an error if a verdict fails. Without a latency limit, failed operations
+// alone leave the exit code at 0.
 func (f reportFlags) publishReport(result *report.Report) error {
-	failures := []error{f.printResult(result, result.WriteText), result.Verdict.Err()}
+	maxP99 := report.ToMilliseconds(f.MaxP99)
+	if result.IsAcceptanceTest() {
+		maxP99 = cmp.Or(maxP99, report.LatencyLimit)
+	}
+	result.Judge(maxP99)
+	failures := []error{f.printResult(result, result.WriteText)}
 	if f.HTML != "" {
 		failures = append(failures, renameio.WriteFile(f.HTML, []byte(result.FormatHTML()), 0o644))
 	}
-	if f.MaxP99 != 0 {
-		failures = append(failures, result.CheckLatency(report.ToMilliseconds(f.MaxP99)))
+	if maxP99 != 0 || result.Verdict.Err() != nil {
+		failures = append(failures, result.GetFailure())
 	}
 	return errors.Join(failures...)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 	classCount
 )
 
-var classNames = [classAll]string{"ordinary", "hot", "large", "affected"}
+var classNames = [classAll]string{report.ClassOrdinary, report.ClassHot, report.ClassLarge, report.ClassAffected}
 
 // recordSet describes the records of one generator without a pointer per record. The drivers come first, in
 // descending order of read frequency, and then the hot records.

@@ -28,7 +28,7 @@ pre { white-space: pre-wrap }
 // FormatHTML returns a self-contained page with the verdict, the table of WriteText and plots over time.
 func (r *Report) FormatHTML() string {
 	var page strings.Builder
-	fmt.Fprintf(&page, "%s<pre>%s</pre>\n<table>\n", pageHeader, html.EscapeString(r.Verdict.String()))
+	fmt.Fprintf(&page, "%s<pre>%s</pre>\n<table>\n", pageHeader, html.EscapeString(r.formatJudgements()))
 	for _, row := range r.buildTable() {
 		page.WriteString("<tr>")
 		for _, cell := range row {
@@ -41,6 +41,9 @@ func (r *Report) FormatHTML() string {
 	page.WriteString(r.buildLatencyChart("all", func(second *Window) *Traffic { return &second.Traffic }).FormatSVG())
 	for _, class := range slices.Sorted(maps.Keys(r.Total.Classes)) {
 		page.WriteString(r.buildLatencyChart(class, func(second *Window) *Traffic { return second.GetClass(class) }).FormatSVG())
+	}
+	for index := range r.Faults {
+		page.WriteString(r.buildFaultChart(index).FormatSVG())
 	}
 	return page.String() + "</html>\n"
 }
@@ -85,4 +88,32 @@ func (r *Report) buildLatencyChart(class string, getTraffic func(second *Window)
 		}
 	}
 	return chart
+}
+
+// buildFaultChart plots one of Faults, from AfterFaultSeconds before its start to the end of the window after it.
+func (r *Report) buildFaultChart(faultIndex int) plot.Chart {
+	fault, during, after := r.Faults[faultIndex], &r.Phases[2*faultIndex+1], &r.Phases[2*faultIndex+2]
+	start := max(0, fault.StartSeconds-AfterFaultSeconds)
+	excerpt := Report{Seconds: slices.Clone(r.getSeconds(start, fault.getRecoveryStart()+AfterFaultSeconds))}
+	for index := range excerpt.Seconds {
+		excerpt.Seconds[index].StartSeconds = float64(index)
+	}
+	buildP99Line := func(label string, getP99 func(second *Window) Milliseconds) plot.Line {
+		return excerpt.BuildLine(label+" p99", func(second *Window) float64 { return float64(getP99(second)) })
+	}
+	return plot.Chart{
+		Title: fmt.Sprintf("%s: %s; %s: %s", during.Name, r.judgePhase(during), after.Name, r.judgePhase(after)),
+		X:     plot.Axis{Label: "seconds"}, Y: plot.Axis{Label: "ms", IsLogarithmic: true}, LimitY: float64(r.MaxP99),
+		Markers: []plot.Marker{
+			{Label: during.Name, X: during.StartSeconds - float64(start)},
+			{Label: after.Name, X: after.StartSeconds - float64(start)},
+		},
+		Lines: []plot.Line{
+			buildP99Line("read", func(second *Window) Milliseconds { return second.Reads.GetQuantile(0.99) }),
+			buildP99Line("write", func(second *Window) Milliseconds { return second.Writes.GetQuantile(0.99) }),
+			buildP99Line("affected", func(second *Window) Milliseconds { return second.getWorstP99Of(ClassAffected) }),
+			buildP99Line("hot record", func(second *Window) Milliseconds { return second.getWorstP99Of(ClassHot) }),
+			buildP99Line("round trip", func(second *Window) Milliseconds { return second.RoundTrips.GetQuantile(0.99) }),
+		},
+	}
 }

@@ -16,6 +16,7 @@ func Merge(reports []*Report) (*Report, error) {
 	merged := &Report{
 		GeneratorCount: 1, StartTime: reports[0].StartTime, Verdict: Verdict{IsCorrect: true},
 		Phases: make([]Window, len(reports[0].Phases)), Seconds: make([]Window, len(reports[0].Seconds)),
+		SteadySeconds: reports[0].SteadySeconds, Faults: slices.Clone(reports[0].Faults),
 	}
 	for _, part := range reports {
 		merged.RecordCount += part.RecordCount
@@ -33,6 +34,12 @@ func Merge(reports []*Report) (*Report, error) {
 		for index := range part.Seconds {
 			merged.Seconds[index].add(&part.Seconds[index])
 		}
+		for index, fault := range part.Faults {
+			merged.Faults[index].ReadySeconds = max(merged.Faults[index].ReadySeconds, fault.ReadySeconds)
+		}
+	}
+	if merged.IsAcceptanceTest() {
+		merged.DeriveFaultPhases()
 	}
 	return merged, nil
 }
@@ -49,15 +56,30 @@ func validateParts(reports []*Report) error {
 		case index < 0 || index >= len(reports) || isPresent[index]:
 			return fmt.Errorf("generator_index=%d: expected each index from 0 to %d once", index, len(reports)-1)
 		case !part.StartTime.Equal(first.StartTime):
-			return fmt.Errorf("generator %d has start_time=%v, expected %v: give every generator the same --start-at", index, part.StartTime, first.StartTime)
+			return fmt.Errorf("generator %d has start_time=%v, expected %v: give every generator the same --start-at",
+				index, part.StartTime, first.StartTime)
 		case len(part.Seconds) != len(first.Seconds):
 			return fmt.Errorf("generator %d ran for %d seconds, expected %d", index, len(part.Seconds), len(first.Seconds))
-		case !slices.EqualFunc(part.Phases, first.Phases, func(a, b Window) bool { return a.Name == b.Name && a.StartSeconds == b.StartSeconds }):
+		case !part.hasScheduleOf(first):
 			return fmt.Errorf("generators %d and %d have different phases", index, first.GeneratorIndex)
 		}
 		isPresent[part.GeneratorIndex] = true
 	}
 	return nil
+}
+
+// hasScheduleOf reports whether both reports were planned with the same phases and faults. The phases of an acceptance
+// test depend on each machine's measurements, so their start times may differ.
+func (r *Report) hasScheduleOf(other *Report) bool {
+	isSamePhase := func(a, b Window) bool {
+		return a.Name == b.Name && (r.IsAcceptanceTest() || a.StartSeconds == b.StartSeconds)
+	}
+	isSameFault := func(a, b Fault) bool {
+		a.ReadySeconds = b.ReadySeconds
+		return a == b
+	}
+	return r.SteadySeconds == other.SteadySeconds && slices.EqualFunc(r.Phases, other.Phases, isSamePhase) &&
+		slices.EqualFunc(r.Faults, other.Faults, isSameFault)
 }
 
 func (v *Verdict) add(other Verdict) {
@@ -77,6 +99,8 @@ func (t *Traffic) add(other *Traffic) {
 func (w *Window) add(other *Window) {
 	w.Name, w.StartSeconds, w.DurationSeconds = other.Name, other.StartSeconds, other.DurationSeconds
 	w.Traffic.add(&other.Traffic)
+	w.Usage.add(other.Usage)
+	w.RoundTrips.Add(&other.RoundTrips)
 	for name := range other.Classes {
 		w.GetClass(name).add(other.GetClass(name))
 	}

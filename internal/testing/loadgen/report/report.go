@@ -8,6 +8,14 @@ import (
 	"time"
 )
 
+// Names of the classes of records whose latency is reported separately.
+const (
+	ClassOrdinary = "ordinary"
+	ClassHot      = "hot"
+	ClassLarge    = "large"
+	ClassAffected = "affected"
+)
+
 // Traffic describes the operations on a set of records.
 type Traffic struct {
 	Reads  Series `json:"reads"`
@@ -47,6 +55,26 @@ type Window struct {
 	Traffic
 	// Classes divides the traffic among "ordinary", "hot", "large" and "affected" records, unless all are ordinary.
 	Classes map[string]*Traffic `json:"classes,omitempty"`
+	// IsOverload, Usage and RoundTrips are set by an acceptance test. RoundTrips holds the times that the workers'
+	// machines took to connect to those of the nodes.
+	IsOverload bool   `json:"is_overload,omitempty"`
+	Usage      Usage  `json:"usage,omitzero"`
+	RoundTrips Series `json:"round_trips,omitzero"`
+}
+
+// getWorstP99Of returns the highest p99 of those of classNames that the window has.
+func (w *Window) getWorstP99Of(classNames ...string) (worst Milliseconds) {
+	for _, name := range classNames {
+		if class := w.Classes[name]; class != nil {
+			worst = max(worst, class.GetWorstP99())
+		}
+	}
+	return worst
+}
+
+// getWorstClassP99 returns the highest p99 of reads or writes, of all records or of one class.
+func (w *Window) getWorstClassP99() Milliseconds {
+	return max(w.GetWorstP99(), w.getWorstP99Of(ClassOrdinary, ClassHot, ClassLarge, ClassAffected))
 }
 
 // GetClass returns an element of Classes, which it adds if absent.
@@ -129,9 +157,10 @@ func (v Verdict) Err() error {
 // String implements fmt.Stringer.
 func (v Verdict) String() string {
 	if err := v.Err(); err != nil {
-		return "FAIL: " + err.Error()
+		return err.Error()
 	}
-	return fmt.Sprintf("PASS: no wrong answer, %d records read back, %d sampled histories linearizable", v.ReadBackCount, v.CheckedHistoryCount)
+	return fmt.Sprintf("no wrong answer, %d records read back, %d sampled histories linearizable",
+		v.ReadBackCount, v.CheckedHistoryCount)
 }
 
 // Report is the result of one generator, or of several after Merge.
@@ -150,22 +179,10 @@ type Report struct {
 	Total      Window      `json:"total"`
 	Phases     []Window    `json:"phases,omitempty"`
 	Seconds    []Window    `json:"seconds"`
-}
-
-// CheckLatency returns an error if an operation failed, or if the p99 of reads or writes reaches limit in the total
-// or in a phase, for all records or for one class.
-func (r *Report) CheckLatency(limit Milliseconds) error {
-	if errorCount := r.Total.CountErrors(); errorCount > 0 {
-		return fmt.Errorf("%d operations failed, expected 0", errorCount)
-	}
-	for _, window := range append([]Window{r.Total}, r.Phases...) {
-		worst := window.GetWorstP99()
-		for _, class := range window.Classes {
-			worst = max(worst, class.GetWorstP99())
-		}
-		if worst >= limit {
-			return fmt.Errorf("the highest p99 of phase %q is %v ms, expected under %v ms", window.Name, worst, limit)
-		}
-	}
-	return nil
+	// SteadySeconds is positive for an acceptance test, whose Faults follow a steady phase of that length.
+	SteadySeconds int     `json:"steady_seconds,omitempty"`
+	Faults        []Fault `json:"faults,omitempty"`
+	// MaxP99 and Judgements are set by Judge.
+	MaxP99     Milliseconds `json:"max_p99_ms,omitempty"`
+	Judgements []Judgement  `json:"verdicts,omitempty"`
 }

@@ -44,9 +44,8 @@ func TestMergeCombinesHistogramsAndVerdicts(t *testing.T) {
 	if reads := merged.Seconds[0].Reads; reads.GetQuantile(0.98) != 1 || reads.GetQuantile(0.99) != 50 {
 		t.Errorf("merged histogram = %v, expected 98 at 1 ms and 2 at 50 ms", reads.Histogram)
 	}
-	if merged.Verdict.IsCorrect || merged.CheckLatency(20) == nil || merged.CheckLatency(51) != nil {
-		t.Errorf("verdict = %v, CheckLatency(20) = %v, expected two failures", merged.Verdict, merged.CheckLatency(20))
-	}
+	expectStatuses(t, merged, 20, StatusFail, StatusPass, StatusFail)
+	expectStatuses(t, merged, 51, StatusFail, StatusPass, StatusPass)
 	if page := merged.FormatHTML(); strings.Contains(page, "<b>") || strings.Contains(page, "NaN") || !strings.Contains(page, "&lt;b&gt;stale read") {
 		t.Errorf("page has markup from a name, an invalid coordinate or no violation:\n%s", page)
 	}

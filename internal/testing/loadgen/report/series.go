@@ -17,9 +17,11 @@ func ToMilliseconds(duration time.Duration) Milliseconds {
 	return Milliseconds(duration.Microseconds()) / 1000
 }
 
+func (m Milliseconds) isFailed() bool { return math.IsInf(float64(m), 1) }
+
 // String implements fmt.Stringer.
 func (m Milliseconds) String() string {
-	if math.IsInf(float64(m), 1) {
+	if m.isFailed() {
 		return "failed"
 	}
 	return strconv.FormatFloat(float64(m), 'f', 1, 64)
@@ -27,7 +29,7 @@ func (m Milliseconds) String() string {
 
 // MarshalJSON implements json.Marshaler.
 func (m Milliseconds) MarshalJSON() ([]byte, error) {
-	if math.IsInf(float64(m), 1) {
+	if m.isFailed() {
 		return []byte("null"), nil
 	}
 	return json.Marshal(float64(m))
@@ -91,7 +93,7 @@ func (s *Series) Add(other *Series) {
 	s.DroppedCount += other.DroppedCount
 	s.CompletedCount += other.CompletedCount
 	s.LongestGap = max(s.LongestGap, other.LongestGap)
-	if s.Histogram == nil {
+	if s.Histogram == nil && len(other.Histogram) > 0 {
 		s.Histogram = make(map[int64]uint64, len(other.Histogram))
 	}
 	for bound, count := range other.Histogram {

@@ -23,14 +23,22 @@ func (s Series) formatQuantiles() string {
 	return fmt.Sprintf("%v/%v/%v", s.GetQuantile(0.5), s.GetQuantile(0.99), s.GetQuantile(0.999))
 }
 
+// escapeName replaces the control characters of a user's phase name with escape sequences.
+func escapeName(name string) string {
+	quoted := strconv.Quote(name)
+	return quoted[1 : len(quoted)-1]
+}
+
 // buildTable returns a header, and a row for each phase, for the total, and for each class of records in them.
 func (r *Report) buildTable() [][]string {
+	if r.IsAcceptanceTest() {
+		return r.buildFaultTable()
+	}
 	rows := [][]string{{"PHASE", "RECORDS", "OPS/S", "READ p50/p99/p99.9 ms", "WRITE p50/p99/p99.9 ms", "GAP ms", "ERRORS"}}
 	for _, window := range append(slices.Clone(r.Phases), r.Total) {
 		appendRow := func(class string, traffic *Traffic) {
-			quotedName := strconv.Quote(window.Name)
 			rows = append(rows, []string{
-				quotedName[1 : len(quotedName)-1], class,
+				escapeName(window.Name), class,
 				fmt.Sprintf("%.0f", divide(float64(traffic.CountCompletions()), window.DurationSeconds)),
 				traffic.Reads.formatQuantiles(), traffic.Writes.formatQuantiles(),
 				traffic.GetLongestGap().String(), fmt.Sprint(traffic.CountErrors()),
@@ -56,18 +64,29 @@ func (r *Report) buildNotes() []string {
 	if droppedCount := r.Total.Reads.DroppedCount + r.Total.Writes.DroppedCount; droppedCount > 0 {
 		notes = append(notes, fmt.Sprintf("%d of the errors are operations that exceeded the backlog limit before they were sent.", droppedCount))
 	}
+	if r.Total.RoundTrips.Count > 0 {
+		notes = append(notes, fmt.Sprintf("Network round trip p50/p99/p99.9: %s ms.", r.Total.RoundTrips.formatQuantiles()))
+	}
+	if r.IsAcceptanceTest() {
+		notes = append(notes, faultTableLegend)
+	}
 	if r.FirstError != "" {
 		notes = append(notes, fmt.Sprintf("First error: %q", r.FirstError))
 	}
 	return notes
 }
 
-// WriteText writes a table of the phases and the total, and then the verdict.
+// WriteText writes notes, a table of the phases, and the verdicts of Judge.
 func (r *Report) WriteText(output io.Writer) {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(output, "%s\n\n", strings.Join(r.buildNotes(), "\n"))
+	padding := 2
+	if r.IsAcceptanceTest() {
+		padding = 1 // Its table has 11 columns, which then fit in 80 characters.
+	}
+	table := tabwriter.NewWriter(output, 0, 0, padding, ' ', 0)
 	for _, row := range r.buildTable() {
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	table.Flush()
-	fmt.Fprintf(output, "\n%s\n%v\n", strings.Join(r.buildNotes(), "\n"), r.Verdict)
+	fmt.Fprintf(output, "\n%s", r.formatJudgements())
 }
