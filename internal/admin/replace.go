@@ -51,7 +51,7 @@ func findReplacedMember(current *directory.Directory, oldAddress string, node wi
 	member, isFound := findMember(current, oldAddress)
 	if !isFound {
 		isReplacement := node.Cluster == current.Manifest.ClusterID && node.State != wire.StateRetired &&
-			node.Incarnation.Counter != directory.InitialTag.Counter
+			node.ReplacedAddress == oldAddress
 		if !isReplacement {
 			return member, fmt.Errorf("%w: no member has the address %s; status lists the members", register.ErrNotFound, oldAddress)
 		}

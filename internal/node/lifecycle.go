@@ -96,15 +96,25 @@ func (n *Node) applyJoin(join *pendingJoin) (err error) {
 	case current.State == wire.StateUninitialized:
 		err = n.replica.UpdateMetadata(func(next *replica.Metadata) {
 			next.Manifest, next.Group, next.MemberIndex, next.Secret = join.directory.Manifest, join.Group, join.MemberIndex, join.Secret
-			if next.IsReplacing = join.isReplacing(); !next.IsReplacing && join.Group.Founders[join.MemberIndex].ID == next.NodeID {
+			if join.isReplacing() {
+				n.markReplacing(next, join)
+			} else if join.Group.Founders[join.MemberIndex].ID == next.NodeID {
 				next.Incarnation, next.IsTrusted = directory.InitialTag, true
 			}
 		})
 	case current.State != wire.StateServing && join.isReplacing():
-		err = n.replica.UpdateMetadata(func(next *replica.Metadata) { next.IsReplacing = true })
+		err = n.replica.UpdateMetadata(func(next *replica.Metadata) { n.markReplacing(next, join) })
 	}
 	if err != nil {
 		return err
 	}
 	return n.replica.MergeDirectory(join.directory.Registers())
+}
+
+// markReplacing also records the replaced address, by which a repeated replace command recognizes its earlier run.
+func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
+	next.IsReplacing = true
+	if member := join.directory.GetGroup(join.Group.ID()).Members[join.MemberIndex]; member.Address != n.config.Address {
+		next.ReplacedAddress = member.Address
+	}
 }

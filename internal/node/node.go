@@ -127,6 +127,7 @@ func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
 		Version: n.config.Version, StartID: n.startID, IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
 		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(),
+		ReplacedAddress: current.Metadata.ReplacedAddress,
 
 		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
 		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes, FreeMemoryBytes: stats.FreeMemoryBytes, FreeDiskBytes: stats.FreeDiskBytes,

@@ -9,13 +9,14 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 var hostNamePattern = regexp.MustCompile(`^[a-zA-Z0-9_.-]*$`)
 
 // Parse returns the host, in canonical form, and the port of text. The host may be empty and the port zero.
 func Parse(text string) (host string, port int, err error) {
-	host, portText, err := net.SplitHostPort(strings.TrimSpace(text))
+	host, portText, err := net.SplitHostPort(strings.TrimFunc(text, IsBlank))
 	if err != nil {
 		return "", 0, fmt.Errorf("invalid address %q: expected HOST:PORT, such as 127.0.0.1:7400 or [::1]:7400", text)
 	}
@@ -52,3 +53,6 @@ func IsWildcardHost(host string) bool { return host == "" || net.ParseIP(host).I
 
 // IsHostName reports whether text has only the characters of a host name.
 func IsHostName(text string) bool { return hostNamePattern.MatchString(text) }
+
+// IsBlank reports whether character is white space or the byte order mark with which some editors begin a file.
+func IsBlank(character rune) bool { return unicode.IsSpace(character) || character == '\ufeff' }

@@ -27,6 +27,8 @@ type Metadata struct {
 	IsTrusted   bool         `json:"is_trusted"`
 	// IsReplacing lets the next incarnation supersede one that has another address.
 	IsReplacing bool `json:"is_replacing"`
+	// ReplacedAddress is the address that the member had before this node took it over.
+	ReplacedAddress string `json:"replaced_address,omitempty"`
 }
 
 func newMetadata(runtime platform.Runtime) Metadata {

@@ -40,6 +40,8 @@ type NodeStatus struct {
 	Failure     string       `json:"failure,omitempty"`
 	IsTrusted   bool         `json:"is_trusted"`
 	Incarnation register.Tag `json:"incarnation"`
+	// ReplacedAddress is the address that the member had before this node took it over.
+	ReplacedAddress string `json:"replaced_address,omitempty"`
 	// HasData reports that the disk has belonged to a group, even if the node has lost its identity.
 	HasData       bool                    `json:"has_data"`
 	GroupManifest directory.GroupManifest `json:"group_manifest,omitzero"`
