@@ -72,6 +72,22 @@ type Handler interface {
 	HandleClose(conn Conn, cause error)
 }
 
+// BatchHandler is a Handler that acts once for all frames of a read. It flushes the frames that it sends itself.
+type BatchHandler interface {
+	Handler
+	// HandleBatchEnd follows the calls of HandleFrame for one read, of which there may be none.
+	HandleBatchEnd(conn Conn)
+}
+
+// EndBatch is called by the implementation of conn when it has passed the frames of one read to handler.
+func EndBatch(conn Conn, handler Handler) {
+	if batchHandler, isBatchHandler := handler.(BatchHandler); isBatchHandler {
+		batchHandler.HandleBatchEnd(conn)
+	} else {
+		conn.Flush()
+	}
+}
+
 // Role limits what the other end of a connection may request. Each role includes the rights of the lower ones.
 type Role uint8
 

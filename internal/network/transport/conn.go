@@ -122,8 +122,8 @@ func (c *conn) exchangeFrames(handler platform.Handler) error {
 		reader = c.tlsConn
 	}
 	buffer, end := make([]byte, minReadBytes), 0
+	c.Flush()
 	for {
-		c.Flush()
 		count, err := reader.Read(buffer[end:])
 		if err != nil {
 			return err
@@ -142,13 +142,14 @@ func (c *conn) exchangeFrames(handler platform.Handler) error {
 			buffer = make([]byte, min(4*len(buffer), maxReadAheadBytes))
 		}
 		end = copy(buffer, remaining)
+		platform.EndBatch(c, handler)
 	}
 }
 
 // receiveLargeFrame completes and handles the frame that begins with prefix, in memory that the connection does not
 // keep. That memory grows as bytes arrive, so a length prefix alone allocates nothing.
 func (c *conn) receiveLargeFrame(handler platform.Handler, reader io.Reader, prefix []byte, frameBytes int) error {
-	c.Flush()
+	platform.EndBatch(c, handler)
 	frame := acquireBuffer()
 	defer releaseBuffer(frame)
 	frame.Write(prefix)

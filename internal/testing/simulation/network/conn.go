@@ -124,6 +124,6 @@ func (c *conn) receiveFrame(packet *Packet) {
 		}
 		clear(frame)
 		c.network.readBuffer = frame
-		c.Flush()
+		platform.EndBatch(c, c.handler)
 	})
 }
