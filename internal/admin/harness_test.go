@@ -16,7 +16,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/storage"
-	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
 const (
@@ -36,7 +36,7 @@ type testCluster struct {
 
 type testNode struct {
 	config node.Config
-	disk   *vfs.MemoryDisk
+	disk   *vfstest.MemoryDisk
 	stop   func()
 }
 
@@ -70,7 +70,7 @@ func (c *testCluster) requireError(err error, expectedText string) {
 func (c *testCluster) addNodes(count int, configure ...func(*node.Config)) (addresses []string) {
 	for range count {
 		address := fmt.Sprintf("host%d.test:7400", len(c.seeds))
-		added := &testNode{disk: vfs.NewMemoryDisk(rand.Uint64()), config: node.Config{
+		added := &testNode{disk: vfstest.NewMemoryDisk(rand.Uint64()), config: node.Config{
 			Address: address, Storage: storage.Options{Directory: "/data", MinSegmentBytes: 64 << 10},
 		}}
 		for _, apply := range configure {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
 // workloadStepCount is enough for several segment rotations and compaction passes.
@@ -70,7 +71,7 @@ func (c *crashTest) runProcess(stepCount int) error {
 // operation has been reached.
 func (h *harness) injectAtOperation(operationIndex int, inject func() error) (wasInjected func() bool) {
 	var operationCount atomic.Int64
-	h.disk.SetHook(func(vfs.OperationKind, string) error {
+	h.disk.SetHook(func(vfstest.OperationKind, string) error {
 		runtime.Gosched()
 		if operationCount.Add(1) == int64(operationIndex)+1 {
 			return inject()
@@ -82,10 +83,10 @@ func (h *harness) injectAtOperation(operationIndex int, inject func() error) (wa
 
 // F15 and F17: the first fault visits every file operation in turn, and random faults follow it.
 func TestFaultAtEveryFileOperationLosesNothing(t *testing.T) {
-	faults := []func(*vfs.MemoryDisk) error{
-		func(disk *vfs.MemoryDisk) error { disk.LosePower(); return nil },
-		func(disk *vfs.MemoryDisk) error { disk.Crash(); return nil },
-		func(*vfs.MemoryDisk) error { return syscall.EIO },
+	faults := []func(*vfstest.MemoryDisk) error{
+		func(disk *vfstest.MemoryDisk) error { disk.LosePower(); return nil },
+		func(disk *vfstest.MemoryDisk) error { disk.Crash(); return nil },
+		func(*vfstest.MemoryDisk) error { return syscall.EIO },
 	}
 	for firstFaultIndex, name := range []string{"power loss", "process crash", "I/O error"} {
 		t.Run(name, func(t *testing.T) {
@@ -97,7 +98,7 @@ func TestFaultAtEveryFileOperationLosesNothing(t *testing.T) {
 					wasInjected := c.injectAtOperation(operationIndex, func() error { return faults[faultIndex](c.disk) })
 					err := c.runProcess(workloadStepCount)
 					c.closeStore()
-					if (errors.Is(err, vfs.ErrCrashed) || errors.Is(err, syscall.EIO)) != wasInjected() {
+					if (errors.Is(err, vfstest.ErrCrashed) || errors.Is(err, syscall.EIO)) != wasInjected() {
 						t.Fatalf("seed=%d: process ended with %v, fault injected=%t", firstOperationIndex, err, wasInjected())
 					}
 					if processIndex == 0 && !wasInjected() {
@@ -119,7 +120,7 @@ func TestStateAfterOpenSurvivesPowerLoss(t *testing.T) {
 	for seed := range 800 {
 		c := crashTest{harness: newHarness(t, uint64(seed))}
 		c.injectAtOperation(seed%100, func() error { c.disk.Crash(); return nil })
-		if err := c.runProcess(workloadStepCount); !errors.Is(err, vfs.ErrCrashed) {
+		if err := c.runProcess(workloadStepCount); !errors.Is(err, vfstest.ErrCrashed) {
 			t.Fatalf("seed=%d: process ended with %v, expected ErrCrashed", seed, err)
 		}
 		for range 2 {
@@ -136,8 +137,8 @@ func TestNothingIsAcknowledgedAfterFailedSync(t *testing.T) {
 	h.requireSuccess(h.commitRequests(h.makeRecord("before", 0, 10)))
 	h.waitForPreparedSegments()
 	var syncCount atomic.Int64
-	h.disk.SetHook(func(kind vfs.OperationKind, _ string) error {
-		if kind == vfs.OperationSync && syncCount.Add(1) == 1 {
+	h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
+		if kind == vfstest.OperationSync && syncCount.Add(1) == 1 {
 			return syscall.EIO
 		}
 		return nil
@@ -166,8 +167,8 @@ func (h *harness) stallNextSync() (stalled <-chan struct{}, resume func()) {
 	h.requireSuccess(h.commitRequests(h.makeRecord("first", 0, 1)))
 	h.waitForPreparedSegments()
 	started, resumed := make(chan struct{}), make(chan struct{})
-	h.disk.SetHook(func(kind vfs.OperationKind, path string) error {
-		if kind == vfs.OperationSync && strings.Contains(path, segmentNamePrefix) {
+	h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
+		if kind == vfstest.OperationSync && strings.Contains(path, segmentNamePrefix) {
 			h.disk.SetHook(nil)
 			close(started)
 			<-resumed

@@ -12,6 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
 func TestMain(m *testing.M) {
@@ -24,7 +25,7 @@ var allHashes = register.HashRange{Last: math.MaxUint64}
 // harness runs a sequence of stores on one disk and records what they acknowledged.
 type harness struct {
 	testing.TB
-	disk         *vfs.MemoryDisk
+	disk         *vfstest.MemoryDisk
 	options      Options
 	store        *Store
 	random       *rand.Rand
@@ -35,7 +36,7 @@ type harness struct {
 func newHarness(t testing.TB, seed uint64) *harness {
 	h := &harness{
 		TB:           t,
-		disk:         vfs.NewMemoryDisk(seed),
+		disk:         vfstest.NewMemoryDisk(seed),
 		options:      Options{Directory: "/data", MaxSegmentBytes: 8 * vfs.BlockBytes},
 		random:       rand.New(rand.NewPCG(seed, 1)),
 		acknowledged: map[string]register.Record{},

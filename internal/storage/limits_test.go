@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
 // F18.
@@ -22,7 +22,7 @@ func TestOnlyGrowthIsRefusedAtLimit(t *testing.T) {
 			h := newHarness(t, 1)
 			configure(h)
 			var isDiskLimitExceeded atomic.Bool
-			h.disk.SetHook(func(vfs.OperationKind, string) error {
+			h.disk.SetHook(func(vfstest.OperationKind, string) error {
 				isDiskLimitExceeded.CompareAndSwap(false, h.disk.UsedBytes() > limitBytes)
 				return nil
 			})
@@ -85,8 +85,8 @@ func TestDiskUseFollowsLiveData(t *testing.T) {
 		if actual, limit := h.disk.UsedBytes(), 3*h.store.Table().Stats().RecordBytes+8*h.options.MaxSegmentBytes; actual > limit {
 			t.Errorf("valueBytes=%d: files use %d bytes, expected at most %d", valueBytes, actual, limit)
 		}
-		h.disk.SetHook(func(kind vfs.OperationKind, path string) error {
-			if kind == vfs.OperationCreate && path != manifestPath+temporarySuffix {
+		h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
+			if kind == vfstest.OperationCreate && path != manifestPath+temporarySuffix {
 				createdCount.Add(1)
 			}
 			return nil

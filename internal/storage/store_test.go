@@ -10,6 +10,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
 func TestOpenRejectsInvalidOptionsAndLockedDirectory(t *testing.T) {
@@ -112,8 +113,8 @@ func TestCommitsArePacedOnlyForConcurrentRequests(t *testing.T) {
 		h.requireSuccess(err)
 		h.store.Start()
 		synctest.Wait()
-		h.disk.SetHook(func(kind vfs.OperationKind, _ string) error {
-			if kind == vfs.OperationSync {
+		h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
+			if kind == vfstest.OperationSync {
 				time.Sleep(syncDuration)
 			}
 			return nil

@@ -83,7 +83,7 @@ func (f osFile) WriteDurably(content []byte, offset int64) error {
 		err = writer.write(f.Fd(), content, offset)
 	}
 	if err != nil {
-		return wrapPathError("write", f.Name(), err)
+		return WrapPathError("write", f.Name(), err)
 	}
 	idleWriters.Lock()
 	defer idleWriters.Unlock()

@@ -1,4 +1,4 @@
-package vfs
+package vfs_test
 
 import (
 	"bytes"
@@ -10,20 +10,22 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 func TestWriteDurablyReturnsAfterItsOwnCompletion(t *testing.T) {
 	for writerIndex := range 3 {
 		t.Run(fmt.Sprint("writer=", writerIndex), func(t *testing.T) {
 			t.Parallel()
-			file, actual := createDurableFile(t, OS{}, filepath.Join(t.TempDir(), "file")), makeBlocks(2, 0)
+			file, actual := createDurableFile(t, vfs.OS{}, filepath.Join(t.TempDir(), "file")), makeBlocks(2, 0)
 			for filler := range byte(100) {
 				content := makeBlocks(1, filler)
-				requireError(t, file.WriteDurably(content, BlockBytes), nil)
+				requireError(t, file.WriteDurably(content, vfs.BlockBytes), nil)
 				clear(content) // A write that is still in flight would store zeros.
 				_, err := file.ReadAt(actual, 0)
 				if err != nil || !bytes.Equal(actual, append(makeBlocks(1, 1), makeBlocks(1, filler)...)) {
-					t.Fatalf("blocks begin with %d and %d (error %v), expected 1 and %d", actual[0], actual[BlockBytes], err, filler)
+					t.Fatalf("blocks begin with %d and %d (error %v), expected 1 and %d", actual[0], actual[vfs.BlockBytes], err, filler)
 				}
 			}
 		})
@@ -34,9 +36,9 @@ func TestWriteDurablyReportsErrorsOfSubmissionAndCompletion(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	requireError(t, err, nil)
 	defer writer.Close()
-	requireError(t, osFile{reader}.WriteDurably(makeBlocks(1, 1), 0), syscall.EBADF)
+	requireError(t, vfs.WrapOSFile(reader).WriteDurably(makeBlocks(1, 1), 0), syscall.EBADF)
 	requireError(t, reader.Close(), nil)
-	requireError(t, osFile{writer}.WriteDurably(makeBlocks(1, 1), 0), syscall.EPIPE)
+	requireError(t, vfs.WrapOSFile(writer).WriteDurably(makeBlocks(1, 1), 0), syscall.EPIPE)
 }
 
 // A full pipe blocks io_submit without privileges. If the runtime does not know of the system call, the collection
@@ -48,7 +50,7 @@ func TestBlockedSubmissionDoesNotBlockGarbageCollection(t *testing.T) {
 	defer reader.Close()
 	content, result := makeBlocks(512, 1), make(chan error, 1)
 	runtime.GC()
-	go func() { result <- errors.Join(osFile{writer}.WriteDurably(content, 0), writer.Close()) }()
+	go func() { result <- errors.Join(vfs.WrapOSFile(writer).WriteDurably(content, 0), writer.Close()) }()
 	_, err = reader.Read(make([]byte, 1))
 	requireError(t, err, nil)
 	runtime.GC()

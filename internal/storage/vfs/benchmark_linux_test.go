@@ -1,4 +1,4 @@
-package vfs
+package vfs_test
 
 import (
 	"errors"
@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// BenchmarkDurableOverwrite compares the ways to make a write to a prewritten file durable. OS uses mode=direct.
+// BenchmarkDurableOverwrite compares the ways to make a write to a prewritten file durable. vfs.OS uses mode=direct.
 func BenchmarkDurableOverwrite(b *testing.B) {
 	const fileBlockCount = 4096
 	for _, blockCount := range []int{1, 16, 64} {
@@ -20,8 +22,8 @@ func BenchmarkDurableOverwrite(b *testing.B) {
 			name  string
 			flags int
 		}{{"buffered", 0}, {"direct", unix.O_DIRECT}, {"direct-dsync", unix.O_DIRECT | unix.O_DSYNC}} {
-			b.Run(fmt.Sprintf("bytes=%d/mode=%s", blockCount*BlockBytes, mode.name), func(b *testing.B) {
-				file, err := os.OpenFile(filepath.Join(b.TempDir(), "file"), os.O_RDWR|os.O_CREATE|mode.flags, fileMode)
+			b.Run(fmt.Sprintf("bytes=%d/mode=%s", blockCount*vfs.BlockBytes, mode.name), func(b *testing.B) {
+				file, err := os.OpenFile(filepath.Join(b.TempDir(), "file"), os.O_RDWR|os.O_CREATE|mode.flags, 0o600)
 				requireError(b, err, nil)
 				_, err = file.WriteAt(makeBlocks(fileBlockCount, 0), 0)
 				requireError(b, errors.Join(err, file.Sync()), nil)
@@ -31,8 +33,8 @@ func BenchmarkDurableOverwrite(b *testing.B) {
 				err = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &startCPUTime)
 				for blockIndex := 0; err == nil && b.Loop(); blockIndex = (blockIndex + blockCount) % fileBlockCount {
 					startTime := time.Now()
-					if _, err = file.WriteAt(content, int64(blockIndex)*BlockBytes); err == nil && mode.flags&unix.O_DSYNC == 0 {
-						err = osFile{file}.Sync()
+					if _, err = file.WriteAt(content, int64(blockIndex)*vfs.BlockBytes); err == nil && mode.flags&unix.O_DSYNC == 0 {
+						err = vfs.WrapOSFile(file).Sync()
 					}
 					latencies = append(latencies, time.Since(startTime))
 				}

@@ -45,7 +45,7 @@ func (OS) Lock(directory string) (io.Closer, error) {
 		return nil, err
 	}
 	if !isLocked {
-		return nil, wrapPathError("lock", directory, ErrLocked)
+		return nil, WrapPathError("lock", directory, ErrLocked)
 	}
 	return lock, nil
 }
@@ -85,7 +85,7 @@ func (OS) SyncDirectory(directory string) error {
 func (OS) FreeBytes(directory string) (int64, error) {
 	var status unix.Statfs_t
 	err := unix.Statfs(directory, &status)
-	return computeAvailableBytes(&status), wrapPathError("statfs", directory, err)
+	return computeAvailableBytes(&status), WrapPathError("statfs", directory, err)
 }
 
 type osFile struct{ *os.File }
@@ -96,7 +96,7 @@ func openUncached(path string, flags int) (File, error) {
 		return nil, err
 	}
 	if err := disablePageCache(file.Fd()); err != nil {
-		return nil, errors.Join(wrapPathError("fcntl", path, err), file.Close())
+		return nil, errors.Join(WrapPathError("fcntl", path, err), file.Close())
 	}
 	return osFile{file}, nil
 }

@@ -21,5 +21,5 @@ func (f osFile) Stat() (FileInfo, error) {
 	var status unix.Stat_t
 	err := unix.Fstat(int(f.Fd()), &status)
 	identity := Identity{Inode: status.Ino, CreationTime: status.Btim.Nano()}
-	return FileInfo{Size: status.Size, Identity: identity}, wrapPathError("fstat", f.Name(), err)
+	return FileInfo{Size: status.Size, Identity: identity}, WrapPathError("fstat", f.Name(), err)
 }

@@ -20,7 +20,7 @@ func disablePageCache(descriptor uintptr) error {
 func computeAvailableBytes(status *unix.Statfs_t) int64 { return int64(status.Bavail) * status.Frsize }
 
 func (f osFile) Sync() error {
-	return wrapPathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))
+	return WrapPathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))
 }
 
 func (f osFile) Stat() (FileInfo, error) {
@@ -30,5 +30,5 @@ func (f osFile) Stat() (FileInfo, error) {
 	if status.Mask&unix.STATX_BTIME != 0 {
 		info.Identity.CreationTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 	}
-	return info, wrapPathError("statx", f.Name(), err)
+	return info, WrapPathError("statx", f.Name(), err)
 }

@@ -2,10 +2,13 @@ package vfs
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestAvailableBytesAreCountedInFragments(t *testing.T) {
@@ -17,11 +20,11 @@ func TestAvailableBytesAreCountedInFragments(t *testing.T) {
 
 func TestOpenSynchronizesEveryWrite(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
-	createDurableFile(t, OS{}, path)
+	testkit.RequireNoError(t, os.WriteFile(path, nil, fileMode))
 	file, err := OS{}.Open(path)
-	requireError(t, err, nil)
+	testkit.RequireNoError(t, err)
 	flags, err := unix.FcntlInt(file.(osFile).Fd(), unix.F_GETFL, 0)
-	requireError(t, errors.Join(err, file.Close()), nil)
+	testkit.RequireNoError(t, errors.Join(err, file.Close()))
 	if flags&unix.O_DSYNC == 0 {
 		t.Errorf("file status flags = %#o, expected O_DSYNC", flags)
 	}

@@ -1,5 +1,5 @@
 // Package vfs is the file system interface of the storage engine. OS implements it for Linux and macOS, and
-// MemoryDisk implements it in memory with fault injection.
+// package vfstest implements it in memory with fault injection.
 package vfs
 
 import (
@@ -85,7 +85,8 @@ func NewAlignedBuffer(size int) []byte {
 	return buffer[start : start+size : start+size]
 }
 
-func wrapPathError(operation, path string, err error) error {
+// WrapPathError adds operation and path to err, unless err is nil.
+func WrapPathError(operation, path string, err error) error {
 	if err == nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package vfs
+package vfs_test
 
 import (
 	"bytes"
@@ -11,6 +11,9 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
 func requireError(t testing.TB, actual, expected error) {
@@ -21,11 +24,11 @@ func requireError(t testing.TB, actual, expected error) {
 }
 
 func makeBlocks(blockCount int, filler byte) []byte {
-	return append(NewAlignedBuffer(blockCount * BlockBytes)[:0], bytes.Repeat([]byte{filler}, blockCount*BlockBytes)...)
+	return append(vfs.NewAlignedBuffer(blockCount * vfs.BlockBytes)[:0], bytes.Repeat([]byte{filler}, blockCount*vfs.BlockBytes)...)
 }
 
 // createDurableFile returns an open file of two blocks of ones.
-func createDurableFile(t *testing.T, fileSystem FileSystem, path string) File {
+func createDurableFile(t *testing.T, fileSystem vfs.FileSystem, path string) vfs.File {
 	file, err := fileSystem.Create(path)
 	requireError(t, err, nil)
 	t.Cleanup(func() { requireError(t, file.Close(), nil) })
@@ -34,7 +37,7 @@ func createDurableFile(t *testing.T, fileSystem FileSystem, path string) File {
 	return file
 }
 
-func statFile(t *testing.T, fileSystem FileSystem, path string) FileInfo {
+func statFile(t *testing.T, fileSystem vfs.FileSystem, path string) vfs.FileInfo {
 	file, err := fileSystem.Open(path)
 	requireError(t, err, nil)
 	info, err := file.Stat()
@@ -43,7 +46,7 @@ func statFile(t *testing.T, fileSystem FileSystem, path string) FileInfo {
 }
 
 func TestImplementationsBehaveAlike(t *testing.T) {
-	for name, fileSystem := range map[string]FileSystem{"OS": OS{}, "memory": NewMemoryDisk(1).Mount()} {
+	for name, fileSystem := range map[string]vfs.FileSystem{"OS": vfs.OS{}, "memory": vfstest.NewMemoryDisk(1).Mount()} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "parent", "data")
 			first, second := filepath.Join(directory, "first"), filepath.Join(directory, "second")
@@ -54,7 +57,7 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 			requireError(t, err, fs.ErrExist)
 
 			buffer := makeBlocks(2, 0)
-			byteCount, err := file.ReadAt(buffer, BlockBytes)
+			byteCount, err := file.ReadAt(buffer, vfs.BlockBytes)
 			requireError(t, err, io.EOF)
 			if !bytes.Equal(buffer[:byteCount], makeBlocks(1, 1)) {
 				t.Errorf("ReadAt() returned %d bytes, expected one block of ones", byteCount)
@@ -62,7 +65,7 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 
 			original, replaced := statFile(t, fileSystem, first), statFile(t, fileSystem, second)
 			requireError(t, fileSystem.Rename(first, second), nil)
-			if renamed := statFile(t, fileSystem, second); renamed != original || renamed == replaced || renamed.Size != 2*BlockBytes {
+			if renamed := statFile(t, fileSystem, second); renamed != original || renamed == replaced || renamed.Size != 2*vfs.BlockBytes {
 				t.Errorf("renamed file is %+v, expected %+v and not %+v", renamed, original, replaced)
 			}
 			if names, err := fileSystem.List(directory); err != nil || !slices.Equal(names, []string{"second"}) {
@@ -77,7 +80,7 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 				lock, err := fileSystem.Lock(directory)
 				requireError(t, err, nil)
 				_, err = fileSystem.Lock(directory)
-				requireError(t, err, ErrLocked)
+				requireError(t, err, vfs.ErrLocked)
 				requireError(t, lock.Close(), nil)
 			}
 		})
@@ -86,8 +89,8 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 
 func TestOnlyOwnerHasAccess(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "data")
-	requireError(t, OS{}.CreateDirectory(directory), nil)
-	createDurableFile(t, OS{}, filepath.Join(directory, "file"))
+	requireError(t, vfs.OS{}.CreateDirectory(directory), nil)
+	createDurableFile(t, vfs.OS{}, filepath.Join(directory, "file"))
 	for name, expected := range map[string]fs.FileMode{".": 0o700, "file": 0o600} {
 		info, err := os.Stat(filepath.Join(directory, name))
 		requireError(t, err, nil)
@@ -100,19 +103,19 @@ func TestOnlyOwnerHasAccess(t *testing.T) {
 func TestPowerLossTearsAndReordersDeterministically(t *testing.T) {
 	// simulatePowerLoss returns the number of overwritten sectors in each block, and the paths that remain.
 	simulatePowerLoss := func(seed uint64) [2]string {
-		disk := NewMemoryDisk(seed)
+		disk := vfstest.NewMemoryDisk(seed)
 		mount := disk.Mount()
 		file := createDurableFile(t, mount, "/synced")
 		_, writeErr := file.WriteAt(makeBlocks(2, 2), 0)
 		_, firstErr := mount.Create("/a")
 		_, secondErr := mount.Create("/b")
 		disk.LosePower()
-		requireError(t, file.Sync(), ErrCrashed)
-		requireError(t, mount.Remove("/synced"), ErrCrashed)
+		requireError(t, file.Sync(), vfstest.ErrCrashed)
+		requireError(t, mount.Remove("/synced"), vfstest.ErrCrashed)
 		content, err := disk.ReadFile("/synced")
 		requireError(t, errors.Join(writeErr, firstErr, secondErr, err), nil)
-		countSectors := func(block []byte) int { return bytes.Count(block, []byte{2}) / sectorBytes }
-		return [2]string{fmt.Sprint(countSectors(content[:BlockBytes]), countSectors(content[BlockBytes:])), fmt.Sprint(disk.ListPaths())}
+		countSectors := func(block []byte) int { return bytes.Count(block, []byte{2}) / vfstest.SectorBytes }
+		return [2]string{fmt.Sprint(countSectors(content[:vfs.BlockBytes]), countSectors(content[vfs.BlockBytes:])), fmt.Sprint(disk.ListPaths())}
 	}
 	outcomes := map[string]bool{}
 	for seed := range uint64(500) {
@@ -130,8 +133,8 @@ func TestPowerLossTearsAndReordersDeterministically(t *testing.T) {
 }
 
 func TestRollbackKeepsIdentityAndCopyChangesIt(t *testing.T) {
-	disk := NewMemoryDisk(1)
-	disk.SetCapacity(3 * BlockBytes)
+	disk := vfstest.NewMemoryDisk(1)
+	disk.SetCapacity(3 * vfs.BlockBytes)
 	file := createDurableFile(t, disk.Mount(), "/file")
 	original, snapshot := statFile(t, disk.Mount(), "/file"), disk.TakeSnapshot()
 	_, err := file.WriteAt(makeBlocks(4, 2), 0)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 	"github.com/korimo/quoreg/internal/testing/simulation/scheduler"
 )
 
@@ -14,13 +15,13 @@ const dataDirectory = "/data"
 
 var errInjected = errors.New("injected I/O error")
 
-// disk is a vfs.MemoryDisk whose writes and syncs take virtual time.
+// disk is a vfstest.MemoryDisk whose writes and syncs take virtual time.
 type disk struct {
-	*vfs.MemoryDisk
+	*vfstest.MemoryDisk
 	scheduler *scheduler.Scheduler
 	latency   time.Duration
 	// beforeChange, if set, is called before each operation that changes the disk. An error fails the operation.
-	beforeChange func(kind vfs.OperationKind) error
+	beforeChange func(kind vfstest.OperationKind) error
 	// hasFailed reports that an operation of the current mount has failed.
 	hasFailed bool
 
@@ -29,7 +30,7 @@ type disk struct {
 	// lastBatches are the last batch known to be durable and the batches written after it.
 	lastBatches []extent
 	// image is the state that a rollback restores.
-	image *vfs.Snapshot
+	image *vfstest.Snapshot
 }
 
 // extent is a range of bytes of a file.
@@ -39,17 +40,17 @@ type extent struct {
 }
 
 func newDisk(events *scheduler.Scheduler, latency time.Duration) *disk {
-	return &disk{MemoryDisk: vfs.NewMemoryDisk(events.Random.Uint64()), scheduler: events, latency: latency}
+	return &disk{MemoryDisk: vfstest.NewMemoryDisk(events.Random.Uint64()), scheduler: events, latency: latency}
 }
 
 // mount returns the file system of a process that runs on runtime.
 func (d *disk) mount(runtime platform.Runtime) vfs.FileSystem {
 	d.hasFailed = false
-	d.SetHook(func(kind vfs.OperationKind, _ string) error {
+	d.SetHook(func(kind vfstest.OperationKind, _ string) error {
 		switch kind {
-		case vfs.OperationSync, vfs.OperationSyncDirectory:
+		case vfstest.OperationSync, vfstest.OperationSyncDirectory:
 			d.awaitSync(runtime)
-		case vfs.OperationWrite, vfs.OperationCreate, vfs.OperationRename, vfs.OperationRemove:
+		case vfstest.OperationWrite, vfstest.OperationCreate, vfstest.OperationRename, vfstest.OperationRemove:
 		default:
 			return nil
 		}
@@ -84,7 +85,7 @@ func (d *disk) resume() {
 
 // interceptChange calls intercept once, in place of beforeChange, after skipCount further changes.
 func (d *disk) interceptChange(skipCount int, intercept func() error) {
-	d.beforeChange = func(vfs.OperationKind) error {
+	d.beforeChange = func(vfstest.OperationKind) error {
 		if skipCount--; skipCount >= 0 {
 			return nil
 		}

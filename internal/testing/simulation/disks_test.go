@@ -11,6 +11,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
@@ -110,7 +111,7 @@ func TestF15GroupSurvivesPowerLossAtEveryFileOperation(t *testing.T) {
 		runSeed(t, 0, config, func(s *schedule) {
 			remainingCount := stepIndex
 			for _, current := range s.addMachines(quorum.MemberCount) {
-				current.disk.beforeChange = func(vfs.OperationKind) error {
+				current.disk.beforeChange = func(vfstest.OperationKind) error {
 					if remainingCount--; remainingCount == -1 {
 						isInterrupted = true
 						applyToAll((*machine).losePower, s.machines...)
@@ -189,8 +190,8 @@ func TestF17NothingIsAcknowledgedAfterFailedSync(t *testing.T) {
 		writer := s.connectClient()
 		s.putWithout(writer, d, e)
 		s.RunFor(settleDuration)
-		a.disk.beforeChange = func(kind vfs.OperationKind) error {
-			if kind != vfs.OperationSync {
+		a.disk.beforeChange = func(kind vfstest.OperationKind) error {
+			if kind != vfstest.OperationSync {
 				return nil
 			}
 			a.disk.beforeChange = nil

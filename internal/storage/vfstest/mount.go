@@ -1,4 +1,4 @@
-package vfs
+package vfstest
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"unsafe"
+
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // memoryMount is the FileSystem of one simulated process. Directories are implicit: every one exists.
@@ -29,9 +31,9 @@ func (m *memoryMount) runOperation(kind OperationKind, path string, apply func(h
 	m.disk.mutex.Lock()
 	defer m.disk.mutex.Unlock()
 	if m.crashCount != m.disk.crashCount {
-		return wrapPathError(string(kind), path, ErrCrashed)
+		return vfs.WrapPathError(string(kind), path, ErrCrashed)
 	}
-	return wrapPathError(string(kind), path, apply(hookErr))
+	return vfs.WrapPathError(string(kind), path, apply(hookErr))
 }
 
 // runAtomicOperation is runOperation for an operation that has no effect when the hook fails it.
@@ -51,7 +53,7 @@ func (m *memoryMount) CreateDirectory(directory string) error {
 func (m *memoryMount) Lock(directory string) (lock io.Closer, err error) {
 	err = m.runAtomicOperation(OperationLock, directory, func() error {
 		if m.disk.lockedDirectories[directory] {
-			return ErrLocked
+			return vfs.ErrLocked
 		}
 		m.disk.lockedDirectories[directory] = true
 		lock = memoryLock{m, directory}
@@ -91,7 +93,7 @@ func (m *memoryMount) List(directory string) (names []string, err error) {
 	return names, err
 }
 
-func (m *memoryMount) Create(path string) (file File, err error) {
+func (m *memoryMount) Create(path string) (file vfs.File, err error) {
 	err = m.runAtomicOperation(OperationCreate, path, func() error {
 		if m.disk.state.visible[path] != nil {
 			return fs.ErrExist
@@ -103,7 +105,7 @@ func (m *memoryMount) Create(path string) (file File, err error) {
 	return file, err
 }
 
-func (m *memoryMount) Open(path string) (file File, err error) {
+func (m *memoryMount) Open(path string) (file vfs.File, err error) {
 	err = m.runAtomicOperation(OperationOpen, path, func() error {
 		if m.disk.state.visible[path] == nil {
 			return fs.ErrNotExist
@@ -168,7 +170,7 @@ type memoryFile struct {
 // isAligned applies the requirements of O_DIRECT.
 func isAligned(buffer []byte, offset int64) bool {
 	address := uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))
-	return len(buffer) == 0 || (address|uintptr(len(buffer))|uintptr(offset))%BlockBytes == 0
+	return len(buffer) == 0 || (address|uintptr(len(buffer))|uintptr(offset))%vfs.BlockBytes == 0
 }
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
@@ -176,7 +178,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (byteCount int, err err
 		if !isAligned(buffer, offset) {
 			return syscall.EINVAL
 		}
-		byteCount = f.inode.visible.read(buffer, int(offset/BlockBytes))
+		byteCount = f.inode.visible.read(buffer, int(offset/vfs.BlockBytes))
 		return nil
 	})
 	if err == nil && byteCount < len(buffer) {
@@ -194,7 +196,7 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (byteCount int, err er
 		if addedBytes > 0 && disk.sumFileSizes()+addedBytes > disk.capacityBytes {
 			return syscall.ENOSPC
 		}
-		f.inode.write(buffer, int(offset/BlockBytes))
+		f.inode.write(buffer, int(offset/vfs.BlockBytes))
 		byteCount = len(buffer)
 		return nil
 	})
@@ -212,12 +214,12 @@ func (f *memoryFile) Sync() error {
 }
 
 func (f *memoryFile) WriteDurably(content []byte, offset int64) error {
-	return WriteAndSync(f, content, offset)
+	return vfs.WriteAndSync(f, content, offset)
 }
 
-func (f *memoryFile) Stat() (info FileInfo, err error) {
+func (f *memoryFile) Stat() (info vfs.FileInfo, err error) {
 	err = f.mount.runAtomicOperation(OperationStat, f.path, func() error {
-		info = FileInfo{Size: f.inode.size(), Identity: f.inode.identity}
+		info = vfs.FileInfo{Size: f.inode.size(), Identity: f.inode.identity}
 		return nil
 	})
 	return info, err

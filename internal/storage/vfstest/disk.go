@@ -1,4 +1,5 @@
-package vfs
+// Package vfstest implements package vfs in memory, with fault injection, for tests and the simulator.
+package vfstest
 
 import (
 	"errors"
@@ -7,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 const defaultCapacityBytes = 1 << 40
@@ -111,7 +114,7 @@ func NewMemoryDisk(seed uint64) *MemoryDisk {
 }
 
 // Mount returns a FileSystem that works until the next Crash, LosePower, Rollback or Wipe.
-func (d *MemoryDisk) Mount() FileSystem {
+func (d *MemoryDisk) Mount() vfs.FileSystem {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return &memoryMount{disk: d, crashCount: d.crashCount}
@@ -189,8 +192,8 @@ func (d *MemoryDisk) ReplaceWithCopy() {
 	}
 }
 
-func (d *MemoryDisk) newIdentity() Identity {
-	return Identity{Inode: d.random.Uint64(), CreationTime: d.random.Int64()}
+func (d *MemoryDisk) newIdentity() vfs.Identity {
+	return vfs.Identity{Inode: d.random.Uint64(), CreationTime: d.random.Int64()}
 }
 
 // ListPaths returns the sorted paths of all files.
@@ -233,7 +236,7 @@ func (d *MemoryDisk) FlipBit(path string, bitIndex uint64) error {
 		}
 		file.sync()
 		offset := int(bitIndex / 8 % uint64(file.size()))
-		file.durable.modify(offset/BlockBytes, func(content []byte) { content[offset%BlockBytes] ^= 1 << (bitIndex % 8) })
+		file.durable.modify(offset/vfs.BlockBytes, func(content []byte) { content[offset%vfs.BlockBytes] ^= 1 << (bitIndex % 8) })
 		file.visible = slices.Clone(file.durable)
 	})
 }
@@ -260,7 +263,7 @@ func (d *MemoryDisk) accessFile(path string, access func(*inode)) error {
 	defer d.mutex.Unlock()
 	file := d.state.visible[path]
 	if file == nil {
-		return wrapPathError("access", path, fs.ErrNotExist)
+		return vfs.WrapPathError("access", path, fs.ErrNotExist)
 	}
 	access(file)
 	return nil

@@ -1,28 +1,30 @@
-package vfs
+package vfstest
 
 import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// sectorBytes is the unit that a MemoryDisk writes atomically.
-const sectorBytes = 512
+// SectorBytes is the unit that a MemoryDisk writes atomically.
+const SectorBytes = 512
 
-var zeroBlock [BlockBytes]byte
+var zeroBlock [vfs.BlockBytes]byte
 
 // block is the immutable content of one block, without its trailing zero sectors. Snapshots share blocks.
 type block []byte
 
 func newBlock(content []byte) block {
 	length := 0
-	for !bytes.Equal(content[length:BlockBytes], zeroBlock[length:]) {
-		length += sectorBytes
+	for !bytes.Equal(content[length:vfs.BlockBytes], zeroBlock[length:]) {
+		length += SectorBytes
 	}
 	return append(block(nil), content[:length]...)
 }
 
-func (b block) copyTo(destination []byte) { clear(destination[copy(destination, b):BlockBytes]) }
+func (b block) copyTo(destination []byte) { clear(destination[copy(destination, b):vfs.BlockBytes]) }
 
 type blockList []block
 
@@ -35,7 +37,7 @@ func (l *blockList) set(index int, content block) {
 
 // modify replaces the block at index, which may be beyond the end, with a copy that change has modified.
 func (l *blockList) modify(index int, change func(content []byte)) {
-	content := make([]byte, BlockBytes)
+	content := make([]byte, vfs.BlockBytes)
 	if index < len(*l) {
 		(*l)[index].copyTo(content)
 	}
@@ -46,7 +48,7 @@ func (l *blockList) modify(index int, change func(content []byte)) {
 func (l blockList) read(buffer []byte, firstIndex int) (byteCount int) {
 	for index := firstIndex; index < len(l) && byteCount < len(buffer); index++ {
 		l[index].copyTo(buffer[byteCount:])
-		byteCount += BlockBytes
+		byteCount += vfs.BlockBytes
 	}
 	return byteCount
 }
@@ -58,17 +60,17 @@ type blockWrite struct {
 
 // inode is one file of a MemoryDisk. Invariant: visible is durable with unsynced applied.
 type inode struct {
-	identity Identity
+	identity vfs.Identity
 	visible  blockList
 	durable  blockList
 	unsynced []blockWrite
 }
 
-func (n *inode) size() int64 { return int64(len(n.visible)) * BlockBytes }
+func (n *inode) size() int64 { return int64(len(n.visible)) * vfs.BlockBytes }
 
 func (n *inode) write(buffer []byte, firstIndex int) {
-	for offset := 0; offset < len(buffer); offset += BlockBytes {
-		write := blockWrite{index: firstIndex + offset/BlockBytes, content: newBlock(buffer[offset:])}
+	for offset := 0; offset < len(buffer); offset += vfs.BlockBytes {
+		write := blockWrite{index: firstIndex + offset/vfs.BlockBytes, content: newBlock(buffer[offset:])}
 		n.visible.set(write.index, write.content)
 		n.unsynced = append(n.unsynced, write)
 	}
@@ -92,12 +94,12 @@ func (n *inode) tearUnsynced(random *rand.Rand) {
 		case random.IntN(100) < survivalPercent:
 			n.durable.set(write.index, write.content)
 		case random.IntN(2) == 0:
-			var written [BlockBytes]byte
+			var written [vfs.BlockBytes]byte
 			write.content.copyTo(written[:])
 			n.durable.modify(write.index, func(content []byte) {
-				for offset := 0; offset < BlockBytes; offset += sectorBytes {
+				for offset := 0; offset < vfs.BlockBytes; offset += SectorBytes {
 					if random.IntN(2) == 0 {
-						copy(content[offset:offset+sectorBytes], written[offset:])
+						copy(content[offset:offset+SectorBytes], written[offset:])
 					}
 				}
 			})
