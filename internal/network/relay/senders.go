@@ -1,0 +1,113 @@
+package relay
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// senderConn is the connection of one coordinator.
+type senderConn struct {
+	output
+	id senderID
+	// envelope precedes each of its requests.
+	envelope []byte
+	// batchFrameCount is the number of frames of the current read that had a route.
+	batchFrameCount int
+	// refusal is the header of the last reply with wire.StatusNoRoute to the current read, or empty.
+	refusal []byte
+}
+
+// senderHandler forwards requests.
+type senderHandler struct{ *Relay }
+
+func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
+	header, _, err := wire.ParseRequest(frame)
+	if err != nil {
+		return err
+	}
+	if len(frame) > maxFrameBytes {
+		return fmt.Errorf("%w: length is %d bytes, a relay's limit is %d", wire.ErrMalformed, len(frame), maxFrameBytes)
+	}
+	sender := r.senders.get(conn)
+	if sender == nil {
+		if sender, err = r.addSender(conn); err != nil {
+			return err
+		}
+	}
+	node := (*r.routes.Load())[header.Target]
+	if node == nil {
+		r.refuseRequest(sender, header)
+		return nil
+	}
+	r.toNodes.send(&node.output, sender.envelope, frame)
+	sender.batchFrameCount++
+	return nil
+}
+
+func (r senderHandler) refuseRequest(sender *senderConn, request wire.RequestHeader) {
+	r.noRouteCount.Add(1)
+	reply := wire.ReplyHeader{Kind: request.Kind, Status: wire.StatusNoRoute, ID: request.ID}
+	sender.refusal = reply.Append(sender.refusal[:0])
+	sender.conn.Send(sender.refusal, noRouteMessage)
+}
+
+var noRouteMessage = []byte("the member is not connected to this relay")
+
+func (r senderHandler) HandleBatchEnd(conn platform.Conn) {
+	sender := r.senders.get(conn)
+	if sender == nil {
+		return
+	}
+	if sender.batchFrameCount > 0 {
+		now := r.runtime.Now()
+		r.toNodes.requestFlush(sender.batchFrameCount, r.load.update(sender.batchFrameCount, now), now)
+	}
+	if len(sender.refusal) > 0 {
+		conn.Flush()
+	}
+	sender.batchFrameCount, sender.refusal = 0, sender.refusal[:0]
+}
+
+func (r senderHandler) addSender(conn platform.Conn) (*senderConn, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.freeIDs) == 0 {
+		r.growSenderTable()
+	}
+	if len(r.freeIDs) == 0 {
+		return nil, fmt.Errorf("the relay has reached its limit of %d connections", maxSenderCount)
+	}
+	id := r.freeIDs[len(r.freeIDs)-1]
+	r.freeIDs = r.freeIDs[:len(r.freeIDs)-1]
+	sender := &senderConn{output: output{conn: conn}, id: id, envelope: envelope{kindFrame, conn.Role(), id}.encode()}
+	(*r.sendersByIndex.Load())[id.index].Store(sender)
+	r.senders.add(conn, sender)
+	return sender, nil
+}
+
+// growSenderTable doubles sendersByIndex, up to maxSenderCount. The caller holds r.mutex.
+func (r senderHandler) growSenderTable() {
+	previous := *r.sendersByIndex.Load()
+	next := make([]atomic.Pointer[senderConn], min(2*len(previous)+1, maxSenderCount))
+	for index := range previous {
+		next[index].Store(previous[index].Load())
+	}
+	for index := len(next) - 1; index >= len(previous); index-- {
+		r.freeIDs = append(r.freeIDs, senderID{index: uint32(index)})
+	}
+	r.sendersByIndex.Store(&next)
+}
+
+func (r senderHandler) HandleClose(conn platform.Conn, _ error) {
+	sender := r.senders.remove(conn)
+	if sender == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	(*r.sendersByIndex.Load())[sender.id.index].Store(nil)
+	r.freeIDs = append(r.freeIDs, senderID{index: sender.id.index, generation: sender.id.generation + 1})
+}
