@@ -89,6 +89,10 @@ func (c *devCommand) startCluster(ctx context.Context) (*localcluster.Cluster, e
 	if err != nil {
 		return nil, err
 	}
+	if slices.Contains(addresses, string(c.GatewayListen)) {
+		return nil, newUsageError("--gateway-listen=%s is among the addresses of the nodes, %s to %s",
+			c.GatewayListen, addresses[0], addresses[len(addresses)-1])
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err

@@ -1,11 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
-	"unicode"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
@@ -47,7 +47,7 @@ func (l *addressList) Decode(decoder *kong.DecodeContext) error {
 		tokens = append(tokens, decoder.Scan.PopWhile(kong.Token.IsValue)...)
 	}
 	for _, token := range tokens {
-		for field := range strings.FieldsFuncSeq(token.String(), func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+		for field := range strings.FieldsFuncSeq(token.String(), isAddressSeparator) {
 			var address dialAddress
 			if err := address.UnmarshalText([]byte(field)); err != nil {
 				return err
@@ -61,14 +61,18 @@ func (l *addressList) Decode(decoder *kong.DecodeContext) error {
 	return nil
 }
 
+func isAddressSeparator(character rune) bool { return character == ',' || hostport.IsBlank(character) }
+
 // byteCount is a size such as 1048576, 512MiB or 2GB.
 type byteCount int64
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (c *byteCount) UnmarshalText(text []byte) error {
 	count, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
-	if err != nil || count > math.MaxInt64 {
-		return fmt.Errorf("invalid size %q: expected a number of bytes, such as 1048576, 512MiB or 2GB", text)
+	// ParseBytes drops a comma, which is a decimal separator in many locales. It rounds 0.5 to 0, which means no limit.
+	isMisread := bytes.ContainsRune(text, ',') || (count == 0 && bytes.ContainsAny(text, "123456789"))
+	if err != nil || isMisread || count > math.MaxInt64 {
+		return fmt.Errorf("invalid size %q: expected a number of bytes, such as 1048576, 512MiB or 1.5GB", text)
 	}
 	*c = byteCount(count)
 	return nil

@@ -1,21 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime"
 	"runtime/debug"
 )
 
+// sourceVersion is the release that this source tree is, or will become.
+const sourceVersion = "v0.2.0"
+
 // releaseVersion is set by the linker in release archives.
 var releaseVersion string
 
-// getVersion returns the version of the release, or else the one that the Go toolchain recorded.
+// getVersion returns the version of the release, or else sourceVersion with the commit that the toolchain recorded.
 func getVersion() string {
 	if buildInfo, ok := debug.ReadBuildInfo(); ok && releaseVersion == "" {
-		return buildInfo.Main.Version
+		for _, setting := range buildInfo.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.7s", sourceVersion, setting.Value)
+			}
+		}
 	}
-	return releaseVersion
+	return cmp.Or(releaseVersion, sourceVersion)
 }
 
 type versionCommand struct{ outputFlags }

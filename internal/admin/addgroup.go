@@ -36,6 +36,9 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if err != nil {
 		return result, err
 	}
+	if err := c.repairAbandonedGroups(ctx, s, nodes, options.DryRun); err != nil {
+		return result, err
+	}
 	groups, err := chooseGroups(s.connection.Directory(), nodes, options.AllowColocation)
 	if err != nil {
 		return result, err
@@ -73,6 +76,13 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 // chooseGroups returns groups whose founders have exactly the addresses of nodes. It adopts each group that one of
 // nodes has joined.
 func chooseGroups(current *directory.Directory, nodes []wire.NodeStatus, allowColocation bool) ([]directory.GroupManifest, error) {
+	for _, node := range nodes {
+		if node.Cluster == current.Manifest.ClusterID && current.GetGroupState(node.Group) == directory.GroupRemoved {
+			return nil, fmt.Errorf(
+				"group %v is removed and cannot become active again; delete the data directory of %s to reuse that node",
+				node.Group, node.Address)
+		}
+	}
 	var adopted []directory.GroupManifest
 	remaining := slices.Clone(nodes)
 	for _, node := range nodes {
@@ -82,7 +92,7 @@ func chooseGroups(current *directory.Directory, nodes []wire.NodeStatus, allowCo
 		if node.Cluster != current.Manifest.ClusterID || node.GroupManifest.Founders[node.MemberIndex].Address != node.Address {
 			return nil, newNotEmptyError(node)
 		}
-		if slices.Contains(adopted, node.GroupManifest) {
+		if slices.ContainsFunc(adopted, func(group directory.GroupManifest) bool { return group.ID() == node.Group }) {
 			continue
 		}
 		adopted = append(adopted, node.GroupManifest)

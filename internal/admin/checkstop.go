@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -41,7 +42,7 @@ func (c *Client) CheckStop(ctx context.Context, addresses []string) (StopCheck, 
 			}
 		}
 		stoppedIDs[index] = answer.node.NodeID
-		return nil
+		return cluster.CheckSameCluster(s.connection.Directory(), addresses[index], answer.node)
 	})
 	if err != nil {
 		return StopCheck{}, err

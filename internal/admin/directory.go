@@ -37,10 +37,17 @@ func (c *Client) syncGroup(ctx context.Context, connection *cluster.Client, grou
 // syncAllGroups exchanges the directory with a quorum of every group, and again whenever that changes the set of
 // groups. Of an addition and a concurrent removal, at least one therefore stores the removal at the added group.
 func (c *Client) syncAllGroups(ctx context.Context, connection *cluster.Client) error {
+	return c.syncGroups(ctx, connection, (*directory.Directory).ListLiveGroups)
+}
+
+// syncGroups exchanges the directory with a quorum of each group that listGroups returns, until that list is stable.
+func (c *Client) syncGroups(
+	ctx context.Context, connection *cluster.Client, listGroups func(*directory.Directory) []directory.GroupID,
+) error {
 	for {
-		groups := connection.Directory().ListLiveGroups()
+		groups := listGroups(connection.Directory())
 		err := c.runConcurrently(len(groups), func(index int) error { return c.syncGroup(ctx, connection, groups[index]) })
-		if err != nil || slices.Equal(groups, connection.Directory().ListLiveGroups()) {
+		if err != nil || slices.Equal(groups, listGroups(connection.Directory())) {
 			return err
 		}
 	}

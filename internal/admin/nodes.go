@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,8 +114,8 @@ func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 		case node.CommittedRecordCount != committedRecordCount:
 			committedRecordCount, progressedAt = node.CommittedRecordCount, runtime.Now()
 		case runtime.Now()-progressedAt >= c.config.Timeout:
-			return fmt.Errorf("%w: %s is %s and has made no progress for %v; it must reach 3 members with trusted disks",
-				register.ErrUnavailable, address, node.State, c.config.Timeout)
+			return fmt.Errorf("%w: %s is %s and has made no progress for %v; %s", register.ErrUnavailable, address,
+				node.State, c.config.Timeout, cmp.Or(node.Failure, "it must reach 3 members with trusted disks"))
 		}
 	}
 }

@@ -3,12 +3,17 @@ package admin
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
+
+// diskPercentOfMemory is the least disk limit, relative to the size of a table, that holds its records. The records
+// are about 75% of the table, and may fill 45% of the disk limit.
+const diskPercentOfMemory = 100 * 75 / 45
 
 // ReplaceOptions are the parameters of Replace.
 type ReplaceOptions struct {
@@ -84,6 +89,32 @@ func (c *Client) joinReplacement(
 	if err := checkColocation(members); err != nil && !options.AllowColocation {
 		return err
 	}
+	if err := checkCapacity(node, peers); err != nil {
+		return err
+	}
 	request := wire.JoinRequest{Group: peers[0].GroupManifest, MemberIndex: member.MemberIndex, Secret: peers[0].Secret, Replace: true}
 	return c.sendJoin(ctx, node.Address, request, wire.EncodeDirectory(current))
+}
+
+// checkCapacity refuses a node whose limits are too low for the records of peers. A group may exceed its limits, so
+// limits as high as those of one of peers are always enough.
+func checkCapacity(node wire.NodeStatus, peers []wire.NodeStatus) error {
+	var memoryBytes, diskBytes int64 = math.MaxInt64, math.MaxInt64
+	for _, peer := range peers {
+		memoryBytes = min(memoryBytes, peer.MemoryBytes)
+		if peer.FreeMemoryBytes == 0 {
+			memoryBytes = 0 // The status does not show by how much the peer exceeds its limit.
+		}
+		diskBytes = min(diskBytes, peer.MemoryBytes*diskPercentOfMemory/100, peer.DiskBytes+peer.FreeDiskBytes)
+	}
+	if limitBytes := node.MemoryBytes + node.FreeMemoryBytes; limitBytes < memoryBytes {
+		return fmt.Errorf("%w: the group's records need %d bytes of memory, but %s has %d; raise its --max-memory-bytes",
+			register.ErrNoSpace, memoryBytes, node.Address, limitBytes)
+	}
+	if limitBytes := node.DiskBytes + node.FreeDiskBytes; limitBytes < diskBytes {
+		return fmt.Errorf(
+			"%w: the group's records need %d bytes of disk, but %s has %d; enlarge its volume or --max-disk-bytes",
+			register.ErrNoSpace, diskBytes, node.Address, limitBytes)
+	}
+	return nil
 }

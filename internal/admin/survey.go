@@ -137,9 +137,10 @@ func (s *survey) checkSeeds(seeds []string) error {
 		seed := s.byAddress[address]
 		if seed.err != nil {
 			failures = append(failures, seed.err)
-		} else if isInitialized(seed.node) && seed.node.Cluster != s.connection.Directory().Manifest.ClusterID {
-			return fmt.Errorf("%w: seed %s is in cluster %v, but another seed is in cluster %v",
-				register.ErrInvalidArgument, address, seed.node.Cluster, s.connection.Directory().Manifest.ClusterID)
+		} else if s.connection != nil {
+			if err := cluster.CheckSameCluster(s.connection.Directory(), address, seed.node); err != nil {
+				return err
+			}
 		}
 	}
 	if len(failures) == len(seeds) {

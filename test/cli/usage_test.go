@@ -48,6 +48,8 @@ func TestUsageErrorNamesItsCause(t *testing.T) {
 		s.expectExit(2, expected, strings.Fields(commandLine)...)
 	}
 	for flags, expected := range map[string]string{
+		"--max-memory-bytes 1,5GiB":           `invalid size "1,5GiB"`, // F33
+		"--max-memory-bytes 0.5":              `invalid size "0.5"`,
 		"--max-memory-bytes much":             `invalid size "much"`,
 		"--max-memory-bytes 512":              `--max-memory-bytes=512: expected at least`,
 		"--max-disk-bytes 1kb":                `--max-disk-bytes=1000: expected at least`,

@@ -46,7 +46,8 @@ func NewClient(pool *rpc.Pool, seeds []string, initial *directory.Directory) *Cl
 }
 
 // Connect reads the directory from the first seed that has one. It contacts twice as many seeds at each step, and
-// fails with register.ErrUnavailable when all have failed or ctx ends.
+// fails with register.ErrUnavailable when all have failed or ctx ends. Seeds that answer for different clusters are a
+// register.ErrInvalidArgument.
 func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, error) {
 	if len(seeds) == 0 {
 		return nil, fmt.Errorf("%w: the seed list is empty", register.ErrInvalidArgument)
@@ -74,6 +75,9 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, erro
 		}
 		for _, result := range attempts.Take(4 * pollInterval) {
 			if result.err == nil {
+				if err := result.client.checkSeeds(ctx, offset); err != nil {
+					return nil, err
+				}
 				return result.client, nil
 			}
 			failures = append(failures, result.err)

@@ -77,7 +77,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 func (c *Cluster) prepareFiles() (err error) {
 	if c.Binary == "" {
-		if c.Binary, err = BuildBinary(); err != nil {
+		c.Binary, err = BuildBinary()
+		if err != nil {
 			return err
 		}
 	}
@@ -105,7 +106,14 @@ func (c *Cluster) prepareFiles() (err error) {
 }
 
 func (c *Cluster) startServers(ctx context.Context) (err error) {
-	if c.group, err = process.NewGroup(); err != nil {
+	// The fixed addresses are reserved first, so that no random port can take one of them.
+	for _, address := range slices.Concat(c.options.NodeAddresses, c.options.GatewayAddresses) {
+		if _, err := c.keepReservation(reserveAddresses(address)); err != nil {
+			return err
+		}
+	}
+	c.group, err = process.NewGroup()
+	if err != nil {
 		return err
 	}
 	if _, err := c.AddNodes(ctx, max(c.options.GroupCount, 1)*NodesPerGroup); err != nil {
@@ -179,14 +187,15 @@ func (c *Cluster) newServer(command string, index int, fixedAddresses []string) 
 	}
 	var err error
 	if index < len(fixedAddresses) {
-		server.Address, err = c.keepReservation(reserveAddresses(fixedAddresses[index]))
+		server.Address = fixedAddresses[index]
 	} else {
 		server.Address, err = c.keepReservation(ReserveAddress())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	if server.HTTPAddress, err = c.keepReservation(ReserveAddress()); err != nil {
+	server.HTTPAddress, err = c.keepReservation(ReserveAddress())
+	if err != nil {
 		return nil, err
 	}
 	server.Arguments = slices.Concat(c.options.CommandPrefix,

@@ -13,6 +13,9 @@ const (
 	reservedPortCount = 6_000
 )
 
+// permuteOffsets returns the order in which ports are tried. A test replaces it.
+var permuteOffsets = rand.Perm
+
 // Reservation excludes loopback TCP ports from every other reservation on the machine. It holds the UDP ports with
 // the same numbers as locks, which the kernel releases if the process dies.
 type Reservation struct {
@@ -26,7 +29,7 @@ func ReserveAddress() (Reservation, error) { return ReservePortRange(1) }
 // ReservePortRange reserves portCount consecutive loopback ports on which nothing listens.
 func ReservePortRange(portCount int) (reservation Reservation, err error) {
 	addresses := make([]string, portCount)
-	for _, offset := range rand.Perm(reservedPortCount - portCount + 1) {
+	for _, offset := range permuteOffsets(reservedPortCount - portCount + 1) {
 		for index := range addresses {
 			addresses[index] = fmt.Sprintf("127.0.0.1:%d", firstReservedPort+offset+index)
 		}

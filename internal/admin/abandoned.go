@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// groupRepair is the action that AddGroup takes for a group that an earlier run has left in the directory.
+type groupRepair int
+
+const (
+	repairNothing groupRepair = iota
+	// repairByRestart forces the recovery of a group that has fewer than 3 trusted disks.
+	repairByRestart
+	// repairByRemoval removes a group that can never have a quorum, because 3 of its nodes have joined other groups.
+	repairByRemoval
+)
+
+// repairAbandonedGroups restarts or removes each group that an interrupted AddGroup has announced at the addresses of
+// nodes, and that cannot form because nodes were wiped since (R20). It updates nodes to match.
+//
+// Neither action can lose data. A move stores its target at a quorum of the shard's placement before it copies a
+// record, so a group that no placement names after a sync with those quorums has never held a record that is needed.
+func (c *Client) repairAbandonedGroups(ctx context.Context, s *survey, nodes []wire.NodeStatus, isDryRun bool) error {
+	syncPlacements := func() error {
+		if isDryRun {
+			return nil
+		}
+		return c.syncGroups(ctx, s.connection, listPlacementGroups)
+	}
+	for _, id := range s.connection.Directory().ListLiveGroups() {
+		if repair, _ := chooseRepair(s.connection.Directory(), id, nodes); repair == repairNothing {
+			continue
+		}
+		err := syncPlacements()
+		if err != nil {
+			return err
+		}
+		current := s.connection.Directory()
+		switch repair, members := chooseRepair(current, id, nodes); repair {
+		case repairByRestart:
+			markJoined(nodes, current, findGroupManifest(current, id, members))
+			if !isDryRun {
+				err = c.restartMembers(ctx, s, id, members, true)
+			}
+		case repairByRemoval:
+			removal := directory.NewGroupRegister(id, directory.GroupRemoved)
+			if err = s.connection.MergeDirectory([]directory.Register{removal}); err == nil {
+				err = syncPlacements()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chooseRepair returns the action for the group with id. For repairByRestart, it also returns its nodes by member index.
+func chooseRepair(
+	current *directory.Directory, id directory.GroupID, nodes []wire.NodeStatus,
+) (groupRepair, []wire.NodeStatus) {
+	var members []wire.NodeStatus
+	var foreignCount int
+	for memberIndex, address := range current.GetGroup(id).Addresses() {
+		index := findNodeIndex(nodes, address)
+		if index < 0 {
+			return repairNothing, nil
+		}
+		node := nodes[index]
+		if node.Target == getMemberTarget(current, id, memberIndex) || (!isInitialized(node) && !node.HasData) {
+			members = append(members, node)
+		} else if node.Cluster == current.Manifest.ClusterID {
+			foreignCount++
+		}
+	}
+	switch {
+	case slices.Contains(listPlacementGroups(current), id):
+	case foreignCount >= quorum.Size:
+		return repairByRemoval, nil
+	case len(members) == quorum.MemberCount && !canFormQuorum(findGroupManifest(current, id, members), members):
+		return repairByRestart, members
+	}
+	return repairNothing, nil
+}
+
+// canFormQuorum reports whether 3 of members have trusted disks, or will have when they join as founders.
+func canFormQuorum(manifest directory.GroupManifest, members []wire.NodeStatus) bool {
+	var trustedCount int
+	for memberIndex, node := range members {
+		if node.IsTrusted || (!isInitialized(node) && node.NodeID == manifest.Founders[memberIndex].ID) {
+			trustedCount++
+		}
+	}
+	return trustedCount >= quorum.Size
+}
+
+// markJoined changes the status of the members of group among nodes to that after their join.
+func markJoined(nodes []wire.NodeStatus, current *directory.Directory, group directory.GroupManifest) {
+	for memberIndex, address := range current.GetGroup(group.ID()).Addresses() {
+		node := &nodes[findNodeIndex(nodes, address)]
+		node.Target, node.GroupManifest = getMemberTarget(current, group.ID(), memberIndex), group
+	}
+}
+
+func findNodeIndex(nodes []wire.NodeStatus, address string) int {
+	return slices.IndexFunc(nodes, func(node wire.NodeStatus) bool { return node.Address == address })
+}
+
+// listPlacementGroups returns the sorted IDs of the groups that own a shard or are the target of a move.
+func listPlacementGroups(current *directory.Directory) (groups []directory.GroupID) {
+	for shard := range current.Manifest.ShardCount {
+		groups = append(groups, current.GetPlacement(shard).Groups...)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
