@@ -19,8 +19,9 @@ import (
 )
 
 type benchCommand struct {
-	Generate benchRunCommand   `cmd:"" name:"run" default:"withargs" help:"Act as drivers and dispatchers, and check every answer. This is the default; bench run --help lists its flags."`
-	Merge    benchMergeCommand `cmd:"" help:"Combine the JSON results of several generators into one verdict."`
+	Generate   benchRunCommand        `cmd:"" name:"run" default:"withargs" set:"default_records=100000" set:"default_mode=mixed" set:"default_warmup=1s" help:"Act as drivers and dispatchers, and check every answer. This is the default; bench run --help lists its flags."`
+	Acceptance benchAcceptanceCommand `cmd:"" set:"default_records=2000000" set:"default_mode=groups" set:"default_warmup=3s" help:"Start a temporary cluster on this machine or a fleet, and run the load through a schedule of faults."`
+	Merge      benchMergeCommand      `cmd:"" help:"Combine the JSON results of several generators into one verdict."`
 }
 
 // reportFlags is embedded by the commands that print a load report.
@@ -65,15 +66,36 @@ type benchRunCommand struct {
 	PasswordFile   string      `xor:"password" placeholder:"PATH" help:"File that holds the password."`
 	PipelineGets   bool        `help:"Read several names with pipelined GETs instead of MGET."`
 	AffectedGroups []string    `placeholder:"GROUP" help:"Report the records of these groups separately. Give group IDs or member addresses. Uses --seeds."`
+	HotRecords     int         `placeholder:"N" help:"Number of additional hot records per generator."`
+	HotReadShare   float64     `default:"0.5" help:"Fraction of the reads that go to the hot records."`
+	GeneratorIndex int         `placeholder:"N" help:"Index of this generator, from 0."`
+	GeneratorCount int         `default:"1" help:"Number of generators that divide --records and --rate."`
+	Phase          []phaseFlag `placeholder:"NAME=START" help:"Time windows to report separately, such as before=0s,pause=10s,after=20s."`
 	datasetFlags
 	trafficFlags
 	reportFlags
 	CPUProfile string `name:"cpu-profile" placeholder:"PATH" help:"Write a CPU profile of the warmup and the measurement."`
 }
 
+func (c *benchRunCommand) buildRunDataset() loadgen.Dataset {
+	dataset := c.buildDataset()
+	dataset.HotRecordCount = c.HotRecords
+	dataset.GeneratorIndex, dataset.GeneratorCount = c.GeneratorIndex, c.GeneratorCount
+	return dataset
+}
+
+func (c *benchRunCommand) buildRunLoad() loadgen.Load {
+	load := c.buildLoad(c.Records, len(c.Gateways) > 0)
+	load.HotReadShare = c.HotReadShare
+	for _, phase := range c.Phase {
+		load.Phases = append(load.Phases, loadgen.Phase(phase))
+	}
+	return load
+}
+
 // Validate is called by kong after parsing.
 func (c *benchRunCommand) Validate() error {
-	load := c.buildLoad(c.Records, len(c.Gateways) > 0)
+	load := c.buildRunLoad()
 	switch {
 	case c.Timeout <= 0 || c.Duration <= 0:
 		return fmt.Errorf("--timeout=%v, --duration=%v: expected positive durations", c.Timeout, c.Duration)
@@ -85,10 +107,8 @@ func (c *benchRunCommand) Validate() error {
 		return fmt.Errorf("--clients=%d: expected at least 1", c.Clients)
 	case c.GeneratorCount > 1 && c.StartAt.time.IsZero():
 		return fmt.Errorf("--generator-count=%d needs --start-at, with the same value for every generator", c.GeneratorCount)
-	case !c.StartAt.time.IsZero() && time.Until(c.StartAt.time) < c.Warmup:
-		return fmt.Errorf("--start-at=%s: expected a future time that allows for the preload and --warmup", c.StartAt.time.Format(time.RFC3339))
 	}
-	return cmp.Or(c.buildDataset().Validate(), load.Validate())
+	return cmp.Or(c.validateTraffic(len(c.Gateways) > 0), c.buildRunDataset().Validate(), load.Validate())
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
@@ -130,7 +150,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 }
 
 func (c *benchRunCommand) prepareGenerator(ctx context.Context, config quoreg.Config, store target.Target) (*loadgen.Generator, error) {
-	generator, err := loadgen.New(c.buildDataset())
+	generator, err := loadgen.New(c.buildRunDataset())
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +179,7 @@ func (c *benchRunCommand) generateLoad(ctx context.Context, generator *loadgen.G
 		}
 		defer pprof.StopCPUProfile()
 	}
-	load := c.buildLoad(c.Records, len(c.Gateways) > 0)
+	load := c.buildRunLoad()
 	if writeTarget, isRESP := store.(target.RESP); isRESP {
 		for index := range c.WriteGateways {
 			writeTarget.Addresses, writeTarget.PrefersFirstAddress = slices.Concat(c.WriteGateways[index:], c.WriteGateways[:index]), true

@@ -12,47 +12,52 @@ import (
 
 // datasetFlags describes the records of the bench command.
 type datasetFlags struct {
-	Records         int       `default:"100000" help:"Number of drivers, each with one record."`
+	Records         int       `default:"${default_records}" help:"Number of drivers, each with one record."`
 	NamePrefix      string    `default:"bench/" help:"Prefix of the names that the run overwrites. Eight digits follow it."`
+	NameSize        byteCount `placeholder:"SIZE" help:"Extend the names to this size with leading zeros."`
 	ValueSize       byteCount `default:"100" help:"Size of a value, from 16 bytes to 1 MiB."`
 	Zipf            float64   `default:"0.9" help:"Zipf exponent of reads; 0 is uniform."`
-	HotRecords      int       `placeholder:"N" help:"Number of additional hot records per generator."`
 	LargeValueShare float64   `placeholder:"FRACTION" help:"Fraction of the records that have --large-value-size."`
 	LargeValueSize  byteCount `default:"16KiB" help:"Size of a large value."`
 	MaxSizeRecords  int       `placeholder:"N" help:"Number of records per generator whose values have 1 MiB."`
 	SampledRecords  int       `default:"256" help:"Most records per generator, besides hot ones, whose histories porcupine checks."`
-	GeneratorIndex  int       `placeholder:"N" help:"Index of this generator, from 0."`
-	GeneratorCount  int       `default:"1" help:"Number of generators that divide --records and --rate."`
 }
 
 func (f datasetFlags) buildDataset() loadgen.Dataset {
 	return loadgen.Dataset{
-		NamePrefix: f.NamePrefix, RecordCount: f.Records, ValueBytes: int(f.ValueSize), ZipfExponent: f.Zipf,
-		HotRecordCount: f.HotRecords, LargeValueShare: f.LargeValueShare, LargeValueBytes: int(f.LargeValueSize),
-		MaxSizeRecordCount: f.MaxSizeRecords, SampleCount: f.SampledRecords,
-		GeneratorIndex: f.GeneratorIndex, GeneratorCount: f.GeneratorCount,
+		NamePrefix: f.NamePrefix, NameBytes: int(f.NameSize), RecordCount: f.Records, ValueBytes: int(f.ValueSize),
+		ZipfExponent: f.Zipf, LargeValueShare: f.LargeValueShare, LargeValueBytes: int(f.LargeValueSize),
+		MaxSizeRecordCount: f.MaxSizeRecords, SampleCount: f.SampledRecords, GeneratorCount: 1,
 	}
 }
 
 // trafficFlags describes the traffic of the bench command.
 type trafficFlags struct {
 	Rate             *float64      `placeholder:"OPS" help:"Reads and writes per second (default: each driver writes every 4 s)."`
+	Bursts           bool          `help:"Send twice the mean rate for 100 ms of every 500 ms."`
 	ReadsPerWrite    float64       `default:"3" help:"Names read per write."`
 	Duration         time.Duration `default:"10s" help:"Length of the measurement."`
-	Warmup           time.Duration `default:"1s" help:"Unmeasured traffic before the measurement."`
+	Warmup           time.Duration `default:"${default_warmup}" help:"Unmeasured traffic before the measurement."`
 	StartAt          startTime     `placeholder:"TIME" help:"Start of the measurement, in RFC 3339 or Unix seconds. Required with several generators."`
-	Phase            []phaseFlag   `placeholder:"NAME=START" help:"Time windows to report separately, such as before=0s,pause=10s,after=20s."`
-	Mode             keyword       `default:"mixed" enum:"mixed,groups,single,batch" help:"Requests: mixed (single reads and groups), groups, single or batch."`
+	Mode             keyword       `default:"${default_mode}" enum:"mixed,groups,single,batch" help:"Requests: mixed (single reads and groups), groups, single or batch."`
 	GroupSize        int           `default:"20" help:"Mean number of names in a group of reads."`
 	ReadBatchSize    int           `placeholder:"N" help:"Most reads per GetMany, MGET or pipeline (default: 2048 in batch mode, else no batching)."`
 	WriteBatchSize   int           `placeholder:"N" help:"Most writes per PutMany or pipeline (default: 2048 in batch mode, 50 for gateways in modes mixed and groups, else 1)."`
 	BatchDelay       time.Duration `default:"1ms" help:"Longest wait for a batch to fill. It counts as latency."`
 	Readers          int           `placeholder:"N" help:"Reading goroutines or connections (default: 16 in batch mode, else 4096 goroutines or 256 connections)."`
 	Writers          int           `placeholder:"N" help:"Writing goroutines or connections (default: 32 with batching, else as for --readers)."`
-	HotReadShare     float64       `default:"0.5" help:"Fraction of the reads that go to the hot records."`
 	HotWriters       int           `default:"8" help:"Concurrent writers of each hot record."`
 	HotWriteInterval time.Duration `default:"20ms" help:"Time between two writes of each of those writers."`
 	MaxBacklog       time.Duration `default:"2s" help:"Longest wait for a free goroutine or connection. After it, an operation counts as an error."`
+}
+
+func (f trafficFlags) validateTraffic(usesGateways bool) error {
+	switch {
+	case !f.StartAt.time.IsZero() && time.Until(f.StartAt.time) < f.Warmup:
+		return fmt.Errorf("--start-at=%s: expected a future time that allows for the preload and --warmup",
+			f.StartAt.time.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (f trafficFlags) buildLoad(recordCount int, usesGateways bool) loadgen.Load {
@@ -61,10 +66,10 @@ func (f trafficFlags) buildLoad(recordCount int, usesGateways bool) loadgen.Load
 		load.Rate = *f.Rate
 	}
 	load.ReadsPerWrite, load.Duration, load.Warmup, load.StartTime = f.ReadsPerWrite, f.Duration, f.Warmup, f.StartAt.time
-	load.HotReadShare, load.HotWriterCount, load.HotWriteInterval = f.HotReadShare, f.HotWriters, f.HotWriteInterval
+	load.HotWriterCount, load.HotWriteInterval = f.HotWriters, f.HotWriteInterval
 	load.MaxBacklog, load.RotateSessions = f.MaxBacklog, usesGateways
-	for _, phase := range f.Phase {
-		load.Phases = append(load.Phases, loadgen.Phase(phase))
+	if f.Bursts {
+		load.GetRateFactor = loadgen.GetBurstFactor
 	}
 
 	reads, writes := &load.Reads, &load.Writes

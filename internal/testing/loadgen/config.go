@@ -30,6 +30,8 @@ const (
 // Dataset describes the records. Start from NewDataset.
 type Dataset struct {
 	NamePrefix string
+	// NameBytes, unless zero, is the length to which leading zeros in the number extend a name.
+	NameBytes int
 	// RecordCount is the number of drivers of all generators together.
 	RecordCount int
 	ValueBytes  int
@@ -75,10 +77,18 @@ type Phase struct {
 	Start time.Duration
 }
 
+// Period is a half-open range of times since the start of the measurement.
+type Period struct{ Start, End time.Duration }
+
+// Contains reports whether moment is in the period.
+func (p Period) Contains(moment time.Duration) bool { return moment >= p.Start && moment < p.End }
+
 // Load describes the traffic of one run. Start from NewLoad.
 type Load struct {
 	// Rate is the operations per second of all generators together, without the writes of hot records.
-	Rate          float64
+	Rate float64
+	// GetRateFactor returns the positive factor by which Rate is multiplied at a time of the measurement.
+	GetRateFactor func(moment time.Duration) float64
 	ReadsPerWrite float64
 	Reads, Writes Shape
 	// RotateSessions uses all sessions in turn, as separate workers would. Otherwise the most recently used idle
@@ -89,6 +99,8 @@ type Load struct {
 	HotReadShare     float64
 	HotWriterCount   int
 	HotWriteInterval time.Duration
+	// HotPeriod is the part of the run in which the hot records have traffic.
+	HotPeriod Period
 	// StartTime, unless zero, is when the measurement starts. Traffic is checked but not measured for Warmup before it.
 	StartTime time.Time
 	Warmup    time.Duration
@@ -112,7 +124,17 @@ func NewLoad(rate float64) Load {
 		Rate: rate, ReadsPerWrite: 3, MaxBacklog: 2 * time.Second,
 		Reads: Shape{SessionCount: 4096, GroupSize: 20, SingleShare: 0.5}, Writes: Shape{SessionCount: 4096},
 		HotReadShare: 0.5, HotWriterCount: 8, HotWriteInterval: 20 * time.Millisecond,
+		HotPeriod: Period{-maxDuration, maxDuration}, GetRateFactor: func(time.Duration) float64 { return 1 },
 	}
+}
+
+// GetBurstFactor is a Load.GetRateFactor with a mean of 1, whose rate is twice the mean for 100 ms of every 500 ms.
+func GetBurstFactor(moment time.Duration) float64 {
+	const burstPeriod, burstDuration = 500 * time.Millisecond, 100 * time.Millisecond
+	if (moment+maxDuration)%burstPeriod < burstDuration { // The addition makes the times of the warmup positive.
+		return 2
+	}
+	return float64(burstPeriod-2*burstDuration) / float64(burstPeriod-burstDuration)
 }
 
 func checkRange[Number int | float64 | time.Duration](parameter string, value, lowest, highest Number) error {
@@ -126,6 +148,7 @@ func checkRange[Number int | float64 | time.Duration](parameter string, value, l
 func (d Dataset) Validate() error {
 	return cmp.Or(
 		checkRange("name prefix length", len(d.NamePrefix), 0, register.MaxNameBytes-nameDigitCount),
+		checkRange("name size", d.getNameBytes(), len(d.NamePrefix)+nameDigitCount, register.MaxNameBytes),
 		checkRange("generator count", d.GeneratorCount, 1, 10_000),
 		checkRange("generator index", d.GeneratorIndex, 0, d.GeneratorCount-1),
 		checkRange("record count", d.RecordCount, d.GeneratorCount, maxRecordCount),

@@ -57,6 +57,11 @@ func (g *Generator) MarkAffected(isAffected func(name string) bool) {
 	}
 }
 
+// PlaceHotRecords renames the hot records until isSelected accepts their names. It must precede Preload.
+func (g *Generator) PlaceHotRecords(isSelected func(name string) bool) {
+	g.records.placeHotRecords(isSelected)
+}
+
 // Preload writes every record, which replaces the data of any previous generator.
 func (g *Generator) Preload(ctx context.Context, store target.Target) error {
 	if _, err := g.sweepRecords(ctx, store, true); err != nil {

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"strings"
@@ -49,20 +50,16 @@ func newRecordSet(dataset Dataset) *recordSet {
 	driverCount := dataset.RecordCount*(dataset.GeneratorIndex+1)/dataset.GeneratorCount - firstNumber
 	records := &recordSet{
 		dataset: dataset, driverCount: driverCount, totalCount: driverCount + dataset.HotRecordCount,
-		nameBytes: len(dataset.NamePrefix) + nameDigitCount, maxSizeIndexes: map[uint32]bool{},
+		nameBytes: dataset.getNameBytes(), maxSizeIndexes: map[uint32]bool{},
 		popularity: newZipfSampler(driverCount, dataset.ZipfExponent),
 	}
 	var names strings.Builder
-	names.Grow(records.totalCount * records.nameBytes)
-	for index := range records.totalCount {
-		number := firstNumber + index
-		if index >= driverCount {
-			number = dataset.RecordCount + dataset.GeneratorIndex*dataset.HotRecordCount + index - driverCount
-			records.setClass(index, classHot)
-		}
-		fmt.Fprintf(&names, "%s%0*d", dataset.NamePrefix, nameDigitCount, number)
+	names.Grow(driverCount * records.nameBytes)
+	for index := range driverCount {
+		names.WriteString(dataset.formatName(firstNumber + index))
 	}
 	records.names = names.String()
+	records.placeHotRecords(func(string) bool { return true })
 	for _, index := range records.spreadIndexes(int(dataset.LargeValueShare * float64(driverCount))) {
 		records.setClass(index, classLarge)
 	}
@@ -71,6 +68,27 @@ func newRecordSet(dataset Dataset) *recordSet {
 		records.maxSizeIndexes[uint32(index)] = true
 	}
 	return records
+}
+
+func (d Dataset) formatName(number int) string {
+	return fmt.Sprintf("%s%0*d", d.NamePrefix, d.getNameBytes()-len(d.NamePrefix), number)
+}
+
+func (d Dataset) getNameBytes() int { return cmp.Or(d.NameBytes, len(d.NamePrefix)+nameDigitCount) }
+
+// placeHotRecords gives the hot records the first names that isSelected accepts. Their numbers follow those of the
+// drivers, and equal GeneratorIndex modulo GeneratorCount, so that no two generators choose the same one.
+func (r *recordSet) placeHotRecords(isSelected func(name string) bool) {
+	var names strings.Builder
+	number := r.dataset.RecordCount + r.dataset.GeneratorIndex
+	for index := r.driverCount; index < r.totalCount; number += r.dataset.GeneratorCount {
+		if name := r.dataset.formatName(number); isSelected(name) {
+			names.WriteString(name)
+			r.setClass(index, classHot)
+			index++
+		}
+	}
+	r.names = r.names[:r.driverCount*r.nameBytes] + names.String()
 }
 
 // spreadIndexes returns count evenly spaced drivers.

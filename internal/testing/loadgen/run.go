@@ -93,7 +93,11 @@ func (r *Run) addWriteLanes(rateShare float64) {
 	for index := uint32(records.driverCount); index < uint32(records.totalCount); index++ {
 		// The writers of a hot record ignore the ranges, so that they compete through different coordinators.
 		for writerIndex := range r.load.HotWriterCount {
-			r.addLane(true, stores[writerIndex%len(stores)], Shape{SessionCount: 1}, float64(r.load.HotWriteInterval)).writeOrder = []uint32{index}
+			store := stores[writerIndex%len(stores)]
+			writer := r.addLane(true, store, Shape{SessionCount: 1}, float64(r.load.HotWriteInterval))
+			writer.writeOrder = []uint32{index}
+			writer.schedule.nextTime = max(writer.schedule.nextTime, float64(r.load.HotPeriod.Start))
+			writer.schedule.endTime = r.load.HotPeriod.End
 		}
 	}
 }
@@ -108,6 +112,7 @@ func (r *Run) addLanes(isWrite bool, store target.Target, shape Shape, rateShare
 		laneShape.SessionCount = (shape.SessionCount + index) / len(lanes)
 		lanes[index] = r.addLane(isWrite, store, laneShape, computeSpacing(r.load.Rate*laneShare))
 		lanes[index].rateShare = laneShare
+		lanes[index].schedule.getRateFactor = r.load.GetRateFactor
 	}
 	return lanes
 }
@@ -120,7 +125,9 @@ func computeSpacing(rate float64) float64 {
 func (r *Run) addLane(isWrite bool, store target.Target, shape Shape, spacing float64) *lane {
 	added := &lane{
 		run: r, isWrite: isWrite, workers: make([]worker, shape.SessionCount),
-		schedule: schedule{shape: shape, nextTime: -float64(r.load.Warmup), spacing: spacing},
+		schedule: schedule{
+			shape: shape, nextTime: -float64(r.load.Warmup), spacing: spacing, baseSpacing: spacing, endTime: maxDuration,
+		},
 		recorder: recorder{timeline: &r.timeline, records: r.records, completions: &r.readCompletions, cells: map[slot]*cell{}},
 	}
 	if isWrite {
@@ -170,6 +177,9 @@ func (r *Run) recordError(err error) {
 		r.firstError.Store(new(err.Error()))
 	}
 }
+
+// StartTime returns the start of the measurement, which follows the warmup.
+func (r *Run) StartTime() time.Time { return r.result.StartTime }
 
 // BeginPhase attributes the operations scheduled from now on to a new element of Report.Phases.
 func (r *Run) BeginPhase(name string) {

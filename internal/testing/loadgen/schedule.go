@@ -32,8 +32,12 @@ type schedule struct {
 	shape        Shape
 	nextSequence int
 	nextTime     float64
-	spacing      float64
-	// From changeTime on, a positive changedSpacing replaces spacing.
+	// spacing is baseSpacing divided by the result of getRateFactor, if that is set.
+	spacing, baseSpacing float64
+	getRateFactor        func(moment time.Duration) float64
+	// No operation is scheduled from endTime on.
+	endTime time.Duration
+	// From changeTime on, a positive changedSpacing replaces baseSpacing.
 	changeTime, changedSpacing float64
 }
 
@@ -42,7 +46,9 @@ func (s *schedule) getReadyTime() time.Duration {
 	return time.Duration(math.Ceil(s.nextTime + min(float64(s.shape.BatchDelay), float64(max(s.shape.BatchSize-1, 0))*s.spacing)))
 }
 
-func (s *schedule) hasOperationBefore(limit time.Duration) bool { return s.nextTime < float64(limit) }
+func (s *schedule) hasOperationBefore(limit time.Duration) bool {
+	return s.nextTime < float64(min(limit, s.endTime))
+}
 
 // takeOperationsBefore removes up to maxCount operations. It requires hasOperationBefore(limit).
 func (s *schedule) takeOperationsBefore(limit time.Duration, maxCount int) span {
@@ -54,7 +60,11 @@ func (s *schedule) takeOperations(count int) span {
 	s.nextSequence += count
 	s.nextTime += float64(count) * s.spacing
 	if s.changedSpacing > 0 && s.nextTime >= s.changeTime {
-		s.spacing, s.changedSpacing = s.changedSpacing, 0
+		s.baseSpacing, s.changedSpacing = s.changedSpacing, 0
+	}
+	s.spacing = s.baseSpacing
+	if s.getRateFactor != nil {
+		s.spacing /= s.getRateFactor(time.Duration(s.nextTime))
 	}
 	return taken
 }
