@@ -27,6 +27,7 @@ type commandLine struct {
 	Dev   devCommand   `cmd:"" group:"Servers" help:"Start a local cluster and a gateway. Data survives a rerun."`
 	Node  nodeCommand  `cmd:"" group:"Servers" help:"Run one node."`
 	Nodes nodesCommand `cmd:"" group:"Servers" help:"Run many nodes on this machine and divide its resources among them."`
+	Relay relayCommand `cmd:"" hidden:"" help:"Run the relay of the nodes command."`
 
 	Put    putCommand    `cmd:"" group:"Data" help:"Set the value of a name."`
 	Get    getCommand    `cmd:"" group:"Data" help:"Print the value of a name."`

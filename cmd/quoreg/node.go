@@ -14,6 +14,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/node/nodeserver"
 	"github.com/korimo/quoreg/internal/platform"
@@ -86,7 +87,10 @@ func (f *nodeFlags) loadNodeCredentials() (*security.Credentials, error) {
 	return credentials, nil
 }
 
-type nodeCommand struct{ nodeFlags }
+type nodeCommand struct {
+	nodeFlags
+	relayLinkFlags
+}
 
 func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	credentials, err := c.normalize()
@@ -107,6 +111,8 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			MaxDiskBytes:   int64(c.MaxDiskBytes),
 			CommitInterval: c.CommitInterval,
 		},
+		Relay: node.RelayConfig{Network: transport.UnixDialer{}, Address: c.RelaySocket, Port: c.RelayPort},
+
 		Address:             address,
 		Zone:                c.Zone,
 		Host:                c.Host,

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,7 +10,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -28,16 +26,22 @@ import (
 const (
 	maxLocalNodeCount  = 1000
 	listenPollInterval = 50 * time.Millisecond
+	// coresPerRelayThread is the number of cores of the nodes for each further thread of the relay. Idle threads cost
+	// CPU time, because they look for work at every wakeup.
+	coresPerRelayThread = 16
 )
 
 type nodesCommand struct {
 	Count        int           `required:"" help:"Number of node processes."`
-	RestartDelay time.Duration `default:"1s" help:"Time after which a node that has exited is started again."`
+	RestartDelay time.Duration `default:"1s" help:"Time after which a process that has exited is started again."`
+	RelayPort    uint16        `placeholder:"PORT" help:"Port of the relay on the host of --listen (default: a free one)."`
+	RelayHTTP    listenAddress `name:"relay-http" placeholder:"ADDR" help:"Like --http, for the relay."`
+	NoRelay      bool          `help:"Run no relay. Coordinators then connect to every node, which costs more CPU time."`
 	nodeFlags
 	outputFlags
 }
 
-// localNode describes one process of the nodes command.
+// localNode describes one node of the nodes command.
 type localNode struct {
 	Address     string `json:"address"`
 	HTTPAddress string `json:"http_address,omitempty"`
@@ -47,9 +51,25 @@ type localNode struct {
 	listenAddress string
 }
 
+// localRelay describes the relay of the nodes command.
+type localRelay struct {
+	ListenAddress string `json:"listen_address"`
+	HTTPAddress   string `json:"http_address,omitempty"`
+	PIDFile       string `json:"pid_file"`
+
+	port int
+}
+
+// nodesOutput is what the nodes command prints when the nodes listen.
+type nodesOutput struct {
+	Nodes []localNode `json:"nodes"`
+	Relay localRelay  `json:"relay,omitzero"`
+}
+
 func (*nodesCommand) Help() string {
 	return "Node I uses the directory DIR/node-I, and adds I to the ports of --listen, --advertise and --http. " +
-		"--max-memory-bytes, --max-disk-bytes and GOMAXPROCS are totals, which are divided among the nodes."
+		"--max-memory-bytes, --max-disk-bytes and GOMAXPROCS are totals, which are divided among the nodes. " +
+		"A relay process lets each coordinator reach all of them on one connection."
 }
 
 func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *commandLine) error {
@@ -59,17 +79,29 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 	if c.RestartDelay <= 0 {
 		return newUsageError("--restart-delay=%v: expected a positive duration", c.RestartDelay)
 	}
+	if c.Pprof && c.HTTP == "" && c.RelayHTTP == "" {
+		return newUsageError("--pprof needs --http or --relay-http")
+	}
+	if c.NoRelay && (c.RelayPort != 0 || c.RelayHTTP != "") {
+		return newUsageError("--no-relay excludes --relay-port and --relay-http")
+	}
 	credentials, err := c.normalize()
 	if err != nil {
 		return err
 	}
 	if c.MaxMemoryBytes/byteCount(c.Count) < minMemoryBytes {
-		return newUsageError("--max-memory-bytes=%d: expected at least %d for each of %d nodes", c.MaxMemoryBytes, minMemoryBytes, c.Count)
+		return newUsageError("--max-memory-bytes=%d: expected at least %d for each of %d nodes",
+			c.MaxMemoryBytes, minMemoryBytes, c.Count)
 	}
-	nodes, err := c.planNodes(credentials != nil || c.Insecure)
+	nodes, err := c.planNodes()
 	if err != nil {
 		return err
 	}
+	relay, releasePort, err := c.assignPorts(nodes, credentials != nil || c.Insecure)
+	if err != nil {
+		return err
+	}
+	defer releasePort()
 	lock, err := lockDirectory(c.DataDir)
 	if err != nil {
 		return err
@@ -80,27 +112,30 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 			return fmt.Errorf("determine the default of --max-disk-bytes: %w", err)
 		}
 	}
-	return c.superviseNodes(ctx, logger, nodes, c.buildSharedArguments(global))
+	children := c.describeNodes(nodes, global)
+	if c.NoRelay {
+		return c.superviseChildren(ctx, logger, children, nodesOutput{Nodes: nodes})
+	}
+	socketPath, removeSocket, err := chooseSocketPath(c.DataDir)
+	if err != nil {
+		return err
+	}
+	defer removeSocket()
+	for index := range children {
+		children[index].arguments = append(children[index].arguments,
+			"--relay-socket="+socketPath, fmt.Sprintf("--relay-port=%d", relay.port))
+	}
+	children = append(children, c.describeRelay(relay, socketPath, global))
+	return c.superviseChildren(ctx, logger, children, nodesOutput{Nodes: nodes, Relay: relay})
 }
 
-// planNodes assigns addresses and directories, and checks that the addresses can be bound.
-func (c *nodesCommand) planNodes(allowNonLoopback bool) ([]localNode, error) {
+// planNodes assigns addresses and directories.
+func (c *nodesCommand) planNodes() ([]localNode, error) {
 	listenAddresses, listenErr := expandPortRange("--listen", string(c.Listen), c.Count)
 	addresses, advertiseErr := expandPortRange("--advertise", string(c.Advertise), c.Count)
 	httpAddresses, httpErr := expandPortRange("--http", string(c.HTTP), c.Count)
 	if err := cmp.Or(listenErr, advertiseErr, httpErr); err != nil {
 		return nil, err
-	}
-	for index, address := range append(listenAddresses, httpAddresses...) {
-		if address == "" {
-			continue
-		}
-		isHTTP := index >= c.Count
-		listener, err := security.Listen(address, allowNonLoopback || isHTTP)
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close() // Holding all of them detects overlapping port ranges.
 	}
 	nodes := make([]localNode, c.Count)
 	for index := range nodes {
@@ -113,6 +148,44 @@ func (c *nodesCommand) planNodes(allowNonLoopback bool) ([]localNode, error) {
 	return nodes, nil
 }
 
+// assignPorts checks that all addresses can be bound together, and holds a port for the relay until release is called.
+func (c *nodesCommand) assignPorts(nodes []localNode, allowNonLoopback bool) (_ localRelay, release func(), _ error) {
+	listenAddresses, httpAddresses := []string(nil), []string{string(c.RelayHTTP)}
+	for _, node := range nodes {
+		listenAddresses = append(listenAddresses, node.listenAddress)
+		httpAddresses = append(httpAddresses, node.HTTPAddress)
+	}
+	for index, address := range append(listenAddresses, httpAddresses...) {
+		if address == "" {
+			continue
+		}
+		isHTTP := index >= len(nodes)
+		listener, err := security.Listen(address, allowNonLoopback || isHTTP)
+		if err != nil {
+			return localRelay{}, nil, err
+		}
+		defer listener.Close() // Holding all of them detects overlapping port ranges.
+	}
+	if c.NoRelay {
+		return localRelay{}, func() {}, nil
+	}
+	return c.planRelay(allowNonLoopback)
+}
+
+func (c *nodesCommand) planRelay(allowNonLoopback bool) (relay localRelay, releasePort func(), err error) {
+	host, _, _ := hostport.Parse(string(c.Listen)) // The flag's type has validated it.
+	listener, err := security.Listen(hostport.Format(host, int(c.RelayPort)), allowNonLoopback)
+	if err != nil {
+		return relay, nil, fmt.Errorf("--relay-port=%d: %w", c.RelayPort, err)
+	}
+	port := listener.Addr().(*net.TCPAddr).Port
+	releasePort, err = holdPort(listener)
+	return localRelay{
+		ListenAddress: hostport.Format(host, port), HTTPAddress: string(c.RelayHTTP),
+		PIDFile: filepath.Join(c.DataDir, "relay.pid"), port: port,
+	}, releasePort, err
+}
+
 // expandPortRange returns count addresses with consecutive ports, or count empty strings if firstAddress is empty.
 func expandPortRange(flagName, firstAddress string, count int) ([]string, error) {
 	addresses := make([]string, count)
@@ -121,7 +194,8 @@ func expandPortRange(flagName, firstAddress string, count int) ([]string, error)
 	}
 	host, firstPort, err := hostport.Parse(firstAddress)
 	if maxFirstPort := math.MaxUint16 - count + 1; err != nil || firstPort < 1 || firstPort > maxFirstPort {
-		return nil, newUsageError("%s=%s: expected a first port from 1 to %d for %d nodes", flagName, firstAddress, maxFirstPort, count)
+		return nil, newUsageError("%s=%s: expected a first port from 1 to %d for %d nodes",
+			flagName, firstAddress, maxFirstPort, count)
 	}
 	for index := range addresses {
 		addresses[index] = hostport.Format(host, firstPort+index)
@@ -145,19 +219,51 @@ func measureAvailableDisk(directory string) (byteCount, error) {
 	return byteCount(availableBytes), err
 }
 
-func (c *nodesCommand) buildSharedArguments(global *commandLine) []string {
-	return []string{
-		"node", "--zone=" + c.Zone, "--host=" + c.Host,
-		fmt.Sprintf("--max-memory-bytes=%d", int64(c.MaxMemoryBytes)/int64(c.Count)),
-		fmt.Sprintf("--max-disk-bytes=%d", max(1, int64(c.MaxDiskBytes)/int64(c.Count))),
-		"--commit-interval=" + c.CommitInterval.String(),
-		"--recovery-grace-period=" + c.RecoveryGracePeriod.String(),
-		"--insecure=" + strconv.FormatBool(c.Insecure), "--pprof=" + strconv.FormatBool(c.Pprof),
+// buildSharedArguments returns the flags that the nodes and the relay have in common.
+func (c *nodesCommand) buildSharedArguments(listenAddress, httpAddress string, global *commandLine) []string {
+	arguments := []string{
+		"--listen=" + listenAddress, "--insecure=" + strconv.FormatBool(c.Insecure),
 		"--log-level=" + global.LogLevel.String(), "--log-format=" + string(global.LogFormat),
+	}
+	if httpAddress != "" {
+		arguments = append(arguments, "--http="+httpAddress, "--pprof="+strconv.FormatBool(c.Pprof))
+	}
+	return arguments
+}
+
+func (c *nodesCommand) buildEnvironment(threadCount int) []string {
+	return process.BuildEnvironment(c.getFiles().Environment(), []string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)})
+}
+
+func (c *nodesCommand) describeNodes(nodes []localNode, global *commandLine) (children []childProcess) {
+	environment := c.buildEnvironment((runtime.GOMAXPROCS(0) + c.Count - 1) / c.Count)
+	for _, node := range nodes {
+		children = append(children, childProcess{
+			command: "node", address: node.Address, environment: environment, pidFile: node.PIDFile,
+			arguments: append(c.buildSharedArguments(node.listenAddress, node.HTTPAddress, global),
+				"--data-dir="+node.DataDir, "--advertise="+node.Address, "--zone="+c.Zone, "--host="+c.Host,
+				fmt.Sprintf("--max-memory-bytes=%d", int64(c.MaxMemoryBytes)/int64(c.Count)),
+				fmt.Sprintf("--max-disk-bytes=%d", max(1, int64(c.MaxDiskBytes)/int64(c.Count))),
+				"--commit-interval="+c.CommitInterval.String(),
+				"--recovery-grace-period="+c.RecoveryGracePeriod.String(),
+			),
+		})
+	}
+	return children
+}
+
+func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global *commandLine) childProcess {
+	arguments := c.buildSharedArguments(relay.ListenAddress, relay.HTTPAddress, global)
+	return childProcess{
+		command: "relay", address: relay.ListenAddress, pidFile: relay.PIDFile,
+		arguments:   append(arguments, "--socket="+socketPath),
+		environment: c.buildEnvironment(1 + runtime.GOMAXPROCS(0)/coresPerRelayThread),
 	}
 }
 
-func (c *nodesCommand) superviseNodes(ctx context.Context, logger *slog.Logger, nodes []localNode, sharedArguments []string) error {
+func (c *nodesCommand) superviseChildren(
+	ctx context.Context, logger *slog.Logger, children []childProcess, output nodesOutput,
+) error {
 	binary, err := os.Executable()
 	if err != nil {
 		return err
@@ -167,58 +273,18 @@ func (c *nodesCommand) superviseNodes(ctx context.Context, logger *slog.Logger, 
 		return err
 	}
 	defer group.Close()
-	threadCount := (runtime.GOMAXPROCS(0) + c.Count - 1) / c.Count
-	environment := process.BuildEnvironment(c.getFiles().Environment(), []string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)})
+	parent := supervisor{binary: binary, group: group, restartDelay: c.RestartDelay, logger: logger}
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, node := range nodes {
-		tasks.Go(func() error {
-			return node.supervise(ctx, logger, c.RestartDelay, func() (*process.Child, error) {
-				command := exec.Command(binary, sharedArguments...)
-				command.Args = append(command.Args, "--data-dir="+node.DataDir, "--listen="+node.listenAddress, "--advertise="+node.Address)
-				if node.HTTPAddress != "" {
-					command.Args = append(command.Args, "--http="+node.HTTPAddress)
-				}
-				command.Env, command.Stderr = environment, os.Stderr
-				return group.Start(command)
-			})
-		})
+	for _, child := range children {
+		tasks.Go(func() error { return parent.superviseChild(ctx, child) })
 	}
-	tasks.Go(func() error { return c.printWhenListening(ctx, nodes) })
+	tasks.Go(func() error { return c.printWhenListening(ctx, output) })
 	return tasks.Wait()
 }
 
-// supervise keeps the node running until ctx ends, and then drains it.
-func (n localNode) supervise(ctx context.Context, logger *slog.Logger, restartDelay time.Duration, start func() (*process.Child, error)) error {
-	for isFirstRun := true; ; isFirstRun = false {
-		err := n.runOnce(ctx, logger, start)
-		if exitErr, ok := errors.AsType[*exec.ExitError](err); ok && exitErr.ExitCode() == exitUsage && isFirstRun {
-			return newUsageError("node %s refused its flags", n.Address)
-		}
-		if err != nil || ctx.Err() == nil {
-			logger.Warn("node exited", "node", n.Address, "error", err)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(restartDelay):
-		}
-	}
-}
-
-func (n localNode) runOnce(ctx context.Context, logger *slog.Logger, start func() (*process.Child, error)) error {
-	child, err := start()
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(n.PIDFile, fmt.Appendln(nil, child.PID()), 0o600); err != nil {
-		logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
-	}
-	defer os.Remove(n.PIDFile)
-	defer context.AfterFunc(ctx, func() { _ = child.Terminate() })()
-	return child.Wait()
-}
-
-func (c *nodesCommand) printWhenListening(ctx context.Context, nodes []localNode) error {
+// printWhenListening does not wait for the relay, without which the nodes serve too.
+func (c *nodesCommand) printWhenListening(ctx context.Context, result nodesOutput) error {
+	nodes := result.Nodes
 	for index := 0; index < len(nodes); {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", nodes[index].listenAddress)
 		switch {
@@ -231,7 +297,7 @@ func (c *nodesCommand) printWhenListening(ctx context.Context, nodes []localNode
 			time.Sleep(listenPollInterval)
 		}
 	}
-	return c.printResult(map[string][]localNode{"nodes": nodes}, func(output io.Writer) {
+	return c.printResult(result, func(output io.Writer) {
 		for _, node := range nodes {
 			fmt.Fprintln(output, node.Address)
 		}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/node/replica"
@@ -25,6 +26,7 @@ type Config struct {
 	Runtime platform.Runtime
 	Network platform.Network
 	Storage storage.Options
+	Relay   RelayConfig
 	// Address is the address at which other processes reach the node.
 	Address, Zone, Host string
 	// Version is the release that Status reports.
@@ -40,6 +42,7 @@ type Node struct {
 	startID uint64
 	replica *replica.Replica
 	pool    *rpc.Pool
+	link    *relay.Link
 
 	// joins carries requests to the lifecycle task, and also wakes it when the state changes.
 	joins            *platform.Inbox[pendingJoin]
@@ -72,9 +75,10 @@ func Open(config Config) (*Node, error) {
 		joins: platform.NewInbox[pendingJoin](runtime), lifecycleEnded: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 	}
 	n.pool.IdleTimeout = peerIdleTimeout
+	n.link = n.newRelayLink()
 	var err error
 	n.replica, err = replica.Open(replica.Config{
-		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.joins.Wake,
+		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.handleStateChange,
 		Member: directory.Member{Address: config.Address, Zone: config.Zone, Host: config.Host},
 	})
 	if err != nil {
@@ -84,7 +88,15 @@ func Open(config Config) (*Node, error) {
 	n.hotNames.rotate(runtime.Now())
 	runtime.Go(n.runLifecycle)
 	runtime.Go(n.runMaintenance)
+	if config.Relay.Address != "" {
+		runtime.Go(n.link.Run)
+	}
 	return n, nil
+}
+
+func (n *Node) handleStateChange() {
+	n.joins.Wake()
+	n.link.AnnounceIdentity()
 }
 
 // Drain makes the node refuse further queries and stores, and waits for the accepted ones to be answered.
@@ -102,6 +114,7 @@ func (n *Node) Close() error {
 	n.closeSignal.Notify()
 	n.joins.Wake()
 	n.pool.Close()
+	n.link.Close()
 	n.lifecycleEnded.Wait(platform.NoTimeout)
 	return n.replica.Store.Close()
 }
@@ -127,7 +140,7 @@ func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
 		Version: n.config.Version, StartID: n.startID, IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
 		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(),
-		ReplacedAddress: current.Metadata.ReplacedAddress,
+		ReplacedAddress: current.Metadata.ReplacedAddress, RelayPort: n.config.Relay.Port,
 
 		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
 		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes, FreeMemoryBytes: stats.FreeMemoryBytes, FreeDiskBytes: stats.FreeDiskBytes,
