@@ -181,6 +181,7 @@ func (c *benchRunCommand) generateLoad(ctx context.Context, generator *loadgen.G
 	}
 	load := c.buildRunLoad()
 	if writeTarget, isRESP := store.(target.RESP); isRESP {
+		loadgen.LimitProcessors(load, c.GeneratorCount)
 		for index := range c.WriteGateways {
 			writeTarget.Addresses, writeTarget.PrefersFirstAddress = slices.Concat(c.WriteGateways[index:], c.WriteGateways[:index]), true
 			load.WriteTargets = append(load.WriteTargets, writeTarget)

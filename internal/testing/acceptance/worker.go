@@ -68,6 +68,9 @@ func (m *machine) measureWorker(ctx context.Context) (*report.Report, error) {
 	if err := generator.Preload(ctx, store); err != nil {
 		return nil, err
 	}
+	if m.config.ClientCount == 0 {
+		loadgen.LimitProcessors(m.config.Load, len(m.listWorkerHosts()))
+	}
 	run, err := generator.Start(ctx, store, m.buildLoad(writeTargets))
 	if err != nil {
 		return nil, err

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -191,13 +189,4 @@ func (l Load) Validate() error {
 		earliest = phase.Start
 	}
 	return errors.Join(failures...)
-}
-
-// ConfigureGarbageCollector sets the collection target of a generator's process, unless GOGC is set. Its heap is small
-// and every answer becomes garbage, so the default target would collect about ten times per second.
-func ConfigureGarbageCollector() {
-	const gcPercent = 400
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 }

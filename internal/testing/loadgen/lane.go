@@ -155,6 +155,9 @@ func (l *lane) selectRecords(w *worker) {
 	}
 	const shareScale = 1 << 20 // drawIndex leaves the low 20 random bits unused.
 	hotCount, hotThreshold := uint64(records.dataset.HotRecordCount), uint64(l.run.load.HotReadShare*shareScale)
+	if !l.run.load.HotPeriod.Contains(w.assignment.request.getTime(0)) {
+		hotCount = 0
+	}
 	for index := range w.operations {
 		if randomBits := w.random.Uint64(); hotCount > 0 && randomBits%shareScale < hotThreshold {
 			w.operations[index].recordIndex = uint32(records.driverCount) + uint32(randomBits>>32*hotCount>>32)

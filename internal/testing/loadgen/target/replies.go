@@ -1,8 +1,8 @@
 package target
 
 import (
-	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,24 +11,61 @@ import (
 	"github.com/korimo/quoreg"
 )
 
-const terminatorBytes = len("\r\n")
+const (
+	terminatorBytes = len("\r\n")
+	minReadBytes    = 4 << 10
+	maxLineBytes    = 64 << 10
+)
 
 var errorsByCode = map[string]error{"UNAVAILABLE": quoreg.ErrUnavailable, "OVERLOADED": quoreg.ErrOverloaded}
 
-// replyReader parses RESP2 replies without allocating.
+// replyReader parses RESP2 replies in its read buffer, without allocating or copying.
 type replyReader struct {
-	input  *bufio.Reader
-	values []byte // backs the results of readValue
+	input io.Reader
+	// buffer[offset:] is the unparsed input. The results of readValue point into the bytes before it.
+	buffer []byte
+	offset int
 	// err is a connection or protocol error, which every later call returns. An error reply does not set it.
 	err error
 }
 
+// releaseValues invalidates the results of readValue, so that the next replies reuse their memory.
+func (r *replyReader) releaseValues() {
+	r.buffer, r.offset = append(r.buffer[:0], r.buffer[r.offset:]...), 0
+}
+
+// receiveInput appends to buffer, or sets err. If the buffer moves, earlier values keep its previous memory.
+func (r *replyReader) receiveInput() {
+	r.buffer = slices.Grow(r.buffer, minReadBytes)
+	byteCount, err := io.ReadAtLeast(r.input, r.buffer[len(r.buffer):cap(r.buffer)], 1)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	r.buffer, r.err = r.buffer[:len(r.buffer)+byteCount], err
+}
+
+// takeLine returns the next line with its terminator, or nil if err is set.
+func (r *replyReader) takeLine() []byte {
+	for r.err == nil {
+		unparsed := r.buffer[r.offset:]
+		for index, character := range unparsed { // Lines are too short for bytes.IndexByte to be faster.
+			if character == '\n' {
+				r.offset += index + 1
+				return unparsed[:index+1]
+			}
+		}
+		if len(unparsed) > maxLineBytes {
+			r.err = fmt.Errorf("got a line of over %d bytes: %.40q", maxLineBytes, unparsed)
+		} else {
+			r.receiveInput()
+		}
+	}
+	return nil
+}
+
 // readLine returns the text after the type byte.
 func (r *replyReader) readLine(expectedType byte) ([]byte, error) {
-	var line []byte
-	if r.err == nil {
-		line, r.err = r.input.ReadSlice('\n')
-	}
+	line := r.takeLine()
 	switch {
 	case r.err != nil:
 	case line[0] == expectedType && len(line) > terminatorBytes:
@@ -79,8 +116,13 @@ func (r *replyReader) readValue() ([]byte, error) {
 		r.err = fmt.Errorf("got a value of %d bytes, the limit is %d", length, quoreg.MaxValueBytes)
 		return nil, r.err
 	}
-	start := len(r.values)
-	r.values = slices.Grow(r.values, length+terminatorBytes)[:start+length]
-	_, r.err = io.ReadFull(r.input, r.values[start:start+length+terminatorBytes])
-	return r.values[start:], r.err
+	for len(r.buffer)-r.offset < length+terminatorBytes {
+		r.receiveInput()
+		if r.err != nil {
+			return nil, r.err
+		}
+	}
+	value := r.buffer[r.offset:][:length]
+	r.offset += length + terminatorBytes
+	return value, nil
 }

@@ -1,7 +1,7 @@
 package target
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	readBufferBytes = 64 << 10
+	// A deadline is 1/deadlineSlackDivisor later than the timeout requires, so that most requests need not move it.
+	deadlineSlackDivisor = 8
 	// openTimeout allows for thousands of simultaneous TLS handshakes.
 	openTimeout = 30 * time.Second
 )
@@ -57,6 +58,7 @@ type respSession struct {
 	config       RESP
 	addressIndex int
 	connection   net.Conn
+	deadline     time.Time
 	replies      replyReader
 	commands     []byte
 	results      []quoreg.Result
@@ -66,20 +68,15 @@ type respSession struct {
 func (s *respSession) connect(ctx context.Context, timeout time.Duration) error {
 	address := s.config.Addresses[s.addressIndex%len(s.config.Addresses)]
 	s.addressIndex++
-	dialer := &net.Dialer{Timeout: timeout}
-	dial := dialer.DialContext
-	if s.config.TLS != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: s.config.TLS}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", address)
+	err := s.openConnection(ctx, address, timeout)
 	if err == nil {
-		s.connection, s.replies = connection, replyReader{input: bufio.NewReaderSize(connection, readBufferBytes)}
 		greeting := []string{"PING"}
 		if s.config.Password != "" {
 			greeting = []string{"AUTH", s.config.Password}
 		}
 		s.writeCommands(resp.AppendBulkArray(nil, greeting...), timeout)
 		err = s.replies.readStatus()
+		s.deadline = time.Time{} // The next request sets its own, which may be earlier.
 	}
 	if err != nil {
 		s.Close()
@@ -88,9 +85,35 @@ func (s *respSession) connect(ctx context.Context, timeout time.Duration) error 
 	return s.replies.err
 }
 
+// openConnection leaves the TLS handshake to the first write.
+func (s *respSession) openConnection(ctx context.Context, address string, timeout time.Duration) error {
+	connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	s.connection = connection
+	raw, err := newRawConnection(connection.(*net.TCPConn))
+	if err != nil {
+		return err
+	}
+	s.connection = raw
+	if config := s.config.TLS.Clone(); config != nil {
+		host, _, _ := net.SplitHostPort(address) // The dial has validated the address.
+		config.ServerName = cmp.Or(config.ServerName, host)
+		config.DynamicRecordSizingDisabled = true // Otherwise the first pipelines take one system call per 1.2 kB.
+		s.connection = tls.Client(raw, config)
+	}
+	s.replies, s.deadline = replyReader{input: s.connection}, time.Time{}
+	return nil
+}
+
 func (s *respSession) writeCommands(commands []byte, timeout time.Duration) {
-	s.replies.values = s.replies.values[:0]
-	if s.replies.err = s.connection.SetDeadline(time.Now().Add(timeout)); s.replies.err == nil {
+	s.replies.releaseValues()
+	if time.Until(s.deadline) < timeout {
+		s.deadline = time.Now().Add(timeout + timeout/deadlineSlackDivisor)
+		s.replies.err = s.connection.SetDeadline(s.deadline)
+	}
+	if s.replies.err == nil {
 		_, s.replies.err = s.connection.Write(commands)
 	}
 }
