@@ -56,10 +56,15 @@ func checkName(operations []Operation, timeout time.Duration) error {
 
 // findBlockedOperation returns the index of the first operation to end that the longest valid order omits.
 func findBlockedOperation(steps []porcupine.Operation, timeout time.Duration) int {
+	relaxedSteps := slices.Clone(steps)
 	for index := range steps { // Without readCount, the order ends at a stale Get and not at the Put before it.
 		relaxed := steps[index].Input.(step)
 		relaxed.readCount = 0
-		steps[index].Input = relaxed
+		relaxedSteps[index].Input = relaxed
+	}
+	// Only readCount reveals that two values with one timestamp have changed their order.
+	if porcupine.CheckOperationsTimeout(registerModel, relaxedSteps, timeout) == porcupine.Illegal {
+		steps = relaxedSteps
 	}
 	_, details := porcupine.CheckOperationsVerbose(registerModel, steps, timeout)
 	var longest []int
@@ -89,7 +94,7 @@ func formatViolation(operations []Operation, blockedIndex int) string {
 		case index == blockedIndex:
 			lines = append(lines, "> "+operation.String())
 		case index >= blockedIndex-precedingCount && index <= blockedIndex+followingCount,
-			operation.Kind == KindPut && blocked.Value != "" && operation.Value == blocked.Value:
+			operation.Kind.hasInputValue() && blocked.Value != "" && operation.Value == blocked.Value:
 			lines = append(lines, "  "+operation.String())
 		}
 	}

@@ -17,10 +17,15 @@ const (
 	KindPut
 	KindDelete
 	KindCreate
+	KindPutAt
 )
 
 // String implements fmt.Stringer.
-func (k Kind) String() string { return [...]string{"Get", "Exists", "Put", "Delete", "Create"}[k] }
+func (k Kind) String() string {
+	return [...]string{"Get", "Exists", "Put", "Delete", "Create", "PutAt"}[k]
+}
+
+func (k Kind) hasInputValue() bool { return k == KindPut || k == KindPutAt }
 
 // Outcome says how an operation ended.
 type Outcome uint8
@@ -39,23 +44,34 @@ type Operation struct {
 	ClientID int // used only in reports
 	Kind     Kind
 	Name     string
-	// Value is the argument of a Put or the result of a Get. Unique Put values make the check stricter and faster.
+	// Value is the argument of a Put or PutAt, or the result of a Get. Unique values make the check stricter and
+	// faster. PutAts with the same Value and Timestamp are attempts of one write.
 	Value string
-	// Found reports that the name existed. It applies to every kind but KindPut.
+	// Timestamp is the version of a PutAt, in Unix microseconds. For a Put or Delete, Timestamp and MaxTimestamp bound
+	// the clock of R2, and 0 means that a bound is unknown. MaxTimestamp requires End, whatever the Outcome is.
+	Timestamp, MaxTimestamp uint64
+	// IsSuperseded reports that a PutAt with OutcomeSuccess found a higher version.
+	IsSuperseded bool
+	// Found reports that the name existed. It applies to every kind but KindPut and KindPutAt.
 	Found bool
 	// IsFoundUnreported marks a Delete or Create whose interface does not return Found.
 	IsFoundUnreported bool
 	Outcome           Outcome
 	// Start and End are readings of one monotonic clock, in any unit. The interval is closed: operations
-	// that share a timestamp are concurrent. End is ignored unless Outcome is OutcomeSuccess.
+	// that share a timestamp are concurrent. Only OutcomeSuccess requires End.
 	Start, End int64
 }
 
 // String formats the operation as one line of a report.
 func (o Operation) String() string {
 	call := o.Kind.String()
-	if o.Kind == KindPut {
+	if o.Kind.hasInputValue() {
 		call += " " + quoteValue(o.Value)
+	}
+	if o.Kind == KindPutAt {
+		call += fmt.Sprintf(" at %d", o.Timestamp)
+	} else if o.Timestamp != 0 {
+		call += fmt.Sprintf(" with a clock from %d to %d", o.Timestamp, o.MaxTimestamp)
 	}
 	var result string
 	switch {
@@ -63,7 +79,9 @@ func (o Operation) String() string {
 		result = "not applied"
 	case o.Outcome == OutcomeUnknown:
 		result = "unknown outcome"
-	case o.Kind == KindPut || o.IsFoundUnreported:
+	case o.IsSuperseded:
+		result = "superseded"
+	case o.Kind.hasInputValue() || o.IsFoundUnreported:
 		result = "ok"
 	case !o.Found:
 		result = "not found"
