@@ -31,6 +31,7 @@ type nodeFlags struct {
 	DataDir             string        `required:"" placeholder:"DIR" help:"Data directory. Created if necessary."`
 	Listen              listenAddress `default:"${default_node_address}" help:"Address to bind. Any but loopback needs TLS or --insecure."`
 	Advertise           dialAddress   `placeholder:"ADDR" help:"Address at which nodes and clients reach this node (default: --listen)."`
+	Seeds               addressList   `placeholder:"ADDR,..." help:"Nodes through which this node finds its peers when their recorded addresses no longer answer."`
 	Zone                string        `help:"Failure zone. At most 2 members of a group share one."`
 	Host                string        `help:"Physical machine. At most 2 members of a group share one (default: the host name)."`
 	MaxMemoryBytes      byteCount     `placeholder:"SIZE" help:"Limit on the records in memory (default: half of the cgroup's limit, or of the machine's memory)."`
@@ -114,6 +115,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Relay: node.RelayConfig{Network: transport.UnixDialer{}, Address: c.RelaySocket, Port: c.RelayPort},
 
 		Address:             address,
+		Seeds:               c.Seeds,
 		Zone:                c.Zone,
 		Host:                c.Host,
 		Version:             getVersion(),

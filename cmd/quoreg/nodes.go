@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -237,6 +238,9 @@ func (c *nodesCommand) buildEnvironment(threadCount int) []string {
 
 func (c *nodesCommand) describeNodes(nodes []localNode, global *commandLine) (children []childProcess) {
 	environment := c.buildEnvironment((runtime.GOMAXPROCS(0) + c.Count - 1) / c.Count)
+	if len(c.Seeds) > 0 {
+		environment = append(environment, "QUOREG_SEEDS="+strings.Join(c.Seeds, ","))
+	}
 	for _, node := range nodes {
 		children = append(children, childProcess{
 			command: "node", address: node.Address, environment: environment, pidFile: node.PIDFile,

@@ -1,11 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/korimo/quoreg/internal/node/replica"
-	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -86,6 +84,7 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	if err := n.replica.Store.Err(); err != nil {
 		return err
 	}
+	n.peers[memberIndex].recordContact()
 	summary := n.summarizeReplica(call.basis)
 	reply := wire.ProbeReply{
 		ExchangeReply: wire.ExchangeReply{StartID: n.startID, State: call.basis.State}, IsTrusted: call.basis.IsTrusted,
@@ -93,10 +92,10 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	}
 	var agreed *replicaSummary
 	if call.message.Progress == (wire.Progress{}) {
-		reply.Observed = n.replica.GetObservedProgress()
+		reply.Observed, reply.Silence = n.replica.GetObservedProgress(), n.getPeerSilence()
 	} else {
 		n.observePeer(memberIndex, call.message.Progress, call.message.TableDigest)
-		n.peers[memberIndex].heartbeatAt.Store(int64(n.config.Runtime.Now()))
+		n.peers[memberIndex].lastHeartbeatTime.Store(int64(n.config.Runtime.Now()))
 		// The caller repeats its heartbeat if this reply is lost, or shows another state or directory.
 		if call.message.TableDigest == summary.tableDigest {
 			agreed = &summary
@@ -104,30 +103,4 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	}
 	n.peers[memberIndex].agreed.Store(agreed)
 	return call.respond(reply, nil)
-}
-
-func (n *Node) handleTransfer(call controlCall[wire.TransferRequest, wire.TransferReply]) error {
-	scratch, _ := queryScratchPool.Get().(*queryScratch)
-	defer queryScratchPool.Put(scratch)
-	records, lastHash, err := n.appendChunk(scratch.answers[:0], call)
-	scratch.answers = records
-	if err != nil {
-		return err
-	}
-	return call.respond(wire.TransferReply{LastHash: lastHash, IsBusy: n.isBusy.Load()}, records)
-}
-
-func (n *Node) appendChunk(records []byte, call controlCall[wire.TransferRequest, wire.TransferReply]) (_ []byte, lastHash uint64, err error) {
-	source := n.replica.Store.Table()
-	source.RLock()
-	defer source.RUnlock()
-	if call.message.IsReplication {
-		err = cmp.Or(validateHashRange(call.message.Hashes), call.requireRole(platform.RoleNode))
-	} else {
-		err = cmp.Or(n.checkServing(call.basis), checkPlacement(n.replica.Directory(), call.message.Hashes, call.message.Fingerprint))
-	}
-	if err == nil {
-		records, lastHash = replication.AppendChunk(records, source, call.message, call.payload)
-	}
-	return records, lastHash, err
 }

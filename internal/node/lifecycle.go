@@ -37,8 +37,10 @@ func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err e
 			return err
 		}
 	}
-	if join.MemberIndex < 0 || join.MemberIndex >= quorum.MemberCount || len(join.Secret) == 0 || (join.Force != nil && len(join.Force) < quorum.MemberCount) {
-		return fmt.Errorf("join is invalid: member index=%d, secret bytes=%d, forced addresses=%d", join.MemberIndex, len(join.Secret), len(join.Force))
+	if join.MemberIndex < 0 || join.MemberIndex >= quorum.MemberCount || len(join.Secret) == 0 ||
+		(join.Force != nil && len(join.Force) < quorum.MemberCount) {
+		return fmt.Errorf("join is invalid: member index=%d, secret bytes=%d, forced addresses=%d",
+			join.MemberIndex, len(join.Secret), len(join.Force))
 	}
 	if join.directory, err = wire.ParseDirectory(call.payload); err != nil {
 		return err
@@ -60,7 +62,11 @@ func (n *Node) runLifecycle() {
 	defer n.lifecycleEnded.Notify()
 	config := recovery.Config{
 		Replica: n.replica, Pool: n.pool, GracePeriod: n.config.RecoveryGracePeriod,
-		IsInterrupted: func() bool { return n.isClosed.Load() || n.pendingJoinCount.Load() > 0 || n.replica.Store.Err() != nil },
+		IsInterrupted: func() bool {
+			return n.isClosed.Load() || n.pendingJoinCount.Load() > 0 || n.replica.Store.Err() != nil
+		},
+		GetAddress:    func(memberIndex int) string { return n.getGroupAnnouncements().Members[memberIndex].Address },
+		ReceivedBytes: &n.recoveryReceivedBytes,
 	}
 	for timeout := time.Duration(0); !n.isClosed.Load(); {
 		for _, join := range n.joins.Take(timeout) {
@@ -88,14 +94,16 @@ func (n *Node) applyJoin(join *pendingJoin) (err error) {
 	current, target, owner := n.Snapshot(), join.getTarget(), n.replica.GetSegmentOwner()
 	switch {
 	case current.State != wire.StateUninitialized && current.Target != target:
-		return fmt.Errorf("node is already member %d of group %v in cluster %v", current.Target.MemberIndex, current.Target.Group, current.Target.Cluster)
+		return fmt.Errorf("node is already member %d of group %v in cluster %v",
+			current.Target.MemberIndex, current.Target.Group, current.Target.Cluster)
 	case owner != wire.Target{} && (owner.Cluster != target.Cluster || owner.Group != target.Group):
 		return fmt.Errorf("data directory holds records of group %v in cluster %v", owner.Group, owner.Cluster)
 	case current.State == wire.StateUninitialized && join.StartID != 0 && join.StartID != n.startID:
 		return errors.New("node has restarted since the command read its status; repeat the command")
 	case current.State == wire.StateUninitialized:
 		err = n.replica.UpdateMetadata(func(next *replica.Metadata) {
-			next.Manifest, next.Group, next.MemberIndex, next.Secret = join.directory.Manifest, join.Group, join.MemberIndex, join.Secret
+			next.Manifest, next.Secret = join.directory.Manifest, join.Secret
+			next.Group, next.MemberIndex = join.Group, join.MemberIndex
 			if join.isReplacing() {
 				n.markReplacing(next, join)
 			} else if join.Group.Founders[join.MemberIndex].ID == next.NodeID {

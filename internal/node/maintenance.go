@@ -9,11 +9,15 @@ import (
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 const (
 	heartbeatInterval = time.Second
+	// refusedHeartbeatInterval applies to a peer whose address refuses connections. With three serving members, an
+	// empty node is invited about 80 ms after it starts.
+	refusedHeartbeatInterval = 300 * time.Millisecond
 	// idleHeartbeatInterval applies to two members that agreed at their last heartbeat and have not changed since.
 	idleHeartbeatInterval = 4 * heartbeatInterval
 	// servingTimeout is the age at which a peer's last heartbeat no longer counts in the node's status.
@@ -21,7 +25,6 @@ const (
 	// peerIdleTimeout keeps a connection while the peer sends the heartbeats, because either member may send the first
 	// one after a change.
 	peerIdleTimeout = time.Minute
-	busyQueryCount  = 1000
 	// The mean time between a node's directory syncs with one random node of another group is minGossipInterval after
 	// its directory changes, and doubles with each sync up to maxGossipInterval.
 	minGossipInterval = 4 * time.Second
@@ -37,12 +40,34 @@ type replicaSummary struct {
 
 // peerState is what a node knows of another member of its group. Times are on the monotonic clock.
 type peerState struct {
-	isProbing atomic.Bool
-	// heartbeatAt is the time of the last heartbeat in either direction. One carries the progress of both members.
-	heartbeatAt atomic.Int64
-	servedAt    atomic.Int64
+	isProbing, isAnnouncing atomic.Bool
+	// lastHeartbeatTime is the time of the last heartbeat in either direction. One carries the progress of both members.
+	lastHeartbeatTime atomic.Int64
+	lastServingTime   atomic.Int64
 	// agreed is this node's summary at that heartbeat, or nil if it failed or showed a difference.
 	agreed atomic.Pointer[replicaSummary]
+	// silentSince is the time of the first heartbeat that this node has sent since their latest contact, or zero.
+	// Silence does not count from the contact itself, because idle members have none for longer than a grace period.
+	silentSince atomic.Int64
+	hasContact  atomic.Bool
+}
+
+// recordContact notes a probe or a probe reply from the peer.
+func (p *peerState) recordContact() {
+	p.silentSince.Store(0)
+	p.hasContact.Store(true)
+}
+
+// getPeerSilence returns what a recovering member needs to know about the liveness of the others (R17).
+func (n *Node) getPeerSilence() (silence [quorum.MemberCount]wire.Silence) {
+	for memberIndex := range n.peers {
+		peer := &n.peers[memberIndex]
+		silence[memberIndex].HasContact = peer.hasContact.Load()
+		if silentSince := peer.silentSince.Load(); silentSince != 0 {
+			silence[memberIndex].Duration = n.config.Runtime.Now() - time.Duration(silentSince)
+		}
+	}
+	return silence
 }
 
 func (p *peerState) isHeartbeatDue(summary replicaSummary, now time.Duration) bool {
@@ -53,13 +78,13 @@ func (p *peerState) isHeartbeatDue(summary replicaSummary, now time.Duration) bo
 		}
 		interval = idleHeartbeatInterval
 	}
-	return now-time.Duration(p.heartbeatAt.Load()) >= interval
+	return now-time.Duration(p.lastHeartbeatTime.Load()) >= interval
 }
 
 // gossipSchedule belongs to the maintenance task.
 type gossipSchedule struct {
-	directoryDigest uint64
-	interval, dueAt time.Duration
+	directoryDigest   uint64
+	interval, dueTime time.Duration
 }
 
 // advance reports whether a sync is due, and if so schedules the next.
@@ -67,10 +92,10 @@ func (s *gossipSchedule) advance(runtime platform.Runtime, directoryDigest uint6
 	now := runtime.Now()
 	if directoryDigest != s.directoryDigest {
 		s.directoryDigest, s.interval = directoryDigest, minGossipInterval
-		s.dueAt = min(s.dueAt, now+platform.AddJitter(runtime, s.interval))
+		s.dueTime = min(s.dueTime, now+platform.AddJitter(runtime, s.interval))
 	}
-	if isDue = now >= s.dueAt; isDue {
-		s.dueAt = now + platform.AddJitter(runtime, s.interval)
+	if isDue = now >= s.dueTime; isDue {
+		s.dueTime = now + platform.AddJitter(runtime, s.interval)
 		s.interval = min(2*s.interval, maxGossipInterval)
 	}
 	return isDue
@@ -81,13 +106,12 @@ func (s *gossipSchedule) advance(runtime platform.Runtime, directoryDigest uint6
 func (n *Node) runMaintenance() {
 	runtime := n.config.Runtime
 	var isGossiping atomic.Bool
-	var previousQueryCount uint64
-	schedule := gossipSchedule{interval: minGossipInterval, dueAt: runtime.Now() + platform.AddJitter(runtime, minGossipInterval)}
+	var wasRecovering bool
+	schedule := gossipSchedule{interval: minGossipInterval}
+	schedule.dueTime = runtime.Now() + platform.AddJitter(runtime, minGossipInterval)
 	for !n.closeSignal.Wait(heartbeatInterval) {
 		current, now := n.Snapshot(), runtime.Now()
 		n.hotNames.rotate(now)
-		n.isBusy.Store(n.queryCount.Load()-previousQueryCount >= busyQueryCount)
-		previousQueryCount = n.queryCount.Load()
 		if err := n.replica.Store.Err(); err != nil {
 			n.config.Logger.Error("node has failed and must be restarted", "error", err)
 			return
@@ -95,16 +119,30 @@ func (n *Node) runMaintenance() {
 		if current.State == wire.StateUninitialized {
 			continue
 		}
-		summary := n.summarizeReplica(current)
-		for memberIndex := range n.peers {
-			peer := &n.peers[memberIndex]
-			if peer.isHeartbeatDue(summary, now) && memberIndex != current.Target.MemberIndex && current.State != wire.StateRecovering {
-				peer.heartbeatAt.Store(int64(now))
-				n.startTask(&peer.isProbing, "heartbeat", func() error { return n.sendHeartbeat(memberIndex) })
-			}
+		isRecovering := current.State == wire.StateRecovering
+		if isRecovering {
+			n.startAnnouncements()
+		} else {
+			n.startHeartbeats(current, now)
 		}
+		if wasRecovering && !isRecovering { // Clients and other groups learn new addresses from the seeds.
+			n.startSeedCalls("gossip", n.syncDirectory)
+		}
+		wasRecovering = isRecovering
 		if schedule.advance(runtime, current.Directory.Digest()) {
-			n.startTask(&isGossiping, "gossip", n.gossip)
+			n.startTask(&isGossiping, "gossip", n.gossipDirectory)
+		}
+	}
+}
+
+// startHeartbeats sends the heartbeats that are due in the background.
+func (n *Node) startHeartbeats(current *replica.Snapshot, now time.Duration) {
+	summary := n.summarizeReplica(current)
+	for memberIndex := range n.peers {
+		peer := &n.peers[memberIndex]
+		if memberIndex != current.Target.MemberIndex && peer.isHeartbeatDue(summary, now) {
+			peer.lastHeartbeatTime.Store(int64(now))
+			n.startTask(&peer.isProbing, "heartbeat", func() error { return n.sendHeartbeatUntilAccepted(memberIndex) })
 		}
 	}
 }
@@ -131,6 +169,18 @@ func (n *Node) summarizeReplica(current *replica.Snapshot) replicaSummary {
 	return replicaSummary{snapshot: current, progress: n.replica.GetProgress(), tableDigest: n.getTableDigest()}
 }
 
+// sendHeartbeatUntilAccepted repeats a heartbeat while no process listens at the peer's address. A peer that restarts
+// with an empty disk cannot begin its recovery until a heartbeat invites it.
+func (n *Node) sendHeartbeatUntilAccepted(memberIndex int) error {
+	for {
+		err := n.sendHeartbeat(memberIndex)
+		if !errors.Is(err, platform.ErrConnectionRefused) || n.checkServing(n.Snapshot()) != nil {
+			return err
+		}
+		platform.Sleep(n.config.Runtime, platform.AddJitter(n.config.Runtime, refusedHeartbeatInterval))
+	}
+}
+
 // sendHeartbeat exchanges progress (R18) and directory changes with a peer, or invites it if it is empty (R20).
 func (n *Node) sendHeartbeat(memberIndex int) error {
 	current, endpoint := n.Snapshot(), n.getPeerEndpoint(memberIndex)
@@ -139,14 +189,14 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 		request.Progress, request.TableDigest = summary.progress, summary.tableDigest
 	}
 	n.peers[memberIndex].agreed.Store(nil)
+	n.peers[memberIndex].silentSince.CompareAndSwap(0, int64(n.config.Runtime.Now()))
 	reply, err := rpc.Call(endpoint, wire.Probe, request, nil)
-	if errors.Is(err, wire.StatusUninitialized) && current.State == wire.StateServing && current.Group.State != directory.GroupRemoved {
-		invitation := wire.JoinRequest{Group: current.Metadata.Group, MemberIndex: memberIndex, Secret: current.Metadata.Secret}
-		_, err = rpc.Call(rpc.Endpoint{Peer: endpoint.Peer}, wire.Join, invitation, wire.EncodeDirectory(n.replica.Directory()))
-		return err
+	if errors.Is(err, wire.StatusUninitialized) {
+		return n.invitePeer(endpoint)
 	} else if err != nil {
 		return err
 	}
+	n.peers[memberIndex].recordContact()
 	isPeerServing := reply.Message.State == wire.StateServing
 	if isPeerServing {
 		n.observePeer(memberIndex, reply.Message.Progress, reply.Message.TableDigest)
@@ -159,33 +209,34 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 	return err
 }
 
+// invitePeer makes the empty node at the address of a member join as that member (R20).
+func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
+	current := n.Snapshot()
+	if current.State != wire.StateServing || current.Group.State == directory.GroupRemoved {
+		return nil
+	}
+	invitation := wire.JoinRequest{
+		Group: current.Metadata.Group, MemberIndex: endpoint.Target.MemberIndex, Secret: current.Metadata.Secret,
+	}
+	_, err := rpc.Call(rpc.Endpoint{Peer: endpoint.Peer}, wire.Join, invitation, wire.EncodeDirectory(current.Directory))
+	return err
+}
+
 // observePeer processes the heartbeat of a serving peer.
 func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest uint64) {
-	n.peers[memberIndex].servedAt.Store(int64(n.config.Runtime.Now()))
+	n.peers[memberIndex].lastServingTime.Store(int64(n.config.Runtime.Now()))
 	n.replica.ObserveProgress(memberIndex, progress)
-	if tableDigest != n.getTableDigest() {
-		n.startTask(&n.repair.isRunning, "repair", func() error { return n.repairFrom(memberIndex) })
+	if n.Snapshot().State == wire.StateServing && tableDigest != n.getTableDigest() {
+		n.scheduleRepair(memberIndex)
 	}
 }
 
 func (n *Node) countServingPeers() (count int) {
 	for memberIndex := range n.peers {
-		if servedAt := time.Duration(n.peers[memberIndex].servedAt.Load()); servedAt != 0 && n.config.Runtime.Now()-servedAt < servingTimeout {
+		lastServingTime := time.Duration(n.peers[memberIndex].lastServingTime.Load())
+		if lastServingTime != 0 && n.config.Runtime.Now()-lastServingTime < servingTimeout {
 			count++
 		}
 	}
 	return count
-}
-
-// gossip syncs the directory with a random member of another group, over a connection that it does not keep.
-func (n *Node) gossip() error {
-	current, runtime := n.Snapshot(), n.config.Runtime
-	address, exists := current.Directory.SelectAddress(runtime.Random(), current.Target.Group)
-	if !exists {
-		return nil
-	}
-	peer := rpc.NewPeer(runtime, n.config.Network, address, nil)
-	defer peer.Close()
-	_, err := rpc.SyncDirectory(rpc.Endpoint{Peer: peer, Target: wire.Target{Cluster: current.Target.Cluster}}, n.replica)
-	return err
 }

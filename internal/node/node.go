@@ -29,6 +29,8 @@ type Config struct {
 	Relay   RelayConfig
 	// Address is the address at which other processes reach the node.
 	Address, Zone, Host string
+	// Seeds are nodes of any group, through which the node finds peers whose recorded addresses no longer answer.
+	Seeds []string
 	// Version is the release that Status reports.
 	Version string
 	// RecoveryGracePeriod defaults to recovery.DefaultGracePeriod.
@@ -49,13 +51,16 @@ type Node struct {
 	pendingJoinCount atomic.Int32
 	lifecycleEnded   platform.Signal
 	closeSignal      platform.Signal
-	isBusy           atomic.Bool // The node answered at least busyQueryCount queries in the last heartbeat interval.
 	isDraining       atomic.Bool
 	isClosed         atomic.Bool
 
 	peers    [quorum.MemberCount]peerState
 	repair   repairState
 	hotNames hotNameSampler
+
+	discovery             discoveryState
+	storeLatency          latencyMeter
+	recoveryReceivedBytes atomic.Uint64
 
 	queryFrameCount, queryCount, storeFrameCount, storeCount atomic.Uint64
 	refusalCount, queueDropCount, repairedRecordCount        atomic.Uint64
@@ -74,6 +79,7 @@ func Open(config Config) (*Node, error) {
 		config: config, startID: max(runtime.Random(), 1), pool: rpc.NewPool(runtime, config.Network),
 		joins: platform.NewInbox[pendingJoin](runtime), lifecycleEnded: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 	}
+	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout = peerIdleTimeout
 	n.link = n.newRelayLink()
 	var err error
@@ -148,6 +154,7 @@ func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
 		QueryFrameCount: n.queryFrameCount.Load(), QueryCount: n.queryCount.Load(),
 		StoreFrameCount: n.storeFrameCount.Load(), StoreCount: n.storeCount.Load(),
 		RefusalCount: n.refusalCount.Load(), QueueDropCount: n.queueDropCount.Load(), RepairedRecordCount: n.repairedRecordCount.Load(),
+		RecordBytes: store.Table().Stats().RecordBytes, RecoveryReceivedBytes: n.recoveryReceivedBytes.Load(),
 	}
 	if status.State == wire.StateServing {
 		status.ServingMemberCount++

@@ -3,18 +3,21 @@ package node
 import (
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// repairState belongs to the running repair task.
+// repairState is the state of the repair task, of which at most one runs.
 type repairState struct {
 	isRunning atomic.Bool
-	// nextHash persists across runs, so that runs against different peers continue one pass.
-	nextHash uint64
-	// storeCount is Node.storeCount after the previous chunk.
-	storeCount uint64
+	// differingPeers is the quorum.Set of the peers whose heartbeats have shown another table since their last turn.
+	differingPeers atomic.Uint32
+	sampler        replication.Sampler
 }
 
 func (n *Node) getTableDigest() uint64 {
@@ -24,29 +27,61 @@ func (n *Node) getTableDigest() uint64 {
 	return records.Digest()
 }
 
-// repairFrom merges the newer records of a peer whose table differs. It continues to the end of the pass while no
-// client stores arrive, and otherwise yields after one chunk per heartbeat interval.
-func (n *Node) repairFrom(memberIndex int) error {
-	for n.checkServing(n.Snapshot()) == nil {
-		chunk, err := replication.FetchNewerRecords(n.getPeerEndpoint(memberIndex), n.replica.Store.Table(), n.repair.nextHash)
-		if err == nil && len(chunk.Payload) > 0 {
-			err = n.replica.CommitFromPeer(chunk.Payload)
-		}
-		if err != nil {
-			return err
-		}
-		for range register.Records(chunk.Payload) {
-			n.repairedRecordCount.Add(1)
-		}
-		n.repair.nextHash = chunk.Message.LastHash + 1
-		if storeCount := n.storeCount.Load(); storeCount != n.repair.storeCount {
-			n.repair.storeCount = storeCount
-			platform.Sleep(n.config.Runtime, heartbeatInterval)
-			return nil
-		}
-		if n.repair.nextHash == 0 {
-			return nil
+// scheduleRepair makes the repair task compare the table with that of a peer.
+func (n *Node) scheduleRepair(memberIndex int) {
+	n.repair.differingPeers.Or(uint32(quorum.SetOf(memberIndex)))
+	n.startTask(&n.repair.isRunning, "repair", n.runRepair)
+}
+
+// runRepair visits the differing peers in turn. While the group receives stores, tables always differ, so it then
+// visits one peer per heartbeat interval.
+func (n *Node) runRepair() error {
+	for n.repair.differingPeers.Load() != 0 {
+		for memberIndex := range quorum.MemberCount {
+			member := uint32(quorum.SetOf(memberIndex))
+			if n.repair.differingPeers.And(^member)&member == 0 {
+				continue
+			}
+			hasStores, err := n.repairFrom(memberIndex)
+			if err != nil {
+				n.config.Logger.Debug("repair failed", "member_index", memberIndex, "error", err)
+			} else if hasStores {
+				platform.Sleep(n.config.Runtime, heartbeatInterval)
+			}
 		}
 	}
 	return nil
+}
+
+// repairFrom merges the newer records of a peer. A node that receives stores compares a sample first, and the whole
+// table only if the sample shows that it is behind. hasStores reports that either of the two nodes receives stores.
+func (n *Node) repairFrom(memberIndex int) (hasStores bool, err error) {
+	runtime, endpoint := n.config.Runtime, n.getPeerEndpoint(memberIndex)
+	var hasPeerStores atomic.Bool
+	peer := replication.Peer{OnMerge: n.countRepairedRecords}
+	peer.Call = func(request wire.TransferRequest, payload []byte) (reply rpc.Reply[wire.TransferReply], err error) {
+		if err := n.checkServing(n.Snapshot()); err != nil {
+			return reply, err
+		}
+		reply, err = rpc.Call(endpoint, wire.Transfer, request, payload)
+		hasPeerStores.Store(reply.Message.StoreLatency > 0)
+		if pause := transfer.ComputePause(max(reply.Message.StoreLatency, n.storeLatency.getMean(runtime.Now()))); pause > 0 {
+			platform.Sleep(runtime, pause)
+		}
+		return reply, err
+	}
+	hasStores = n.storeLatency.getMean(runtime.Now()) > 0
+	if hasStores {
+		if isBehind, err := n.repair.sampler.MergeSample(n.replica, peer); err != nil || !isBehind {
+			return true, err
+		}
+	}
+	err = replication.NewReceiver(n.replica).MergeTable(peer)
+	return hasStores || hasPeerStores.Load(), err
+}
+
+func (n *Node) countRepairedRecords(records []byte) {
+	for range register.Records(records) {
+		n.repairedRecordCount.Add(1)
+	}
 }

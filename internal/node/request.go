@@ -74,6 +74,8 @@ func (n *Node) handleRequest(r request, body []byte) error {
 		return handleControl(r, body, wire.Probe, n.handleProbe)
 	case wire.Transfer.Kind:
 		return handleControl(r, body, wire.Transfer, n.handleTransfer)
+	case wire.Announce.Kind:
+		return handleControl(r, body, wire.Announce, n.handleAnnounce)
 	case wire.Move.Kind:
 		return handleControl(r, body, wire.Move, n.handleMove)
 	case wire.GetHotNames.Kind:

@@ -11,8 +11,9 @@ import (
 
 // handleStore acknowledges each record whose placement matches from admission to commit (R9).
 func (n *Node) handleStore(r request, body []byte) error {
-	basis := n.Snapshot()
+	basis, receivedAt := n.Snapshot(), n.config.Runtime.Now()
 	if err := n.checkServing(basis); err != nil {
+		n.applyLiveStore(basis, body)
 		return err
 	}
 	store, err := wire.ParseStore(body)
@@ -24,6 +25,7 @@ func (n *Node) handleStore(r request, body []byte) error {
 	n.storeCount.Add(uint64(recordCount))
 	return n.replica.Store.Commit(store.Records, r.deferReply(func() error {
 		n.replica.RecordAcknowledgement()
+		n.storeLatency.record(receivedAt, n.config.Runtime.Now())
 		reply := mismatches
 		if !n.replica.Directory().SharesPlacements(basis.Directory) {
 			// Placements change rarely and a repeated store needs no sync, so the unaffected records are not singled out.

@@ -46,7 +46,7 @@ func ReadChunk(
 		replies, err := cluster.Gather(ctx, client, cluster.Request[rpc.Reply[wire.TransferReply]]{
 			Group: group, Timeout: timeout, IsHedged: true, IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
 			Ask: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
-				reply, err := FetchRecords(endpoint, request, nil)
+				reply, err := fetchRecords(endpoint, request)
 				return reply, reply.Stamp, err
 			},
 		})
@@ -110,15 +110,20 @@ func newPlacementCheck(hashes register.HashRange, fingerprint uint64) func(*dire
 	return func(current *directory.Directory) bool { return !current.HasFingerprint(hashes, fingerprint) }
 }
 
-// FetchRecords requests one chunk from one member and validates it.
-func FetchRecords(endpoint rpc.Endpoint, request wire.TransferRequest, digests []byte) (rpc.Reply[wire.TransferReply], error) {
-	reply, err := rpc.Call(endpoint, wire.Transfer, request, digests)
+// fetchRecords requests one chunk from one member and validates it.
+func fetchRecords(endpoint rpc.Endpoint, request wire.TransferRequest) (rpc.Reply[wire.TransferReply], error) {
+	reply, err := rpc.Call(endpoint, wire.Transfer, request, nil)
 	if err != nil {
 		return reply, err
 	}
-	if lastHash := reply.Message.LastHash; lastHash < request.Hashes.First || lastHash > request.Hashes.Last {
-		return reply, fmt.Errorf("%w: chunk ends at hash %d, outside %+v", wire.ErrMalformed, lastHash, request.Hashes)
-	}
 	_, err = wire.ValidateUserRecords(reply.Payload)
-	return reply, err
+	return reply, cmp.Or(err, ValidateLastHash(reply.Message.LastHash, request.Hashes))
+}
+
+// ValidateLastHash checks that the lastHash of a reply is within the requested hashes.
+func ValidateLastHash(lastHash uint64, requested register.HashRange) error {
+	if lastHash < requested.First || lastHash > requested.Last {
+		return fmt.Errorf("%w: chunk ends at hash %d, outside %+v", wire.ErrMalformed, lastHash, requested)
+	}
+	return nil
 }

@@ -13,8 +13,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-// dialTimeout includes name resolution, which waits 5 s for a name server that is down. Callers that need an earlier
-// retry close the connection.
+// dialTimeout bounds the TCP handshake with one address. Callers that need an earlier retry close the connection.
 const dialTimeout = 30 * time.Second
 
 // Dialer is the platform.Network of a real process. It resolves host names on every dial.
@@ -31,7 +30,7 @@ func (d Dialer) Dial(address string, handler platform.Handler) platform.Conn {
 }
 
 func (d Dialer) run(c *conn, address string, handler platform.Handler) error {
-	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(c.lifetime, "tcp", address)
+	connection, err := systemDialer.dial(c.lifetime, address)
 	if err != nil {
 		return err
 	}

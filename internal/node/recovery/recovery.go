@@ -3,19 +3,19 @@ package recovery
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/node/replication"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
-
-// DefaultGracePeriod is the default of Config.GracePeriod.
-const DefaultGracePeriod = 2 * time.Second
-
-const maxRestartIncrement = 1 << 24
 
 // ErrInterrupted reports that Run must start again, if the node still has to recover.
 var ErrInterrupted = errors.New("recovery was interrupted")
@@ -24,31 +24,62 @@ var ErrInterrupted = errors.New("recovery was interrupted")
 type Config struct {
 	Replica *replica.Replica
 	Pool    *rpc.Pool
-	// GracePeriod is the time for which a quorum of trusted disks waits for a silent peer (R17).
+	// GracePeriod is the time for which a quorum of trusted disks waits for a silent or slow peer (R17).
 	GracePeriod time.Duration
 	// ForcedSources is wire.JoinRequest.Force. If set, recovery needs all of these nodes, and no trusted disk (R19).
 	ForcedSources []string
 	// IsInterrupted is polled while recovery waits for peers.
 	IsInterrupted func() bool
+	// GetAddress returns the latest known address of a member, which may be newer than the directory.
+	GetAddress func(memberIndex int) string
+	// ReceivedBytes counts the summaries and chunks that peers send.
+	ReceivedBytes *atomic.Uint64
 }
 
+// attempt is one call of Run.
 type attempt struct {
 	Config
 	start *replica.Snapshot
 	// startProgress is the pair that the disk held when the attempt began.
 	startProgress wire.Progress
+	changed       platform.Signal
+
+	// mutex guards contacts and the state of both rounds.
+	mutex sync.Mutex
+	// contacts has one element for each member, and for each further element of ForcedSources.
+	contacts []contact
+}
+
+func newAttempt(config Config) *attempt {
+	runtime := config.Pool.Runtime
+	a := &attempt{
+		Config: config, start: config.Replica.Snapshot(), startProgress: config.Replica.GetProgress(),
+		changed: runtime.NewSignal(), contacts: make([]contact, max(quorum.MemberCount, len(config.ForcedSources))),
+	}
+	for index := range a.contacts {
+		a.contacts[index].lastReplyTime = runtime.Now()
+	}
+	return a
+}
+
+// updateState calls change with the mutex held, and wakes the task that runs the attempt.
+func (a *attempt) updateState(change func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	change()
+	a.changed.Notify()
 }
 
 // Run performs R16 once. It is the only writer of the replica's metadata while it runs.
 func Run(config Config) error {
-	a := &attempt{Config: config, start: config.Replica.Snapshot(), startProgress: config.Replica.GetProgress()}
+	a := newAttempt(config)
 	for _, step := range []func() error{
 		a.Replica.ClaimSegments,
 		a.restoreOwnRegisters,
-		func() error { return a.survey(false) },
+		a.newRound(nil).run,
 		a.persistIncarnation,
-		a.Replica.EnableDrops,
-		func() error { return a.survey(true) },
+		a.Replica.BeginTransfer,
+		a.newRound(replication.NewReceiver(a.Replica)).run,
 		a.Replica.Store.RemoveDamage,
 		a.markTrusted,
 		a.Replica.StartServing,
@@ -85,7 +116,8 @@ func (a *attempt) persistIncarnation() error {
 	if err != nil {
 		return err
 	}
-	member := directory.NewMemberRegister(current.Target.Group, current.Target.MemberIndex, incarnation, a.Replica.Member)
+	own := current.Target
+	member := directory.NewMemberRegister(own.Group, own.MemberIndex, incarnation, a.Replica.Member)
 	return a.Replica.MergeDirectory([]directory.Register{member})
 }
 

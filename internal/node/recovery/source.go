@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
@@ -11,93 +12,90 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-const (
-	// While a quorum serves client traffic, a stream pauses after each chunk for yieldFactor times the chunk's
-	// duration, which grows with the load on CPU, network and disk.
-	yieldFactor   = 6
-	maxYieldDelay = 50 * time.Millisecond
-
-	minPollDelay = 5 * time.Millisecond
-	maxPollDelay = 250 * time.Millisecond
-)
-
 var errPeerChanged = errors.New("peer restarted or changed its incarnation or trust during the transfer")
 
 type probeReply = rpc.Reply[wire.ProbeReply]
 
-// source is the task that obtains one peer's answer to a survey, and renews it when the peer changes.
+// contact is what an attempt knows of a peer's liveness. Both rounds share it, so one grace period covers them (R17).
+type contact struct {
+	// lastReplyTime is the start of the attempt until the peer replies.
+	lastReplyTime time.Duration
+	// lastProbe is zero if the last probe failed.
+	lastProbe wire.ProbeReply
+}
+
+// source is the task that obtains one peer's answer in a round, and renews it when the peer changes.
 type source struct {
-	survey *survey
+	*contact
+	round *round
 	// index is the member index, or above those for a retired node in a forced recovery.
 	index int
 
-	// answer is the peer's state after everything that the survey needs from it was merged, or nil.
-	answer  *probeReply
-	failure error
-	// wasServing is the state in the last probe.
-	wasServing bool
-	// heardAt is the time of the last progress toward an answer, from which the grace period runs.
-	heardAt time.Duration
+	// answer is the peer's state after everything that the round needs from it was merged, or nil.
+	answer     *probeReply
+	answerTime time.Duration
+	failure    error
 }
 
 // isAbsent reports that no process of the member listens at its address.
-func (p *source) isAbsent() bool {
-	return errors.Is(p.failure, platform.ErrConnectionRefused) || errors.Is(p.failure, wire.StatusUninitialized) ||
-		errors.Is(p.failure, wire.StatusWrongTarget)
+func (s *source) isAbsent() bool {
+	return errors.Is(s.failure, platform.ErrConnectionRefused) || errors.Is(s.failure, wire.StatusUninitialized) ||
+		errors.Is(s.failure, wire.StatusWrongTarget)
 }
 
-func (p *source) run() {
-	for delay := minPollDelay; !p.survey.hasEnded(); delay = min(2*delay, maxPollDelay) {
-		err := p.poll()
-		p.survey.update(func() { p.failure = err })
-		platform.Sleep(p.survey.Pool.Runtime, delay)
+func (s *source) run() {
+	for delay := minPollDelay; !s.round.hasEnded(); delay = min(2*delay, maxPollDelay) {
+		err := s.renewAnswer()
+		s.round.updateState(func() { s.failure = err })
+		platform.Sleep(s.round.Pool.Runtime, delay)
 	}
 }
 
-func (p *source) getEndpoint() rpc.Endpoint {
-	s := p.survey
-	if s.ForcedSources == nil {
-		return s.Pool.GetMemberEndpoint(s.Replica.Directory(), s.start.Target.Group, p.index)
+func (s *source) getEndpoint() rpc.Endpoint {
+	r := s.round
+	target := wire.Target{Cluster: r.start.Target.Cluster}
+	if s.index < quorum.MemberCount {
+		target.Group, target.MemberIndex = r.start.Target.Group, s.index
 	}
-	endpoint := rpc.Endpoint{Peer: s.Pool.GetPeer(s.ForcedSources[p.index]), Target: wire.Target{Cluster: s.start.Target.Cluster}}
-	if p.index < quorum.MemberCount {
-		endpoint.Target.Group, endpoint.Target.MemberIndex = s.start.Target.Group, p.index
+	if r.ForcedSources != nil {
+		return rpc.Endpoint{Peer: r.Pool.GetPeer(r.ForcedSources[s.index]), Target: target}
 	}
-	return endpoint
+	return rpc.Endpoint{Peer: r.Pool.GetPeer(r.GetAddress(s.index)), Target: target}
 }
 
-// poll obtains a new answer unless the current one still describes the peer.
-func (p *source) poll() error {
-	s, endpoint := p.survey, p.getEndpoint()
-	before, err := p.probe(endpoint)
+// renewAnswer obtains a new answer unless the current one still describes the peer.
+func (s *source) renewAnswer() error {
+	r, endpoint := s.round, s.getEndpoint()
+	before, err := s.sendProbe(endpoint)
 	if err != nil {
 		return err
 	}
-	if p.answer != nil && isSameRun(&before, p.answer) && before.Message.State == p.answer.Message.State {
-		// The peer may have learned the new address of a member whose answer the survey needs.
-		if before.Stamp.View != s.Replica.Snapshot().Stamp.View {
-			_, err = rpc.SyncDirectory(endpoint, s.Replica)
+	if s.answer != nil && isSameRun(&before, s.answer) && before.Message.State == s.answer.Message.State {
+		// The peer may have learned the new address of a member whose answer the round needs.
+		if before.Stamp.View != r.Replica.Snapshot().Stamp.View {
+			_, err = rpc.SyncDirectory(endpoint, r.Replica)
 		}
 		return err
 	}
-	s.update(func() {
-		if p.failure = nil; !before.Message.IsTrusted {
-			p.answer = nil
+	r.updateState(func() {
+		s.failure = nil
+		if !before.Message.IsTrusted {
+			s.answer = nil
 		}
 	})
-	// The peer persists this node's incarnation first, then sends its records, then its directory.
-	if _, err := rpc.SyncDirectory(endpoint, s.Replica); err != nil {
+	own := r.Replica.Snapshot()
+	hasSameDirectory := before.Stamp.View == own.Stamp.View && before.Message.DirectoryDigest == own.Directory.Digest()
+	switch {
+	case r.receiver == nil && hasSameDirectory:
+		s.setAnswer(&before)
+		return nil
+	case r.receiver != nil && before.Message.State != wire.StateServing && r.prefersServingPeers():
+		return nil
+	}
+	if err := s.mergeState(endpoint, before.Stamp); err != nil {
 		return err
 	}
-	if s.includesRecords {
-		if err := p.mergeRecords(endpoint, before.Stamp); err != nil {
-			return err
-		}
-		if _, err := rpc.SyncDirectory(endpoint, s.Replica); err != nil {
-			return err
-		}
-	}
-	after, err := p.probe(endpoint)
+	after, err := s.sendProbe(endpoint)
 	if err != nil {
 		return err
 	}
@@ -105,56 +103,79 @@ func (p *source) poll() error {
 		return errPeerChanged
 	}
 	after.Message.State = before.Message.State // A peer counts as serving only if it served from the start.
-	s.update(func() { p.answer = &after })
+	s.setAnswer(&after)
 	return nil
 }
 
-func isSameRun(a, b *probeReply) bool {
-	return a.Message.StartID == b.Message.StartID && a.Stamp.Incarnation == b.Stamp.Incarnation && a.Message.IsTrusted == b.Message.IsTrusted
+func (s *source) setAnswer(answer *probeReply) {
+	s.round.updateState(func() { s.answer, s.answerTime = answer, s.round.Pool.Runtime.Now() })
 }
 
-func (p *source) probe(endpoint rpc.Endpoint) (probeReply, error) {
-	s := p.survey
-	reply, err := rpc.Call(endpoint, wire.Probe, wire.ProbeRequest{MemberIndex: s.start.Target.MemberIndex}, nil)
-	s.update(func() {
-		p.wasServing = err == nil && reply.Message.State == wire.StateServing
+func isSameRun(a, b *probeReply) bool {
+	return a.Message.StartID == b.Message.StartID && a.Stamp.Incarnation == b.Stamp.Incarnation &&
+		a.Message.IsTrusted == b.Message.IsTrusted
+}
+
+func (s *source) sendProbe(endpoint rpc.Endpoint) (probeReply, error) {
+	r := s.round
+	reply, err := rpc.Call(endpoint, wire.Probe, wire.ProbeRequest{MemberIndex: r.start.Target.MemberIndex}, nil)
+	r.updateState(func() {
+		if err == nil {
+			s.lastReplyTime = r.Pool.Runtime.Now()
+		}
+		if !r.isOver { // A probe of step 1 may time out after one of step 3 has succeeded.
+			s.lastProbe = reply.Message
+		}
 		for memberIndex, progress := range reply.Message.Observed {
-			if s.observed[memberIndex].Less(progress) {
-				s.observed[memberIndex] = progress
+			if r.observed[memberIndex].Less(progress) {
+				r.observed[memberIndex] = progress
 			}
 		}
 	})
 	return reply, err
 }
 
-// mergeRecords durably merges every record of the peer.
-func (p *source) mergeRecords(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
-	s := p.survey
-	for firstHash := uint64(0); !s.hasEnded(); {
-		requestedAt := s.Pool.Runtime.Now()
-		chunk, err := replication.FetchNewerRecords(endpoint, s.Replica.Store.Table(), firstHash)
-		if err == nil && chunk.Stamp.Incarnation != stamp.Incarnation {
-			err = errPeerChanged
-		}
-		if err == nil && len(chunk.Payload) > 0 {
-			err = s.Replica.CommitFromPeer(chunk.Payload)
-		}
-		if err != nil {
-			return err
-		}
-		var pause time.Duration
-		s.update(func() {
-			p.heardAt, s.isGroupBusy = s.Pool.Runtime.Now(), s.isGroupBusy || chunk.Message.IsBusy
-			if s.isGroupBusy && s.isGroupServing() {
-				pause = min(yieldFactor*(p.heardAt-requestedAt), maxYieldDelay)
-			}
-		})
-		if firstHash = chunk.Message.LastHash + 1; firstHash == 0 {
-			return nil
-		}
-		if pause > 0 {
-			platform.Sleep(s.Pool.Runtime, pause)
-		}
+// mergeState durably merges what the round needs from the peer. In step 3 the peer persists this node's incarnation
+// first, then sends its records, and then its directory.
+func (s *source) mergeState(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
+	r := s.round
+	if _, err := rpc.SyncDirectory(endpoint, r.Replica); err != nil || r.receiver == nil {
+		return err
 	}
-	return ErrInterrupted
+	call := func(request wire.TransferRequest, payload []byte) (rpc.Reply[wire.TransferReply], error) {
+		reply, err := rpc.Call(endpoint, wire.Transfer, request, payload)
+		if err == nil {
+			err = s.acceptChunk(&reply, stamp)
+		}
+		return reply, err
+	}
+	if err := r.receiver.MergeTable(replication.Peer{Call: call}); err != nil {
+		return err
+	}
+	_, err := rpc.SyncDirectory(endpoint, r.Replica)
+	return err
+}
+
+// acceptChunk records the progress of a transfer that began under stamp. It pauses if clients have a quorum without
+// this member and their stores are slow. It returns an error if the transfer must end.
+func (s *source) acceptChunk(reply *rpc.Reply[wire.TransferReply], stamp quorum.Stamp) error {
+	r := s.round
+	r.ReceivedBytes.Add(uint64(len(reply.Payload)))
+	var pause time.Duration
+	r.updateState(func() {
+		s.lastReplyTime = r.Pool.Runtime.Now()
+		if r.isGroupServing() {
+			pause = transfer.ComputePause(reply.Message.StoreLatency)
+		}
+	})
+	if pause > 0 {
+		platform.Sleep(r.Pool.Runtime, pause)
+	}
+	switch {
+	case reply.Stamp.Incarnation != stamp.Incarnation:
+		return errPeerChanged
+	case r.hasEnded():
+		return ErrInterrupted
+	}
+	return nil
 }

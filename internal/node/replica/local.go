@@ -44,7 +44,8 @@ func (r *Replica) updateLocal(update func(*localState)) ([]byte, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.local
-	if update(&r.local); r.local == previous {
+	update(&r.local)
+	if r.local == previous {
 		return nil, nil
 	}
 	r.local.tag.Counter++

@@ -67,7 +67,8 @@ func (r *Replica) load() error {
 	}
 	r.publish(func(next *Snapshot) {
 		next.Metadata = metadata
-		if next.derive(r.Member.Address); next.Directory != nil {
+		next.derive(r.Member.Address)
+		if next.Directory != nil {
 			next.Directory = next.Directory.Merge(registers)
 		}
 	})
@@ -85,7 +86,8 @@ func (r *Replica) load() error {
 	if err != nil {
 		return err
 	}
-	if r.Store.Start(); needsIdentity {
+	r.Store.Start()
+	if needsIdentity {
 		return r.Store.RemoveDamage()
 	}
 	return nil
@@ -166,10 +168,12 @@ func (r *Replica) MergeDirectory(registers []directory.Register) error {
 	return platform.Await(r.Runtime, func(done func(error)) error { return r.StartDirectoryMerge(registers, done) })
 }
 
-// EnableDrops drops the shards that replay has restored, so that the rest of recovery has their space. The caller has
-// merged the directories of a recovery quorum: a damaged disk's own may lack the placement that names the group.
-func (r *Replica) EnableDrops() error {
+// BeginTransfer follows step 2 of R16. It enables live stores, and drops the foreign shards that replay has restored,
+// so that the transfer has their space. The caller has merged the directories of a recovery quorum, because the
+// directory of a damaged disk may lack the placement that names the group.
+func (r *Replica) BeginTransfer() error {
 	return r.Commit(nil, func() {
+		r.publish(func(next *Snapshot) { next.transferIncarnation = next.Metadata.Incarnation })
 		r.areDropsEnabled = true
 		r.DropForeignShards()
 	})

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -20,6 +21,15 @@ type Snapshot struct {
 	IsTrusted bool
 
 	isRecovered bool // R16 has finished under Metadata.Incarnation.
+	// transferIncarnation is the incarnation that step 2 of R16 has persisted in this process, or zero.
+	transferIncarnation register.Tag
+}
+
+// AppliesLiveStores reports whether a recovering node commits the stores that it refuses. It does so only after step 2
+// of R16, because earlier commits could raise the commit sequence past the evidence of a rollback (R18).
+func (s *Snapshot) AppliesLiveStores() bool {
+	return s.State == wire.StateRecovering && !s.transferIncarnation.IsZero() &&
+		s.transferIncarnation == s.Group.View[s.Target.MemberIndex]
 }
 
 // derive computes the fields that follow from Metadata, Directory and isRecovered.

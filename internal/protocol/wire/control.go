@@ -15,7 +15,7 @@ const maxMessageBytes = 128 << 10
 // Message is the JSON part of a control request or reply. Unknown fields are ignored, so releases can add fields.
 type Message interface {
 	Empty | NodeStatus | ExchangeReply | JoinRequest | ProbeRequest | ProbeReply |
-		TransferRequest | TransferReply | MoveRequest | HotNames
+		TransferRequest | TransferReply | MoveRequest | HotNames | Announcements
 }
 
 // Method describes one control request. Its body and the body of its reply are:
@@ -40,12 +40,15 @@ var (
 	Join = Method[JoinRequest, Empty]{Kind: 6, Role: platform.RoleNode}
 	// Probe exchanges the state that R17 and R18 need.
 	Probe = Method[ProbeRequest, ProbeReply]{Kind: 7, Role: platform.RoleNode}
-	// Transfer returns one chunk of records as its payload. The request payload is encoded by AppendPartitionDigest.
+	// Transfer returns one chunk of records as its payload. For replication, the request payload is a Listing, and the
+	// reply payload is a summary or the output of AppendChunkRegisters.
 	Transfer = Method[TransferRequest, TransferReply]{Kind: 8, Role: platform.RoleClient}
 	// Move stores the records in its payload as one chunk of a move (R11).
 	Move = Method[MoveRequest, Empty]{Kind: 9, Role: platform.RoleAdmin}
 	// GetHotNames returns the most requested names of the last 10 to 20 seconds, sampled.
 	GetHotNames = Method[Empty, HotNames]{Kind: 10, Role: platform.RoleClient}
+	// Announce exchanges the latest known addresses of the members of one group with a node of any group.
+	Announce = Method[Announcements, Announcements]{Kind: 11, Role: platform.RoleNode}
 )
 
 // EncodeControl returns the body of a control request or reply.
@@ -71,21 +74,32 @@ func ParseControl[M Message](body []byte) (message M, payload []byte, err error)
 
 // EncodeExchange returns the digests of local, and the registers that a member of group with the digests remote needs.
 func EncodeExchange(local *directory.Directory, remote directory.Digests, group directory.GroupID) []byte {
-	payload := make([]byte, 0, 16*directory.BucketCount)
-	for _, digest := range local.Digests() {
-		payload = binary.LittleEndian.AppendUint64(payload, digest)
-	}
-	return directory.AppendRegisters(payload, local.GetDifference(remote, group))
+	return directory.AppendRegisters(encodeDirectoryDigests(local.Digests()), local.GetDifference(remote, group))
 }
 
 // ParseExchange decodes the output of EncodeExchange.
 func ParseExchange(payload []byte) (digests directory.Digests, registers []directory.Register, err error) {
+	digests, payload, err = cutDirectoryDigests(payload)
+	if err == nil {
+		registers, err = directory.ParseRegisters(payload)
+	}
+	return digests, registers, err
+}
+
+func encodeDirectoryDigests(digests directory.Digests) []byte {
+	payload := make([]byte, 0, 16*directory.BucketCount)
+	for _, digest := range digests {
+		payload = binary.LittleEndian.AppendUint64(payload, digest)
+	}
+	return payload
+}
+
+func cutDirectoryDigests(payload []byte) (digests directory.Digests, remaining []byte, err error) {
 	size, err := binary.Decode(payload, binary.LittleEndian, digests[:])
 	if err != nil {
 		return digests, nil, fmt.Errorf("%w: directory digests: %w", ErrMalformed, err)
 	}
-	registers, err = directory.ParseRegisters(payload[size:])
-	return digests, registers, err
+	return digests, payload[size:], nil
 }
 
 // EncodeDirectory returns the manifest and all registers of source.
@@ -108,22 +122,6 @@ func ParseDirectory(payload []byte) (*directory.Directory, error) {
 		return nil, err
 	}
 	return directory.New(manifest).Merge(registers), nil
-}
-
-// partitionDigestBytes is the size of the output of AppendPartitionDigest.
-const partitionDigestBytes = 10
-
-// AppendPartitionDigest tells the sender of a transfer to skip a table partition if it has the same digest.
-func AppendPartitionDigest(payload []byte, partitionIndex int, digest uint64) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint16(payload, uint16(partitionIndex)), digest)
-}
-
-// CutPartitionDigest consumes the first entry of payload if it is for partitionIndex, and returns 0 otherwise.
-func CutPartitionDigest(payload []byte, partitionIndex int) (digest uint64, remaining []byte) {
-	if len(payload) < partitionDigestBytes || int(binary.LittleEndian.Uint16(payload)) != partitionIndex {
-		return 0, payload
-	}
-	return binary.LittleEndian.Uint64(payload[2:]), payload[partitionDigestBytes:]
 }
 
 func joinSections(first, second []byte) []byte {

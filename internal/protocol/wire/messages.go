@@ -53,6 +53,7 @@ type NodeStatus struct {
 	IsNearLimit          bool          `json:"is_near_limit"`
 	RecordCount          int64         `json:"record_count"`
 	TombstoneCount       int64         `json:"tombstone_count"`
+	RecordBytes          int64         `json:"record_bytes"`
 	MemoryBytes          int64         `json:"memory_bytes"`
 	DiskBytes            int64         `json:"disk_bytes"`
 	FreeMemoryBytes      int64         `json:"free_memory_bytes"`
@@ -68,6 +69,8 @@ type NodeStatus struct {
 	RefusalCount         uint64        `json:"refusal_count"`
 	QueueDropCount       uint64        `json:"queue_drop_count"`
 	RepairedRecordCount  uint64        `json:"repaired_record_count"`
+	// RecoveryReceivedBytes is the size of the summaries and chunks that recovery has received since the process started.
+	RecoveryReceivedBytes uint64 `json:"recovery_received_bytes"`
 }
 
 // ExchangeReply is the reply of ExchangeDirectory.
@@ -119,6 +122,8 @@ type ProbeReply struct {
 	Observed        [quorum.MemberCount]Progress `json:"observed,omitzero"`
 	DirectoryDigest uint64                       `json:"directory_digest"`
 	TableDigest     uint64                       `json:"table_digest"`
+	// Silence describes the sender's heartbeats to each member. Only a caller that does not serve gets it.
+	Silence [quorum.MemberCount]Silence `json:"silence,omitzero"`
 }
 
 // TransferRequest is the request of Transfer.
@@ -130,6 +135,8 @@ type TransferRequest struct {
 	IsReplication bool   `json:"is_replication,omitempty"`
 	Prefix        []byte `json:"prefix,omitempty"`
 	OmitValues    bool   `json:"omit_values,omitempty"`
+	// IsSummary makes a replication request return the digests of the nonempty table partitions, and no records.
+	IsSummary bool `json:"is_summary,omitempty"`
 	// MaxBytes lowers the node's limit on the size of the records that one chunk examines.
 	MaxBytes int `json:"max_bytes,omitempty"`
 }
@@ -138,8 +145,10 @@ type TransferRequest struct {
 type TransferReply struct {
 	// LastHash ends the range that the chunk covers completely.
 	LastHash uint64 `json:"last_hash"`
-	// IsBusy reports that the sender has client traffic, to which a stream should yield.
-	IsBusy bool `json:"is_busy,omitempty"`
+	// RecordBytes is the size of all the records in a summary.
+	RecordBytes int64 `json:"record_bytes,omitempty"`
+	// StoreLatency is the recent mean time in which the sender has acknowledged clients' stores, or zero without any.
+	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
 }
 
 // MoveRequest is the request of Move.

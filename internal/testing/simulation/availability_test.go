@@ -152,20 +152,12 @@ func TestRecoveryStopsYieldingWhenGroupLosesQuorum(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		a, b, c, _, _ := s.getMembers()
 		caller := s.connectClient()
-		// Nodes report that they are busy after a heartbeat interval with 1,000 queries.
-		reads := make([]coordinator.Operation, 2000)
-		for index := range reads {
-			reads[index].Name = fmt.Sprintf("absent/%d", index)
-		}
 		measureRecovery := func(startFault func()) time.Duration {
 			applyToAll((*machine).crash, a, b)
 			for index := range 200 { // About 50 chunks.
 				s.requireSuccess(caller, []*operation{{kind: coordinator.KindPut, name: fmt.Sprintf("large/%d", index), paddingBytes: 64 << 10}})
 			}
-			for range 8 {
-				caller.coordinator.Submit(&coordinator.Call{Operations: reads, Done: func() {}})
-				s.RunFor(250 * time.Millisecond)
-			}
+			defer s.startSlowStores(caller, s.groups[0][2:])()
 			startedAt := s.Now()
 			applyToAll((*machine).start, a, b)
 			s.RunFor(5 * time.Millisecond) // The transfers have started.

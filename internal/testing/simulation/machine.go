@@ -18,6 +18,8 @@ type machine struct {
 	address     string
 	disk        *disk
 	clockOffset time.Duration
+	// seeds is node.Config.Seeds.
+	seeds []string
 
 	// host is nil while no process runs. node and snapshot are nil until the process has opened its data directory.
 	host     *network.Host
@@ -46,6 +48,7 @@ func (m *machine) start() {
 	m.host, m.isPoweredOff = host, false
 	config := node.Config{Runtime: host, Network: host, Storage: c.config.storage, Address: m.address, Logger: c.newLogger(m.address)}
 	config.Storage.FileSystem, config.Storage.Directory = m.disk.mount(host), dataDirectory
+	config.Seeds = m.seeds
 	if c.config.awaitsEveryPeer {
 		config.RecoveryGracePeriod = platform.NoTimeout
 	}

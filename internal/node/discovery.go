@@ -1,0 +1,139 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+const (
+	// responsiveSeedCount is the number of responsive seeds that a node contacts at a time. They are the first in its
+	// list, so the members of a group reach a common seed if their lists begin alike.
+	responsiveSeedCount = 5
+	// seedTimeout includes the resolution of a host name.
+	seedTimeout = 10 * time.Second
+)
+
+// discoveryState lets the members of a group find each other when the addresses in their directories no longer answer.
+// A recovering member announces its address to its peers and its seeds. These keep the latest announcement of each
+// member in memory, and return those of the caller's group.
+type discoveryState struct {
+	// seeds has one element for each of Config.Seeds.
+	seeds []seedState
+
+	mutex         sync.Mutex
+	announcements map[directory.GroupID][quorum.MemberCount]wire.Announcement
+}
+
+type seedState struct{ isCalling, hasFailed atomic.Bool }
+
+// mergeAnnouncements records received, and returns the latest known address of each member of its group.
+func (n *Node) mergeAnnouncements(received wire.Announcements) wire.Announcements {
+	current, state := n.Snapshot(), &n.discovery
+	recorded := current.Directory.GetGroup(received.Group)
+	if received.Group == current.Target.Group && current.State != wire.StateRetired {
+		received.Members[current.Target.MemberIndex] = wire.Announcement{
+			Address: n.config.Address, Incarnation: current.Metadata.Incarnation, WallClock: n.config.Runtime.WallClock(),
+		}
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	latest := state.announcements[received.Group]
+	for index := range latest {
+		fromDirectory := wire.Announcement{Address: recorded.Members[index].Address, Incarnation: recorded.View[index]}
+		for _, candidate := range [...]wire.Announcement{fromDirectory, received.Members[index]} {
+			if candidate.Supersedes(latest[index]) {
+				latest[index] = candidate
+			}
+		}
+	}
+	// A cluster has fewer groups than shards. Recovering members repeat their announcements, so none is lost for long.
+	if state.announcements == nil || len(state.announcements) > directory.MaxShardCount {
+		state.announcements = make(map[directory.GroupID][quorum.MemberCount]wire.Announcement)
+	}
+	state.announcements[received.Group] = latest
+	return wire.Announcements{Group: received.Group, Members: latest}
+}
+
+// getGroupAnnouncements returns the latest known address of each member of the node's own group.
+func (n *Node) getGroupAnnouncements() wire.Announcements {
+	return n.mergeAnnouncements(wire.Announcements{Group: n.Snapshot().Target.Group})
+}
+
+func (n *Node) handleAnnounce(call controlCall[wire.Announcements, wire.Announcements]) error {
+	for index, member := range call.message.Members {
+		if len(member.Address) > directory.MaxMemberBytes {
+			return fmt.Errorf("%w: announced address %d has %d bytes, the limit is %d",
+				wire.ErrMalformed, index, len(member.Address), directory.MaxMemberBytes)
+		}
+	}
+	return call.respond(n.mergeAnnouncements(call.message), nil)
+}
+
+// startAnnouncements exchanges announcements with the peers and the seeds in the background.
+func (n *Node) startAnnouncements() {
+	own := n.Snapshot().Target
+	for memberIndex, member := range n.getGroupAnnouncements().Members {
+		if memberIndex != own.MemberIndex && member.Address != "" {
+			endpoint := rpc.Endpoint{Peer: n.pool.GetPeer(member.Address), Target: wire.Target{Cluster: own.Cluster}}
+			n.startTask(&n.peers[memberIndex].isAnnouncing, "announce", func() error { return n.sendAnnouncements(endpoint) })
+		}
+	}
+	n.startSeedCalls("announce", n.sendAnnouncements)
+}
+
+func (n *Node) sendAnnouncements(endpoint rpc.Endpoint) error {
+	reply, err := rpc.Call(endpoint, wire.Announce, n.getGroupAnnouncements(), nil)
+	if err == nil {
+		n.mergeAnnouncements(reply.Message)
+	}
+	return err
+}
+
+// startSeedCalls runs call in the background for each seed, until it has included responsiveSeedCount seeds whose
+// previous call neither failed nor is still running.
+func (n *Node) startSeedCalls(taskName string, call func(rpc.Endpoint) error) {
+	for index, responsiveCount := 0, 0; index < len(n.config.Seeds) && responsiveCount < responsiveSeedCount; index++ {
+		seed := &n.discovery.seeds[index]
+		if !seed.isCalling.Load() && !seed.hasFailed.Load() {
+			responsiveCount++
+		}
+		n.startTask(&seed.isCalling, taskName, func() error {
+			err := n.callOnce(n.config.Seeds[index], seedTimeout, call)
+			seed.hasFailed.Store(err != nil)
+			return err
+		})
+	}
+}
+
+// callOnce runs call on a connection to the node at address, which may be of any group, and closes that connection.
+func (n *Node) callOnce(address string, timeout time.Duration, call func(rpc.Endpoint) error) error {
+	peer := rpc.NewPeer(n.config.Runtime, n.config.Network, address, nil)
+	defer peer.Close()
+	return call(rpc.Endpoint{Peer: peer, Target: wire.Target{Cluster: n.Snapshot().Target.Cluster}, Timeout: timeout})
+}
+
+func (n *Node) syncDirectory(endpoint rpc.Endpoint) error {
+	_, err := rpc.SyncDirectory(endpoint, n.replica)
+	return err
+}
+
+// gossipDirectory syncs the directory with a random member of another group, or with the seeds if that one fails.
+func (n *Node) gossipDirectory() error {
+	current := n.Snapshot()
+	address, exists := current.Directory.SelectAddress(n.config.Runtime.Random(), current.Target.Group)
+	if !exists {
+		return nil
+	}
+	err := n.callOnce(address, rpc.DefaultTimeout, n.syncDirectory)
+	if err != nil {
+		n.startSeedCalls("gossip", n.syncDirectory)
+	}
+	return err
+}

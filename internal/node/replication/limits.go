@@ -1,0 +1,29 @@
+package replication
+
+import "time"
+
+const (
+	// chunkBytes is the size of the records at which a chunk ends. Three streams with two chunks each have 1.5 MiB in
+	// flight, which gives 150 MB/s if a round trip and a commit take 10 ms together.
+	chunkBytes = 256 << 10
+	// comparisonFactor enlarges a chunk of partitions that have been merged from another peer, because few of their
+	// records are sent. Its sender hashes about 14,000 records of 150 bytes, which takes under 1 ms.
+	comparisonFactor = 8
+	// maxListingBytes keeps two requests below the 4 MiB of a send queue. The sender treats a record that the listing
+	// omits as missing, which costs only bytes.
+	maxListingBytes = 1 << 20
+
+	// reservationTimeout is the longest time for which a stream waits for the partitions that other streams are
+	// fetching, and so the longest time by which a slow peer delays a transfer.
+	reservationTimeout      = 100 * time.Millisecond
+	reservationPollInterval = 2 * time.Millisecond
+
+	// A sample covers 1/samplesPerTable of a table, and at least minSampleBytes of its records.
+	samplesPerTable = 32
+	minSampleBytes  = 64 << 10
+	// storeDeliveryTimeout exceeds the time by which one member commits a store later than another. Coordinators
+	// delay the stores to two members by up to 50 ms.
+	storeDeliveryTimeout = 200 * time.Millisecond
+	// A member is behind if it has missed more than 1/maxMissedFraction of the bytes of a sample.
+	maxMissedFraction = 256
+)

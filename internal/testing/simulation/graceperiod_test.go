@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/node/recovery"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+const slowReplyDelay = 500 * time.Millisecond
+
+// delayPackets delivers the packets that match all filters only once per interval.
+func (s *schedule) delayPackets(interval time.Duration, filters ...packetFilter) {
+	rule := s.holdPackets(filters...)
+	s.Schedule(interval, func() {
+		rule.Release()
+		s.delayPackets(interval, filters...)
+	})
+}
+
+func (s *schedule) expectRestartWithin(restarted *machine, limit time.Duration) {
+	s.t.Helper()
+	startTime := s.Now()
+	restarted.restart()
+	s.waitUntilServing(restarted)
+	if actual := s.Now() - startTime; actual > limit {
+		s.t.Errorf("%s served %v after its restart, expected at most %v", restarted.address, actual, limit)
+	}
+}
+
+func TestF45SilenceCountsOnceAndFromLatestContact(t *testing.T) {
+	for pauseDuration, limit := range map[time.Duration]time.Duration{
+		0:               recovery.DefaultGracePeriod + 100*time.Millisecond,
+		8 * time.Second: 300 * time.Millisecond,
+	} {
+		t.Run(pauseDuration.String(), func(t *testing.T) {
+			runSchedule(t, 1, func(s *schedule) {
+				a, b, c, _, _ := s.getMembers()
+				s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+				s.RunFor(heartbeatDuration)
+				pairFaults["pause"](s, a, b)
+				s.RunFor(pauseDuration)
+				s.expectRestartWithin(c, limit)
+				s.readAllNames()
+			})
+		})
+	}
+}
+
+func TestF45SlowPeersGetOneMoreGracePeriod(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, _, _ := s.getMembers()
+		writer := s.connectClient()
+		c.crash()
+		s.putLargeValues(writer)
+		s.delayPackets(slowReplyDelay, isFrom(a.address, b.address), hasFrame)
+		s.expectRestartWithin(c, slowReplyDelay+recovery.DefaultGracePeriod+200*time.Millisecond)
+		s.readAllNames()
+	})
+}
+
+// loseWriteWithoutEvidence completes a write at A, B and C, and rolls C back before a peer has recorded its progress.
+// C, D and E then have trusted disks that lack the write, so C is safe only if it waits for A or B.
+func (s *schedule) loseWriteWithoutEvidence() {
+	a, b, c, d, e := s.getMembers()
+	s.holdTransferRequests(d, e)
+	probes := s.holdPackets(isFrom(c.address), hasKind(wire.Probe.Kind))
+	c.disk.saveImage()
+	writer := s.connectClient()
+	s.runThrough(writer, coordinator.KindPut, a, b, c)
+	writer.Crash()
+	c.damageDisk((*disk).restoreImage)
+	probes.Discard()
+	b.crash()
+}
+
+// Idle members have no contact for longer than the grace period. That is not silence.
+func TestF45IdlePeerIsAwaited(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, _, _ := s.getMembers()
+		b.crash()
+		s.runUntilIdle()
+		replies := s.holdPackets(isFrom(a.address), isTo(c))
+		c.restart()
+		s.RunFor(recovery.DefaultGracePeriod - settleDuration)
+		if areServing(c) {
+			s.t.Errorf("%s serves before the end of the grace period, without the answer of %s", c.address, a.address)
+		}
+		replies.Release()
+		s.waitUntilServing(c)
+	})
+}
+
+func TestF45SilentPeerThatStartsAtTheSameTimeIsAwaited(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, _, c, d, e := s.getMembers()
+		s.loseWriteWithoutEvidence()
+		a.losePower()
+		s.RunFor(8 * time.Second)
+		packets := s.holdPackets(isFrom(a.address))
+		a.start()
+		s.waitUntil("A to listen", hasState(wire.StateRecovering, a))
+		c.start()
+		s.RunFor(5 * settleDuration)
+		packets.Release()
+		s.waitUntilServing(c)
+		s.runThrough(s.connectClient(), coordinator.KindGet, c, d, e)
+	})
+}
