@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -39,24 +40,15 @@ type colocationFlags struct {
 	AllowColocation bool `help:"Allow 3 members of a group in one zone or on one host, whose failure then stops the group."`
 }
 
-// newAdminNetwork validates the connection flags of an administrative command.
-func newAdminNetwork(flags clusterFlags, timeout time.Duration) (platform.Network, error) {
-	if timeout <= 0 {
-		return nil, newUsageError("--timeout is %v, expected a positive duration", timeout)
-	}
-	tlsConfig, err := flags.loadClientTLS()
-	return transport.Dialer{TLS: tlsConfig}, err
-}
-
 // runAdmin calls procedure with a client for the cluster at flags.Seeds.
 func runAdmin[Result any](flags clusterFlags, timeout time.Duration, procedure func(*admin.Client) (Result, error)) (result Result, err error) {
-	network, err := newAdminNetwork(flags, timeout)
-	if err != nil {
+	tlsConfig, err := flags.loadClientTLS()
+	if err = cmp.Or(validateTimeout(timeout), err); err != nil {
 		return result, err
 	}
 	var firstRetry sync.Once
 	client := admin.NewClient(admin.Config{
-		Runtime: platform.System{}, Network: network, Seeds: flags.Seeds, Timeout: timeout,
+		Runtime: platform.System{}, Network: transport.Dialer{TLS: tlsConfig}, Seeds: flags.Seeds, Timeout: timeout,
 		OnRetry: func(err error) {
 			firstRetry.Do(func() { fmt.Fprintf(os.Stderr, "Retrying for up to %v: %s\n", timeout, formatError(err)) })
 		},

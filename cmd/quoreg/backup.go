@@ -5,28 +5,13 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"time"
+	"os"
+
+	"golang.org/x/term"
 
 	"github.com/korimo/quoreg/internal/admin/backup"
-	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/admin/bulk"
 )
-
-// backupFlags is embedded by the backup and restore commands.
-type backupFlags struct {
-	Path string `arg:"" help:"Path of the backup file."`
-	clusterFlags
-	Timeout time.Duration `default:"10s" help:"Timeout of each batch of names."`
-	outputFlags
-}
-
-func (f backupFlags) connectCoordinator(ctx context.Context) (*coordinator.Coordinator, error) {
-	network, err := newAdminNetwork(f.clusterFlags, f.Timeout)
-	if err != nil {
-		return nil, err
-	}
-	return coordinator.Connect(ctx, coordinator.Config{Runtime: platform.System{}, Network: network, Seeds: f.Seeds, Timeout: f.Timeout})
-}
 
 type backupResult struct {
 	RecordCount int64  `json:"record_count"`
@@ -38,21 +23,37 @@ func newBackupResult(summary backup.Summary) backupResult {
 	return backupResult{RecordCount: summary.RecordCount, FileBytes: summary.FileBytes, Checksum: hex.EncodeToString(summary.Checksum[:])}
 }
 
-type backupCommand struct{ backupFlags }
+type backupCommand struct {
+	Path string `arg:"" help:"Path of the backup file, or - for stdout."`
+	bulkFlags
+}
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	source, err := c.connectCoordinator(ctx)
+	isStream := c.Path == bulk.StandardStream
+	if isStream && term.IsTerminal(int(os.Stdout.Fd())) {
+		return newUsageError("a backup is binary, and stdout is a terminal; redirect it or name a file")
+	}
+	cluster, err := c.connectCoordinator(ctx, c.Timeout, "")
 	if err != nil {
 		return err
 	}
-	defer source.Close()
+	defer cluster.Close()
+	source := bulk.NewClusterSource(cluster, "")
 	summary, err := runWithProgressBar("Backing up", func(onProgress func(float64)) (backup.Summary, error) {
-		return backup.Create(ctx, source, c.Path, onProgress)
+		if isStream {
+			return backup.Write(ctx, os.Stdout, source, onProgress)
+		}
+		return backup.Create(ctx, c.Path, source, onProgress)
 	})
 	if err != nil {
 		return err
 	}
-	return c.printResult(newBackupResult(summary), func(output io.Writer) {
-		fmt.Fprintf(output, "Wrote %s (%s) to %s.\n", formatCount(summary.RecordCount, "record"), formatByteCount(summary.FileBytes), quoteIfNeeded(c.Path))
+	resultOutput, destination := os.Stdout, quoteIfNeeded(c.Path)
+	if isStream {
+		resultOutput, destination = os.Stderr, "stdout"
+	}
+	return c.writeResult(resultOutput, newBackupResult(summary), func(output io.Writer) {
+		fmt.Fprintf(output, "Wrote %s (%s) to %s.\n",
+			formatCount(summary.RecordCount, "record"), formatByteCount(summary.FileBytes), destination)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // Addresses of the cluster that the dev command starts.
@@ -58,3 +59,18 @@ type clientFlags struct {
 	Timeout time.Duration `default:"2s" help:"Timeout of each operation."`
 	Zone    string        `help:"Zone of this process; reads prefer replicas in it."`
 }
+
+// bulkFlags is embedded by the backup, restore and import commands.
+type bulkFlags struct {
+	clusterFlags
+	Timeout time.Duration `default:"10s" help:"Timeout of each batch of names."`
+	outputFlags
+}
+
+// nameArgument is embedded by the commands that operate on one name.
+type nameArgument struct {
+	Name rawArgument `arg:"" help:"Name of 1 to 1,024 bytes."`
+}
+
+// AfterApply is called by kong, so that an invalid name is reported even if no node answers.
+func (a nameArgument) AfterApply() error { return register.ValidateNameLength(len(a.Name)) }

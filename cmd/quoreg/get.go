@@ -8,6 +8,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/admin/jsonlines"
 )
 
 type getCommand struct {
@@ -27,7 +28,7 @@ func (c *getCommand) Run(ctx context.Context) error {
 		case err != nil:
 			err = fmt.Errorf("get %q: %w", c.Name, err)
 		case c.JSON:
-			err = newJSONEncoder(os.Stdout).Encode(newJSONEntry(string(c.Name), value))
+			_, err = os.Stdout.Write(jsonlines.AppendRecord(nil, []byte(c.Name), value))
 		case term.IsTerminal(int(os.Stdout.Fd())):
 			_, err = fmt.Println(quoteIfNeeded(string(value)))
 		default:

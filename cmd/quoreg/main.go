@@ -47,7 +47,8 @@ type commandLine struct {
 	Group     groupCommand     `cmd:"" group:"Administration" help:"Add, remove or recover a group of 5 nodes."`
 	Rebalance rebalanceCommand `cmd:"" group:"Administration" help:"Finish every move and give the groups equal shares of the shards."`
 	Backup    backupCommand    `cmd:"" group:"Administration" help:"Copy every name and value of a running cluster to one file."`
-	Restore   restoreCommand   `cmd:"" group:"Administration" help:"Load a backup into an empty cluster of any size."`
+	Restore   restoreCommand   `cmd:"" group:"Administration" help:"Load a backup, or a part of it, into a cluster of any size."`
+	Import    importCommand    `cmd:"" group:"Administration" help:"Copy records from a running Redis or Valkey, or from JSON lines."`
 
 	Demo       demoCommand       `cmd:"" group:"Tools" help:"Pause and kill nodes of a temporary cluster under load, and check every answer."`
 	Bench      benchCommand      `cmd:"" group:"Tools" help:"Generate open-loop load and check every answer."`

@@ -15,10 +15,15 @@ type outputFlags struct {
 // printResult prints result to stdout as JSON if --json is set, and otherwise calls printText with a writer that
 // aligns tab-separated columns.
 func (f outputFlags) printResult(result any, printText func(output io.Writer)) error {
+	return f.writeResult(os.Stdout, result, printText)
+}
+
+// writeResult is printResult for another stream than stdout.
+func (f outputFlags) writeResult(stream io.Writer, result any, printText func(output io.Writer)) error {
 	if f.JSON {
-		return newJSONEncoder(os.Stdout).Encode(result)
+		return newJSONEncoder(stream).Encode(result)
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(stream, 0, 0, 2, ' ', 0)
 	printText(table)
 	return table.Flush()
 }

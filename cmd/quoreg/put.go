@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/admin/bulk"
 )
 
 type putCommand struct {
@@ -27,20 +28,9 @@ func (c *putCommand) Run(ctx context.Context) (err error) {
 
 // readValue reads input to its end. It returns early if ctx ends, so that Ctrl-C works at a terminal.
 func readValue(ctx context.Context, input io.Reader) ([]byte, error) {
-	var value []byte
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = io.ReadAll(io.LimitReader(input, quoreg.MaxValueBytes+1))
-		result <- err
-	}()
-	select {
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case err := <-result:
-		if len(value) > quoreg.MaxValueBytes {
-			return nil, newUsageError("value has at least %d bytes, the limit is %d", len(value), quoreg.MaxValueBytes)
-		}
-		return value, err
+	value, err := io.ReadAll(io.LimitReader(bulk.NewCancelableReader(ctx, input), quoreg.MaxValueBytes+1))
+	if len(value) > quoreg.MaxValueBytes {
+		return nil, newUsageError("value has at least %d bytes, the limit is %d", len(value), quoreg.MaxValueBytes)
 	}
+	return value, err
 }

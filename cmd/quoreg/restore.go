@@ -7,39 +7,61 @@ import (
 	"slices"
 
 	"github.com/korimo/quoreg/internal/admin/backup"
+	"github.com/korimo/quoreg/internal/admin/bulk"
+	"github.com/korimo/quoreg/internal/admin/jsonlines"
 )
 
 type restoreCommand struct {
-	DryRun bool `help:"Verify the file and contact no node."`
-	backupFlags
+	Path   string `arg:"" help:"Path of the backup file, or - for stdin."`
+	DryRun bool   `xor:"mode" help:"Verify the file and contact no node."`
+	Print  bool   `xor:"mode" help:"Print the records as scan --json does, and contact no node."`
+	loadFlags
 }
 
 type restoreResult struct {
 	backupResult
+	// SelectedCount is the number of records whose names begin with --prefix.
+	SelectedCount int64      `json:"selected_count"`
 	RestoredCount int64      `json:"restored_count"`
 	Skipped       []jsonName `json:"skipped"`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	file, err := backup.Open(c.Path)
+	file, err := backup.Open(ctx, c.Path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	source := file.Records.FilterPrefix([]byte(c.Prefix))
 	result := restoreResult{backupResult: newBackupResult(file.Summary), Skipped: []jsonName{}}
-	if c.DryRun {
-		return c.printResult(result, func(output io.Writer) {
-			fmt.Fprintf(output, "The backup is intact and holds %s.\n", formatCount(file.RecordCount, "record"))
-		})
+	switch {
+	case c.Print:
+		return printRecords(ctx, source, jsonlines.AppendRecord)
+	case c.DryRun:
+		return c.describeBackup(ctx, source, result)
 	}
-	destination, err := c.connectCoordinator(ctx)
+	return c.restoreRecords(ctx, source, result)
+}
+
+func (c *restoreCommand) describeBackup(ctx context.Context, source bulk.Source, result restoreResult) (err error) {
+	result.SelectedCount = result.RecordCount
+	if c.Prefix != "" {
+		result.SelectedCount, err = verifyRecords(ctx, source)
+	}
 	if err != nil {
 		return err
 	}
-	defer destination.Close()
-	skippedNames, err := runWithProgressBar("Restoring", func(onProgress func(float64)) ([]string, error) {
-		return file.Restore(ctx, destination, onProgress)
+	return c.printResult(result, func(output io.Writer) {
+		fmt.Fprintf(output, "The backup is intact and holds %s.\n", formatCount(result.RecordCount, "record"))
+		if c.Prefix != "" {
+			fmt.Fprintf(output, "The prefix selects %s.\n", formatCount(result.SelectedCount, "record"))
+		}
 	})
+}
+
+func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source, result restoreResult) error {
+	var skippedNames []string
+	loaded, err := c.loadRecords(ctx, "Restoring", source, func(name string) { skippedNames = append(skippedNames, name) })
 	if err != nil {
 		return err
 	}
@@ -47,15 +69,16 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	for _, name := range skippedNames {
 		result.Skipped = append(result.Skipped, newJSONName(name))
 	}
-	result.RestoredCount = file.RecordCount - int64(len(skippedNames))
+	result.RestoredCount, result.SelectedCount = loaded.StoredCount, loaded.StoredCount+loaded.ConflictCount
 	err = c.printResult(result, func(output io.Writer) {
 		for _, name := range skippedNames {
 			fmt.Fprintln(output, "Skipped", quoteIfNeeded(name))
 		}
-		fmt.Fprintf(output, "Restored %d of %s.\n", result.RestoredCount, formatCount(file.RecordCount, "record"))
+		fmt.Fprintf(output, "Restored %d of %s.\n", result.RestoredCount, formatCount(result.SelectedCount, "record"))
 	})
 	if err == nil && len(skippedNames) > 0 {
-		err = fmt.Errorf("skipped %s for which the cluster holds a newer write or deletion", formatCount(len(skippedNames), "record"))
+		err = fmt.Errorf("skipped %s for which the cluster holds another value or a deletion; --overwrite replaces those",
+			formatCount(len(skippedNames), "record"))
 	}
 	return err
 }

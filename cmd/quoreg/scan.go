@@ -7,7 +7,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/admin/bulk"
+	"github.com/korimo/quoreg/internal/admin/jsonlines"
 )
 
 const scanBufferBytes = 64 << 10
@@ -24,26 +25,32 @@ func (*scanCommand) Help() string {
 }
 
 func (c *scanCommand) Run(ctx context.Context) error {
+	cluster, err := c.connectCoordinator(ctx, c.Timeout, c.Zone)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	appendLine := appendTextRecord
+	if c.JSON {
+		appendLine = jsonlines.AppendRecord
+	}
+	if err := printRecords(ctx, bulk.NewClusterSource(cluster, string(c.Prefix)), appendLine); err != nil {
+		return fmt.Errorf("scan is incomplete: %w", err)
+	}
+	return nil
+}
+
+func appendTextRecord(line, name, value []byte) []byte {
+	line = append(appendQuotedIfNeeded(line, string(name)), '\t')
+	return append(appendQuotedIfNeeded(line, string(value)), '\n')
+}
+
+// printRecords writes one line per record of source to stdout.
+func printRecords(ctx context.Context, source bulk.Source, appendLine func(line, name, value []byte) []byte) error {
 	output := bufio.NewWriterSize(os.Stdout, scanBufferBytes)
-	encoder := newJSONEncoder(output)
-	err := c.runWithClient(ctx, func(client *quoreg.Client) error {
-		var line []byte
-		for entry, err := range client.Scan(ctx, string(c.Prefix)) {
-			if err != nil {
-				return fmt.Errorf("scan is incomplete: %w", err)
-			}
-			if c.JSON {
-				err = encoder.Encode(newJSONEntry(entry.Name, entry.Value))
-			} else {
-				line = append(appendQuotedIfNeeded(line[:0], entry.Name), '\t')
-				line = append(appendQuotedIfNeeded(line, string(entry.Value)), '\n')
-				_, err = output.Write(line)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	err := source(ctx, func(name, value []byte) error {
+		_, err := output.Write(appendLine(output.AvailableBuffer(), name, value))
+		return err
+	}, bulk.IgnoreProgress)
 	return cmp.Or(err, output.Flush())
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,35 +11,27 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-const pageEntryCount = 1000
-
-// Create writes a backup to path, readable only by its owner. The file appears atomically when it is complete.
-// onProgress receives the completed fraction.
-func Create(ctx context.Context, source *coordinator.Coordinator, path string, onProgress func(fraction float64)) (Summary, error) {
+// Create writes a backup to path, readable only by its owner. The file appears atomically when it is complete. If path
+// is a symbolic link, its target is written.
+func Create(ctx context.Context, path string, source bulk.Source, onProgress func(float64)) (Summary, error) {
 	if err := checkReplaceable(path); err != nil {
 		return Summary{}, fmt.Errorf("backup replaces only an earlier backup: %w", err)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	path, err := resolveLinks(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	file, err := renameio.NewPendingFile(path,
+		renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return Summary{}, fmt.Errorf("create a temporary file for %q: %w", path, err)
 	}
 	defer func() { _ = file.Cleanup() }() // It has an effect only after another error.
-	summary, err := encode(file, func(writeEntries func([]coordinator.Entry) error) error {
-		for request := (coordinator.ScanRequest{MinEntryCount: pageEntryCount}); ; {
-			page, err := source.ScanPage(ctx, request)
-			if err == nil {
-				err = writeEntries(page.Entries)
-			}
-			if request.Cursor = page.NextCursor; err != nil || request.Cursor == 0 {
-				return err
-			}
-			onProgress(float64(request.Cursor) / (1 << 64))
-		}
-	})
+	summary, err := Write(ctx, file, source, onProgress)
 	if err == nil {
 		err = file.CloseAtomicallyReplace()
 	}
@@ -46,6 +39,23 @@ func Create(ctx context.Context, source *coordinator.Coordinator, path string, o
 		err = vfs.OS{}.SyncDirectory(filepath.Dir(path))
 	}
 	return summary, err
+}
+
+// resolveLinks is filepath.EvalSymlinks for a file that need not exist yet. path must not lead to a cycle of links.
+func resolveLinks(path string) (string, error) {
+	directory, name := filepath.Split(path)
+	directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
+	if err != nil {
+		return "", err
+	}
+	target, err := os.Readlink(path)
+	if err != nil { // path is absent or not a link.
+		return filepath.Join(directory, name), nil
+	}
+	if !filepath.IsAbs(target) {
+		target = directory + string(filepath.Separator) + target
+	}
+	return resolveLinks(target)
 }
 
 // checkReplaceable fails unless path is absent, an empty file or a backup.

@@ -1,4 +1,4 @@
-// Package backup copies every name and value of a cluster to one file, and from that file to an empty cluster (R5).
+// Package backup copies every name and value of a cluster to one file, and reads that file.
 //
 // Integers in the file are little-endian, and the checksum is the SHA-256 of everything before it:
 //
@@ -9,6 +9,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -17,7 +18,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -25,6 +26,7 @@ const (
 	magic            = "QUOREGBK"
 	formatVersion    = 1
 	entryHeaderBytes = 6
+	bufferBytes      = 256 << 10
 )
 
 // ErrInvalid is matched by the error for a file that is not a complete backup in a known format.
@@ -53,36 +55,37 @@ func (c *checksummer) finish() {
 	c.Checksum, c.FileBytes = [sha256.Size]byte(c.hash.Sum(nil)), c.FileBytes+sha256.Size
 }
 
-// encode writes a backup of the entries that produce passes to writeEntries.
-func encode(output io.Writer, produce func(writeEntries func([]coordinator.Entry) error) error) (Summary, error) {
+// Write writes a backup of source to output. After a failure, the output lacks its checksum.
+func Write(ctx context.Context, output io.Writer, source bulk.Source, onProgress func(float64)) (Summary, error) {
 	sum := &checksummer{hash: sha256.New()}
-	covered, buffer := io.MultiWriter(output, sum), binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
-	flush := func() error {
+	covered := io.MultiWriter(output, sum)
+	buffer := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
+	err := source(ctx, func(name, value []byte) error {
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(name)))
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(value)))
+		buffer = append(append(buffer, name...), value...)
+		sum.RecordCount++
+		if len(buffer) < bufferBytes {
+			return nil
+		}
 		_, err := covered.Write(buffer)
 		buffer = buffer[:0]
 		return err
+	}, onProgress)
+	if err != nil {
+		return Summary{}, err
 	}
-	err := produce(func(entries []coordinator.Entry) error {
-		for _, entry := range entries {
-			buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(entry.Name)))
-			buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(entry.Value)))
-			buffer = append(append(buffer, entry.Name...), entry.Value...)
-		}
-		sum.RecordCount += int64(len(entries))
-		return flush()
-	})
-	if buffer = append(buffer, make([]byte, entryHeaderBytes)...); err == nil {
-		err = flush()
+	if _, err := covered.Write(append(buffer, make([]byte, entryHeaderBytes)...)); err != nil {
+		return Summary{}, err
 	}
-	if sum.finish(); err == nil {
-		_, err = output.Write(sum.Checksum[:])
-	}
+	sum.finish()
+	_, err = output.Write(sum.Checksum[:])
 	return sum.Summary, err
 }
 
 // decode calls visit with each entry, which is valid only during the call, and verifies the checksum at the end.
-func decode(input io.Reader, visit func(name, value []byte) error) (Summary, error) {
-	sum, buffered := &checksummer{hash: sha256.New()}, bufio.NewReaderSize(input, 256<<10)
+func decode(input io.Reader, visit bulk.Visitor) (Summary, error) {
+	sum, buffered := &checksummer{hash: sha256.New()}, bufio.NewReaderSize(input, bufferBytes)
 	covered := io.TeeReader(buffered, sum)
 	if err := readHeader(covered); err != nil {
 		return Summary{}, err

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -15,7 +17,12 @@ var smallEntries = []coordinator.Entry{{Name: "driver/1", Value: []byte("north")
 
 func encodeEntries(t *testing.T, entries []coordinator.Entry) ([]byte, Summary) {
 	var file bytes.Buffer
-	summary, err := encode(&file, func(writeEntries func([]coordinator.Entry) error) error { return writeEntries(entries) })
+	summary, err := Write(t.Context(), &file, func(_ context.Context, visit bulk.Visitor, _ func(float64)) (err error) {
+		for _, entry := range entries {
+			err = errors.Join(err, visit([]byte(entry.Name), entry.Value))
+		}
+		return err
+	}, bulk.IgnoreProgress)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/korimo/quoreg/internal/admin/bulk"
+	"github.com/korimo/quoreg/internal/admin/jsonlines"
+	"github.com/korimo/quoreg/internal/admin/redissource"
+	"github.com/korimo/quoreg/internal/network/hostport"
+)
+
+type importCommand struct {
+	Source string `arg:"" help:"A redis:// or rediss:// URL, a file in the format of scan --json, or - for stdin."`
+	DryRun bool   `help:"Read and count the records, and contact no node."`
+	redisFlags
+	loadFlags
+}
+
+func (*importCommand) Help() string {
+	return "A name that the cluster has already written or deleted is left alone, so an import can run beside live " +
+		"writers and can be repeated. A URL has the form redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE], and may name " +
+		"any node of a Redis cluster."
+}
+
+type importResult struct {
+	// RecordCount is the number of records read, without the skipped keys.
+	RecordCount     int64                      `json:"record_count"`
+	ImportedCount   int64                      `json:"imported_count"`
+	ConflictCount   int64                      `json:"conflict_count"`
+	SkippedCounts   map[redissource.Kind]int64 `json:"skipped_counts"`
+	ConvertedCounts map[redissource.Kind]int64 `json:"converted_counts"`
+}
+
+func (c *importCommand) Run(ctx context.Context) error {
+	importSource := c.importFile
+	if strings.Contains(c.Source, "://") {
+		importSource = c.importRedis
+	}
+	result, err := importSource(ctx)
+	if err != nil {
+		return err
+	}
+	err = c.printResult(result, func(output io.Writer) { c.printSummary(output, result) })
+	return cmp.Or(err, c.checkSkippedKinds(result.SkippedCounts))
+}
+
+// importFile verifies every line before it writes the first.
+func (c *importCommand) importFile(ctx context.Context) (importResult, error) {
+	result := importResult{SkippedCounts: map[redissource.Kind]int64{}, ConvertedCounts: map[redissource.Kind]int64{}}
+	file, err := bulk.OpenFile(ctx, c.Source)
+	if err != nil {
+		if address, addressErr := hostport.NormalizeDialAddress(c.Source); addressErr == nil {
+			err = newUsageError("%w; for a server, write redis://%s", err, address)
+		}
+		return result, err
+	}
+	defer file.Close()
+	source := file.NewSource(jsonlines.Decode).FilterPrefix([]byte(c.Prefix))
+	result.RecordCount, err = verifyRecords(ctx, source)
+	if err != nil {
+		return result, fmt.Errorf("nothing was imported from %q: %w", c.Source, err)
+	}
+	if !c.DryRun {
+		err = c.importRecords(ctx, source, &result)
+	}
+	return result, err
+}
+
+func (c *importCommand) importRedis(ctx context.Context) (result importResult, err error) {
+	source, err := c.openRedis(ctx, c.Source, string(c.Prefix), c.Timeout)
+	if err != nil {
+		return result, err
+	}
+	defer source.Close()
+	if c.DryRun {
+		result.RecordCount, err = verifyRecords(ctx, source.Read)
+	} else {
+		err = c.importRecords(ctx, source.Read, &result)
+	}
+	result.SkippedCounts, result.ConvertedCounts = source.SkippedCounts, source.ConvertedCounts
+	return result, err
+}
+
+func (c *importCommand) importRecords(ctx context.Context, source bulk.Source, result *importResult) error {
+	loaded, err := c.loadRecords(ctx, "Importing", source, nil)
+	result.ImportedCount, result.ConflictCount = loaded.StoredCount, loaded.ConflictCount
+	result.RecordCount = loaded.StoredCount + loaded.ConflictCount
+	return err
+}
+
+func (c *importCommand) printSummary(output io.Writer, result importResult) {
+	if c.DryRun {
+		fmt.Fprintf(output, "Would import %s.\n", formatCount(result.RecordCount, "record"))
+	} else {
+		fmt.Fprintf(output, "Imported %d of %s.\n", result.ImportedCount, formatCount(result.RecordCount, "record"))
+	}
+	if result.ConflictCount > 0 {
+		fmt.Fprintf(output, "Kept the cluster's own value or deletion for %s.\n", formatCount(result.ConflictCount, "name"))
+	}
+	for _, kind := range redissource.Kinds {
+		if count := result.ConvertedCounts[kind]; count > 0 {
+			fmt.Fprintf(output, "Converted %s of kind %s.\n", formatCount(count, "key"), kind)
+		}
+		if count := result.SkippedCounts[kind]; count > 0 {
+			fmt.Fprintf(output, "Skipped %s of kind %s.\n", formatCount(count, "key"), kind)
+		}
+	}
+}
+
+// checkSkippedKinds fails if keys were left out whose kind --skip does not name.
+func (c *importCommand) checkSkippedKinds(skippedCounts map[redissource.Kind]int64) error {
+	var unexpected []string
+	for _, kind := range redissource.Kinds {
+		if skippedCounts[kind] > 0 && !slices.Contains(c.Skip, keyword(kind)) && !slices.Contains(c.Skip, "all") {
+			unexpected = append(unexpected, string(kind))
+		}
+	}
+	if len(unexpected) == 0 {
+		return nil
+	}
+	return fmt.Errorf("some keys cannot be copied as they are; accept their omission with --skip=%s, "+
+		"or copy the kinds expiring and hash with --convert", strings.Join(unexpected, ","))
+}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"context"
+
+	"github.com/korimo/quoreg/internal/admin/bulk"
+)
+
+// loadFlags is embedded by the restore and import commands.
+type loadFlags struct {
+	Prefix    rawArgument `placeholder:"PREFIX" help:"Take only the names that begin with this."`
+	Overwrite bool        `help:"Write with ordinary puts, which replace newer values and bring deleted names back."`
+	bulkFlags
+}
+
+// loadRecords writes the records of source to the cluster, and shows the progress under label.
+func (f loadFlags) loadRecords(
+	ctx context.Context, label string, source bulk.Source, onConflict func(name string),
+) (bulk.LoadResult, error) {
+	destination, err := f.connectCoordinator(ctx, f.Timeout, "")
+	if err != nil {
+		return bulk.LoadResult{}, err
+	}
+	defer destination.Close()
+	options := bulk.LoadOptions{Overwrite: f.Overwrite, OnConflict: onConflict}
+	return runWithProgressBar(label, func(onProgress func(float64)) (bulk.LoadResult, error) {
+		return bulk.Load(ctx, destination, source, options, onProgress)
+	})
+}
+
+// verifyRecords reads all of source, and returns the number of its records.
+func verifyRecords(ctx context.Context, source bulk.Source) (int64, error) {
+	return runWithProgressBar("Verifying", func(onProgress func(float64)) (int64, error) {
+		return source.CountRecords(ctx, onProgress)
+	})
+}

@@ -1,0 +1,124 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+)
+
+// LoadOptions are the parameters of Load.
+type LoadOptions struct {
+	// Overwrite writes with Put. Without it, a record is stored only if its name was never written or deleted (R5).
+	Overwrite bool
+	// OnConflict, if set, receives each name that holds another value or a tombstone, and is therefore left alone.
+	OnConflict func(name string)
+}
+
+// LoadResult counts the records that Load has finished.
+type LoadResult struct {
+	// StoredCount includes the names that already held the same value.
+	StoredCount   int64
+	ConflictCount int64
+}
+
+// Load writes the records of source to destination. Records with the same name take effect in the order of source.
+func Load(
+	ctx context.Context, destination *coordinator.Coordinator, source Source, options LoadOptions, onProgress func(float64),
+) (LoadResult, error) {
+	l := &loader{LoadOptions: options, destination: destination, pendingNames: make(map[string]bool), filling: newLoadBatch()}
+	err := source(ctx, l.addRecord, onProgress)
+	if err == nil {
+		err = l.submitBatch(0)
+	}
+	if err != nil {
+		return l.result, fmt.Errorf("stopped after %d records: %w", l.result.StoredCount+l.result.ConflictCount, err)
+	}
+	return l.result, nil
+}
+
+// loadBatch is one call with the memory of its values.
+type loadBatch struct {
+	call   coordinator.Call
+	values []byte
+	bytes  int
+	done   chan struct{}
+}
+
+func newLoadBatch() *loadBatch {
+	batch := &loadBatch{done: make(chan struct{}, 1)}
+	batch.call.Done = func() { batch.done <- struct{}{} }
+	batch.call.RestoreTag.Sequence = 1
+	return batch
+}
+
+type loader struct {
+	LoadOptions
+	destination *coordinator.Coordinator
+	filling     *loadBatch
+	// submitted lists the batches in flight, oldest first.
+	submitted []*loadBatch
+	// pendingNames holds the names of filling and submitted, whose operations are concurrent.
+	pendingNames map[string]bool
+	result       LoadResult
+}
+
+func (l *loader) addRecord(name, value []byte) error {
+	if l.pendingNames[string(name)] {
+		if err := l.submitBatch(0); err != nil {
+			return err
+		}
+	}
+	batch := l.filling
+	batch.values = append(batch.values, value...)
+	batch.bytes += len(name) + len(value)
+	operation := coordinator.Operation{
+		Kind: coordinator.KindRestore, Name: string(name), Value: slices.Clip(batch.values[len(batch.values)-len(value):]),
+	}
+	if l.Overwrite {
+		operation.Kind = coordinator.KindPut
+	}
+	batch.call.Operations = append(batch.call.Operations, operation)
+	l.pendingNames[operation.Name] = true
+	if batch.bytes < maxBatchBytes && len(batch.call.Operations) < maxBatchRecordCount {
+		return nil
+	}
+	return l.submitBatch(maxPendingBatches - 1)
+}
+
+// submitBatch submits filling, and waits until at most remainingCount batches are in flight.
+func (l *loader) submitBatch(remainingCount int) error {
+	l.destination.Submit(&l.filling.call)
+	l.submitted = append(l.submitted, l.filling)
+	l.filling = newLoadBatch()
+	for len(l.submitted) > remainingCount {
+		oldest := l.submitted[0]
+		l.submitted = l.submitted[1:]
+		<-oldest.done
+		if err := l.countResults(oldest.call.Operations); err != nil {
+			return err
+		}
+		l.filling.call.Operations, l.filling.values = oldest.call.Operations[:0], oldest.values[:0]
+	}
+	return nil
+}
+
+func (l *loader) countResults(operations []coordinator.Operation) error {
+	for index := range operations {
+		operation := &operations[index]
+		delete(l.pendingNames, operation.Name)
+		switch {
+		case operation.Err != nil:
+			return fmt.Errorf("write %q: %w", operation.Name, operation.Err)
+		case l.Overwrite || !operation.Found:
+			l.result.StoredCount++
+		default:
+			l.result.ConflictCount++
+			if l.OnConflict != nil {
+				l.OnConflict(operation.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package redissource
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/redis/go-redis/v9"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// Kind is the reason why a key cannot be copied as it is.
+type Kind string
+
+// Kinds that have a rule of their own. The others are the names of Redis types.
+const (
+	// KindExpiring is a key with an expiry. Its conversion drops the expiry.
+	KindExpiring Kind = "expiring"
+	// KindHash is a hash. Its conversion is a JSON object with sorted fields.
+	KindHash Kind = "hash"
+	// KindBinaryHash is a hash that cannot be converted, because a field or a value is not UTF-8.
+	KindBinaryHash Kind = "binary-hash"
+	// KindOversized is a key whose name or value has a length that quoreg refuses.
+	KindOversized Kind = "oversized"
+	// KindModule is a key of a type that a module defines.
+	KindModule Kind = "module"
+)
+
+// Kinds lists every Kind.
+var Kinds = []Kind{KindExpiring, KindHash, "list", "set", "zset", "stream", KindModule, KindBinaryHash, KindOversized}
+
+// key is the state of one key between its SCAN and its delivery.
+type key struct {
+	name           string
+	value          []byte
+	valueBytes     int
+	isAbsent       bool // It was deleted or has expired since the SCAN.
+	skippedKind    Kind
+	convertedKinds []Kind
+}
+
+func (k *key) isSelected() bool { return !k.isAbsent && k.skippedKind == "" }
+
+// applyKind converts or skips k. Only the first reason to skip a key is counted.
+func (s *Source) applyKind(k *key, kind Kind) {
+	if slices.Contains(s.options.ConvertedKinds, kind) {
+		k.convertedKinds = append(k.convertedKinds, kind)
+	} else {
+		k.skippedKind = cmp.Or(k.skippedKind, kind)
+	}
+}
+
+func (s *Source) checkLengths(k *key) {
+	if register.ValidateNameLength(len(k.name)) != nil || register.ValidateValueLength(k.valueBytes) != nil {
+		s.applyKind(k, KindOversized)
+	}
+}
+
+// fetchPage reads the lengths first, so that no string of up to 512 MiB is fetched only to be skipped.
+func (s *Source) fetchPage(ctx context.Context, names []string, deliver func([]key) error) error {
+	keys, err := s.classifyKeys(ctx, names)
+	for len(keys) > 0 && err == nil {
+		var count int
+		for totalBytes := 0; count < len(keys) && totalBytes < maxFetchBytes; count++ {
+			totalBytes += keys[count].valueBytes
+		}
+		if err = s.fetchValues(ctx, keys[:count]); err == nil {
+			err = deliver(keys[:count])
+		}
+		clear(keys[:count])
+		keys = keys[count:]
+	}
+	return err
+}
+
+// classifyKeys determines the type, the length and the expiry of each of names.
+func (s *Source) classifyKeys(ctx context.Context, names []string) ([]key, error) {
+	lengths, expiries := make([]*redis.IntCmd, len(names)), make([]*redis.DurationCmd, len(names))
+	pipeline := s.client.Pipeline()
+	for index, name := range names {
+		lengths[index], expiries[index] = pipeline.StrLen(ctx, name), pipeline.PTTL(ctx, name)
+	}
+	if err := executePipeline(ctx, pipeline); err != nil {
+		return nil, err
+	}
+	types := make([]*redis.StatusCmd, len(names))
+	for index, name := range names {
+		if lengths[index].Err() != nil {
+			types[index] = pipeline.Type(ctx, name)
+		}
+	}
+	if err := executePipeline(ctx, pipeline); err != nil {
+		return nil, err
+	}
+	keys := make([]key, len(names))
+	for index, name := range names {
+		k := &keys[index]
+		k.name, k.valueBytes = name, int(lengths[index].Val())
+		if types[index] != nil {
+			s.applyType(k, Kind(types[index].Val()))
+		}
+		s.checkLengths(k)
+		if expiries[index].Val() >= 0 {
+			s.applyKind(k, KindExpiring)
+		}
+	}
+	return keys, nil
+}
+
+func (s *Source) applyType(k *key, redisType Kind) {
+	switch {
+	case redisType == "string": // The key has changed its type since the STRLEN.
+	case redisType == "none":
+		k.isAbsent = true
+	case slices.Contains(Kinds, redisType):
+		s.applyKind(k, redisType)
+	default:
+		s.applyKind(k, KindModule)
+	}
+}
+
+// fetchValues sets the value of each selected key.
+func (s *Source) fetchValues(ctx context.Context, keys []key) error {
+	replies, pipeline := make([]redis.Cmder, len(keys)), s.client.Pipeline()
+	for index, k := range keys {
+		if k.isSelected() && slices.Contains(k.convertedKinds, KindHash) {
+			replies[index] = pipeline.HGetAll(ctx, k.name)
+		} else if k.isSelected() {
+			replies[index] = pipeline.Get(ctx, k.name)
+		}
+	}
+	if err := executePipeline(ctx, pipeline); err != nil {
+		return err
+	}
+	for index, reply := range replies {
+		k := &keys[index]
+		if reply != nil && isWrongType(reply.Err()) {
+			return fmt.Errorf("key %q changed its type while it was read; repeat the import", k.name)
+		}
+		switch reply := reply.(type) {
+		case *redis.StringCmd:
+			value, err := reply.Bytes()
+			k.value, k.isAbsent = value, errors.Is(err, redis.Nil)
+		case *redis.MapStringStringCmd:
+			value, err := json.Marshal(reply.Val(), json.Deterministic(true))
+			if err != nil {
+				s.applyKind(k, KindBinaryHash)
+			}
+			k.value, k.isAbsent = value, len(reply.Val()) == 0
+		}
+		k.valueBytes = len(k.value)
+		s.checkLengths(k)
+	}
+	return nil
+}
+
+func isWrongType(err error) bool { return redis.HasErrorPrefix(err, "WRONGTYPE") }
+
+// executePipeline fails unless every command has succeeded, found no key or found a key of another type.
+func executePipeline(ctx context.Context, pipeline redis.Pipeliner) error {
+	isFailure := func(err error) bool { return err != nil && !errors.Is(err, redis.Nil) && !isWrongType(err) }
+	commands, err := pipeline.Exec(ctx)
+	for _, command := range commands {
+		if isFailure(command.Err()) {
+			return fmt.Errorf("command %q: %w", command.Args(), command.Err())
+		}
+	}
+	if isFailure(err) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+// Package redissource reads the keys of a running Redis or Valkey, standalone or cluster. It sends no write command.
+package redissource
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/korimo/quoreg/internal/admin/bulk"
+)
+
+const (
+	// Each master has maxConcurrentPages pages in flight, so that its round trips overlap. A page has about
+	// pageKeyCount keys, and its strings are fetched in parts of about maxFetchBytes.
+	maxConcurrentPages = 4
+	pageKeyCount       = 1000
+	maxFetchBytes      = 4 << 20
+)
+
+var (
+	errResharding = errors.New("slots are moving, so SCAN can miss keys; repeat the import after the resharding")
+	globEscaper   = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
+)
+
+// Options select and convert keys.
+type Options struct {
+	Prefix string
+	// ConvertedKinds may hold KindExpiring and KindHash.
+	ConvertedKinds []Kind
+}
+
+// Source is a connection to a server or a cluster.
+type Source struct {
+	// SkippedCounts and ConvertedCounts describe the last call of Read.
+	SkippedCounts, ConvertedCounts map[Kind]int64
+
+	options Options
+	client  redis.UniversalClient
+	// mutex guards the counts, and serializes the calls of the callbacks of Read.
+	mutex sync.Mutex
+}
+
+// Open connects to the server of connection, or to its whole cluster if it belongs to one.
+func Open(ctx context.Context, connection *redis.Options, options Options) (*Source, error) {
+	logging.Disable() // Every failure is also returned as an error.
+	source := &Source{options: options, client: redis.NewClient(connection)}
+	info, err := source.client.Info(ctx, "cluster").Result()
+	if err != nil {
+		source.Close()
+		return nil, err
+	}
+	if strings.Contains(info, "cluster_enabled:1") {
+		source.Close()
+		source.client = redis.NewClusterClient(&redis.ClusterOptions{
+			Addrs: []string{connection.Addr}, Username: connection.Username, Password: connection.Password,
+			TLSConfig: connection.TLSConfig, DialTimeout: connection.DialTimeout, ReadTimeout: connection.ReadTimeout,
+		})
+	}
+	return source, nil
+}
+
+// Close closes the connections.
+func (s *Source) Close() error { return s.client.Close() }
+
+// Read is a bulk.Source. It visits every key that exists throughout the call and is not skipped. SCAN can return a key
+// twice while the server resizes its table.
+func (s *Source) Read(ctx context.Context, visit bulk.Visitor, onProgress func(float64)) error {
+	s.SkippedCounts, s.ConvertedCounts = make(map[Kind]int64), make(map[Kind]int64)
+	totalCount, err := s.client.DBSize(ctx).Result()
+	if err != nil {
+		return err
+	}
+	var scannedCount int
+	scanMaster := func(ctx context.Context, master *redis.Client) error {
+		return s.scanServer(ctx, master, func(keys []key) error {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			scannedCount += len(keys)
+			onProgress(float64(scannedCount) / float64(max(totalCount, 1)))
+			return s.deliverKeys(keys, visit)
+		})
+	}
+	cluster, isCluster := s.client.(*redis.ClusterClient)
+	if !isCluster {
+		return scanMaster(ctx, s.client.(*redis.Client))
+	}
+	initialSlots, err := listSlots(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err = cluster.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
+		if err := scanMaster(ctx, master); err != nil {
+			cancel(err)
+		}
+		return nil
+	})
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+		return err
+	}
+	finalSlots, err := listSlots(ctx, cluster)
+	if err == nil && !slices.Equal(initialSlots, finalSlots) {
+		err = errResharding
+	}
+	return err
+}
+
+// listSlots returns the slot ranges that each master claims, sorted. It fails if a slot is in motion.
+func listSlots(ctx context.Context, cluster *redis.ClusterClient) (slotsByMaster []string, err error) {
+	const flagsIndex, firstSlotIndex = 2, 8 // These are field indexes in a line of CLUSTER NODES.
+	var mutex sync.Mutex
+	err = cluster.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
+		nodes, err := master.ClusterNodes(ctx).Result()
+		mutex.Lock()
+		defer mutex.Unlock()
+		for line := range strings.Lines(nodes) {
+			if fields := strings.Fields(line); len(fields) > firstSlotIndex && strings.Contains(fields[flagsIndex], "myself") {
+				slotsByMaster = append(slotsByMaster, strings.Join(fields[firstSlotIndex:], " "))
+			}
+		}
+		return err
+	})
+	slices.Sort(slotsByMaster)
+	if slices.ContainsFunc(slotsByMaster, func(slots string) bool { return strings.Contains(slots, "[") }) {
+		return nil, errResharding
+	}
+	return slotsByMaster, err
+}
+
+// scanServer lists the keys of one server, and passes them to deliver with their values.
+func (s *Source) scanServer(ctx context.Context, server *redis.Client, deliver func([]key) error) error {
+	pages, ctx := errgroup.WithContext(ctx)
+	pages.SetLimit(maxConcurrentPages)
+	for cursor, pattern := uint64(0), globEscaper.Replace(s.options.Prefix)+"*"; ; {
+		names, nextCursor, err := server.Scan(ctx, cursor, pattern, pageKeyCount).Result()
+		if err != nil {
+			return cmp.Or(pages.Wait(), fmt.Errorf("SCAN at %s: %w", server.Options().Addr, err))
+		}
+		pages.Go(func() error { return s.fetchPage(ctx, names, deliver) })
+		if nextCursor == 0 {
+			return pages.Wait()
+		}
+		cursor = nextCursor
+	}
+}
+
+func (s *Source) deliverKeys(keys []key, visit bulk.Visitor) error {
+	for _, fetched := range keys {
+		switch {
+		case fetched.isAbsent:
+		case fetched.skippedKind != "":
+			s.SkippedCounts[fetched.skippedKind]++
+		default:
+			for _, kind := range fetched.convertedKinds {
+				s.ConvertedCounts[kind]++
+			}
+			if err := visit([]byte(fetched.name), fetched.value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
