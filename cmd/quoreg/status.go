@@ -33,12 +33,12 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 func printNodeReports(output io.Writer, nodes []admin.NodeReport) {
-	fmt.Fprintln(output, "ADDRESS\tGROUP\tSTATE\tZONE\tVERSION\tRECORDS\tSYNC P99\tFREE MEMORY\tFREE DISK\tPROBLEM")
+	fmt.Fprintln(output, "ADDRESS\tGROUP\tSTATE\tZONE\tVERSION\tRECORDS\tSYNC P99\tFREE MEMORY\tFREE DISK\tROUND TRIP\tPROBLEM")
 	for _, node := range nodes {
-		usage := "-\t-\t-\t-"
+		usage := "-\t-\t-\t-\t-"
 		if node.State != wire.StateUnreachable {
-			usage = fmt.Sprintf("%d\t%.1f ms\t%s\t%s",
-				node.RecordCount, node.SyncP99Milliseconds, formatByteCount(node.FreeMemoryBytes), formatByteCount(node.FreeDiskBytes))
+			usage = fmt.Sprintf("%d\t%.1f ms\t%s\t%s\t%.1f ms", node.RecordCount, node.SyncP99Milliseconds,
+				formatByteCount(node.FreeMemoryBytes), formatByteCount(node.FreeDiskBytes), node.RoundTripMilliseconds)
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", formatCell(node.Address), formatCell(node.Group), node.State,
 			formatCell(node.Zone), formatCell(node.Version), usage, formatCell(describeNodeProblem(node)))
@@ -53,18 +53,21 @@ func describeNodeProblem(node admin.NodeReport) string {
 		return "disk is untrusted"
 	case node.IsNearLimit:
 		return "near its memory or disk limit"
+	case node.IsSlow:
+		return "slow to answer"
 	}
 	return ""
 }
 
 func printGroupReports(output io.Writer, groups []admin.GroupReport) {
-	fmt.Fprintln(output, "GROUP\tSTATE\tSHARDS\tSERVING\tTOLERATED FAILURES")
+	fmt.Fprintln(output, "GROUP\tSTATE\tSHARDS\tSERVING\tTOLERATED FAILURES\tSLOW MEMBERS")
 	for _, group := range groups {
 		tolerance := "no quorum"
 		if group.HasQuorum {
 			tolerance = strconv.Itoa(group.ToleratedFailureCount)
 		}
-		fmt.Fprintf(output, "%v\t%s\t%d\t%d of %d\t%s\n", group.Group, group.State, group.ShardCount, group.ServingMemberCount, quorum.MemberCount, tolerance)
+		fmt.Fprintf(output, "%v\t%s\t%d\t%d of %d\t%s\t%d\n", group.Group, group.State, group.ShardCount,
+			group.ServingMemberCount, quorum.MemberCount, tolerance, group.SlowMemberCount)
 	}
 }
 

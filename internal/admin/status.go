@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -27,7 +26,7 @@ type NodeReport struct {
 	// Group is empty for a node that belongs to none.
 	Group string     `json:"group"`
 	State wire.State `json:"state"`
-	// Error explains wire.StateUnreachable and wire.StateFailed.
+	// Error explains wire.StateUnreachable and wire.StateFailed, or names a resource that the node lacks.
 	Error   string           `json:"error,omitempty"`
 	Zone    string           `json:"zone"`
 	Host    string           `json:"host"`
@@ -41,6 +40,9 @@ type NodeReport struct {
 	SyncP99Milliseconds float64 `json:"sync_p99_ms"`
 	FreeMemoryBytes     int64   `json:"free_memory_bytes"`
 	FreeDiskBytes       int64   `json:"free_disk_bytes"`
+	// RoundTripMilliseconds is measured from this process. IsSlow reports that it is well above the fastest node's.
+	RoundTripMilliseconds float64 `json:"round_trip_ms"`
+	IsSlow                bool    `json:"is_slow"`
 }
 
 // GroupReport describes a group that has not been removed.
@@ -52,11 +54,17 @@ type GroupReport struct {
 	HasQuorum          bool              `json:"has_quorum"`
 	// ToleratedFailureCount is the number of serving members that can stop without the loss of the quorum.
 	ToleratedFailureCount int `json:"tolerated_failure_count"`
+	// SlowMemberCount counts serving members. Above ToleratedFailureCount, every quorum includes one of them.
+	SlowMemberCount int `json:"slow_member_count"`
 }
 
-// GetStatus asks every node once. It fails with register.ErrUnavailable only if no seed answers.
+// GetStatus asks every node, and measures its round trip.
+// It fails with register.ErrUnavailable only if no seed answers.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	s, err := c.surveyNodes(ctx, c.config.Timeout)
+	if err == nil {
+		err = c.measureRoundTrips(ctx, s)
+	}
 	if err != nil {
 		return Status{}, err
 	}
@@ -89,8 +97,13 @@ func (s *survey) describeGroup(id directory.GroupID) (report GroupReport, member
 			answer.node.Member = member
 		}
 		answer.node.Group = id
-		if members[memberIndex] = answer.describe(); members[memberIndex].State == wire.StateServing {
-			report.ServingMemberCount++
+		members[memberIndex] = answer.describe()
+		if members[memberIndex].State != wire.StateServing {
+			continue
+		}
+		report.ServingMemberCount++
+		if answer.isSlow {
+			report.SlowMemberCount++
 		}
 	}
 	report.HasQuorum = report.ServingMemberCount >= quorum.Size
@@ -128,8 +141,9 @@ func (p *probe) describe() NodeReport {
 	report := NodeReport{
 		Address: p.address, State: node.State, Error: node.Failure, Zone: node.Zone, Host: node.Host, Version: node.Version, NodeID: node.NodeID,
 		IsTrusted: node.IsTrusted, IsNearLimit: node.IsNearLimit, RecordCount: node.RecordCount, TombstoneCount: node.TombstoneCount,
-		SyncP99Milliseconds: float64(node.SyncP99) / float64(time.Millisecond),
-		FreeMemoryBytes:     node.FreeMemoryBytes, FreeDiskBytes: node.FreeDiskBytes,
+		SyncP99Milliseconds:   convertToMilliseconds(node.SyncP99),
+		RoundTripMilliseconds: convertToMilliseconds(p.roundTrip), IsSlow: p.isSlow,
+		FreeMemoryBytes: node.FreeMemoryBytes, FreeDiskBytes: node.FreeDiskBytes,
 	}
 	if node.Group != 0 {
 		report.Group = node.Group.String()

@@ -25,6 +25,9 @@ type probe struct {
 	address string
 	node    wire.NodeStatus
 	err     error
+	// roundTrip and isSlow are set by measureRoundTrips.
+	roundTrip time.Duration
+	isSlow    bool
 }
 
 func runProbe(address string, endpoint rpc.Endpoint) *probe {

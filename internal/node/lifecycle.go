@@ -71,6 +71,7 @@ func (n *Node) runLifecycle() {
 	for timeout := time.Duration(0); !n.isClosed.Load(); {
 		for _, join := range n.joins.Take(timeout) {
 			err := n.applyJoin(&join)
+			n.logJoin(&join, err)
 			if err == nil && join.Force != nil {
 				config.ForcedSources = join.Force
 			}
@@ -125,4 +126,15 @@ func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
 	if member := join.directory.GetGroup(join.Group.ID()).Members[join.MemberIndex]; member.Address != n.config.Address {
 		next.ReplacedAddress = member.Address
 	}
+}
+
+func (n *Node) logJoin(join *pendingJoin, err error) {
+	target := join.getTarget()
+	logger := n.config.Logger.With("cluster", target.Cluster, "group", target.Group, "member_index", target.MemberIndex,
+		"is_replacement", join.isReplacing(), "is_forced", join.Force != nil)
+	if err != nil {
+		logger.Warn("join refused", "error", err)
+		return
+	}
+	logger.Info("joined group")
 }
