@@ -23,6 +23,8 @@ type clusterConfig struct {
 	shardCount                  int
 	networkLatency, diskLatency time.Duration
 	batchInterval               time.Duration
+	// relayCount, unless 0, is the number of hosts among which the nodes are divided. Each host has a relay.
+	relayCount int
 	// storage lacks the file system and the directory.
 	storage storage.Options
 	// awaitsEveryPeer makes recovery hear from every peer: no address refuses connections, and the grace period never ends.
@@ -38,6 +40,9 @@ type cluster struct {
 	network   *network.Network
 	machines  []*machine
 	byAddress map[string]*machine
+	// sockets connects the relays to their nodes. Like a Unix socket, it has no faults.
+	sockets *network.Network
+	relays  []*relayProcess
 	// seeds are given to clients and commands. They may include machines that do not exist yet.
 	seeds        []string
 	processCount int
@@ -49,6 +54,7 @@ type cluster struct {
 func newCluster(events *scheduler.Scheduler, config clusterConfig) *cluster {
 	c := &cluster{
 		Scheduler: events, config: config, network: network.New(events, config.networkLatency),
+		sockets:   network.New(events, socketLatency),
 		byAddress: make(map[string]*machine), counts: make(map[string]int),
 	}
 	c.network.IsSilent = func(address string) bool {
@@ -58,15 +64,17 @@ func newCluster(events *scheduler.Scheduler, config clusterConfig) *cluster {
 	if config.trace != nil {
 		c.network.OnArrival = c.tracePacket
 	}
+	c.startRelays()
 	return c
 }
 
-func formatMachineAddress(index int) string { return fmt.Sprintf("node%d:7400", index) }
+func formatMachineAddress(index int) string { return fmt.Sprintf("node%d:%d", index, firstNodePort) }
 
 // addMachines starts count nodes with empty disks.
 func (c *cluster) addMachines(count int) []*machine {
 	for range count {
-		added := &machine{cluster: c, address: formatMachineAddress(len(c.machines)), disk: newDisk(c.Scheduler, c.config.diskLatency)}
+		address := c.formatMachineAddress(len(c.machines))
+		added := &machine{cluster: c, address: address, disk: newDisk(c.Scheduler, c.config.diskLatency)}
 		c.machines, c.byAddress[added.address] = append(c.machines, added), added
 		if len(c.seeds) < len(c.machines) {
 			c.seeds = append(c.seeds, added.address)

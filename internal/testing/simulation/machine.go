@@ -48,6 +48,7 @@ func (m *machine) start() {
 	m.host, m.isPoweredOff = host, false
 	config := node.Config{Runtime: host, Network: host, Storage: c.config.storage, Address: m.address, Logger: c.newLogger(m.address)}
 	config.Storage.FileSystem, config.Storage.Directory = m.disk.mount(host), dataDirectory
+	config.Relay = m.newRelayConfig()
 	config.Seeds = m.seeds
 	if c.config.awaitsEveryPeer {
 		config.RecoveryGracePeriod = platform.NoTimeout

@@ -61,7 +61,7 @@ func (r *run) delayRequests(count func()) {
 func (r *run) restrictToQuorum(count func()) {
 	salt := r.Random.Uint64()
 	r.blockPackets(func(packet *network.Packet) bool {
-		destination := r.byAddress[packet.Destination]
+		destination := r.findReceiver(packet)
 		return destination != nil && r.byAddress[packet.Source] == nil && !destination.isInQuorum(xxhash.Sum64String(packet.Source)^salt)
 	})
 	count()
@@ -73,7 +73,8 @@ func (r *run) dropStoresBeyondQuorum(count func()) {
 		if packet.IsReply || getFrameKind(packet) != wire.KindStore {
 			return false
 		}
-		return !r.byAddress[packet.Destination].isInQuorum(xxhash.Sum64(packet.Frame[wire.RequestHeaderBytes:]))
+		receiver := r.findReceiver(packet)
+		return receiver != nil && !receiver.isInQuorum(xxhash.Sum64(packet.Frame[wire.RequestHeaderBytes:]))
 	})
 	r.scheduleEndAfter(r.maxFaultDuration/2, rule.Discard)
 	count()

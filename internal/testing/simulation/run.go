@@ -62,6 +62,7 @@ func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConf
 		},
 		awaitsEveryPeer: events.DrawBool(1.0 / 3),
 		batchInterval:   drawElement(events, 0, 0, 0, 3*time.Millisecond),
+		relayCount:      drawElement(events, 0, 0, 0, 1, 3, quorum.MemberCount),
 		trace:           trace,
 	}
 }
@@ -83,6 +84,9 @@ func (r *run) drawFaults() {
 		}
 	}
 	r.faults = append(r.faults, drawElement(r.Scheduler, crashFaults...))
+	if len(r.relays) > 0 {
+		candidates = slices.Concat(candidates, relayFaults, relayFaults)
+	}
 	for _, candidate := range candidates {
 		for range drawElement(r.Scheduler, 0, 0, 0, 1, 1, 3) {
 			r.faults = append(r.faults, candidate)
@@ -104,7 +108,7 @@ func (c *cluster) failWithTimeout(description string) {
 
 func (r *run) formCluster() {
 	for index := range r.groupCount*quorum.MemberCount + maxAddedMachineCount {
-		r.seeds = append(r.seeds, formatMachineAddress(index))
+		r.seeds = append(r.seeds, r.formatMachineAddress(index))
 	}
 	r.requireCommand(newInit(r.addMachines(r.groupCount*quorum.MemberCount), r.config.shardCount))
 	for range 2 + r.Random.IntN(3) {
@@ -155,6 +159,10 @@ func (r *run) countOutcomes() {
 	frames := r.network.Stats
 	r.counts["fault: lost frame"], r.counts["fault: duplicated frame"] = frames.LossCount, frames.DuplicationCount
 	r.counts["fault: delayed frame"], r.counts["fault: reordered frame"] = frames.DelayCount, frames.ReorderCount
+	r.counts[relayedFrameCountName] = 0
+	for _, counted := range r.relays {
+		r.counts[relayedFrameCountName] += int(counted.relay.Stats().Replies.FrameCount)
+	}
 	for _, counted := range r.recorder.operations {
 		switch {
 		case counted.isScan:

@@ -26,11 +26,20 @@ type Host struct {
 	role    platform.Role
 	handler platform.Handler
 	conns   []*conn
+	// aliases are the results of JoinNetwork.
+	aliases []*Host
 }
 
 // NewHost starts a process that authenticates with role.
 func (n *Network) NewHost(address string, role platform.Role) *Host {
 	return &Host{Process: n.scheduler.NewProcess(), Address: address, network: n, role: role}
+}
+
+// JoinNetwork returns the same process, with the same address, on another network.
+func (h *Host) JoinNetwork(other *Network) *Host {
+	alias := &Host{Process: h.Process, Address: h.Address, network: other, role: h.role}
+	h.aliases = append(h.aliases, alias)
+	return alias
 }
 
 // Listen accepts connections for handler.
@@ -74,5 +83,8 @@ func (h *Host) Crash() {
 	}
 	for _, open := range slices.Clone(h.conns) {
 		open.Close()
+	}
+	for _, alias := range h.aliases {
+		alias.Crash()
 	}
 }
