@@ -10,7 +10,7 @@ import (
 
 // moveFlags is embedded by every command that moves shards.
 type moveFlags struct {
-	RateLimit byteCount `default:"4MiB" help:"Bytes of records to copy per second; 0 means no limit."`
+	RateLimit byteCount `placeholder:"SIZE" help:"Most bytes of records to copy per second (default: as many as the latency of clients' writes allows)."`
 	DryRun    bool      `help:"Print the plan and change nothing."`
 	changeFlags
 }

@@ -27,7 +27,8 @@ var errNoActiveGroup = errors.New("every group is draining, so none can receive 
 
 // MoveOptions are the parameters of every procedure that moves shards.
 type MoveOptions struct {
-	// BytesPerSecond limits the rate at which records are copied. Zero means no limit.
+	// BytesPerSecond limits the rate at which records are copied. With zero, a move slows down only while the
+	// members report that the stores of clients are slow.
 	BytesPerSecond int64
 	// ChunkBytes, if not zero, overrides the size of the records that one request reads.
 	ChunkBytes int
@@ -67,19 +68,24 @@ func planBalance(current *directory.Directory) ([]directory.Move, error) {
 
 // MoveShards makes destination the owner of the shards from firstShard to lastShard inclusive. It supersedes their
 // unfinished moves to other groups.
-func (c *Client) MoveShards(ctx context.Context, firstShard, lastShard int, destination directory.GroupID, options MoveOptions) (MoveResult, error) {
+func (c *Client) MoveShards(
+	ctx context.Context, firstShard, lastShard int, destination directory.GroupID, options MoveOptions,
+) (MoveResult, error) {
 	// A shard that has arrived is not moved again, or two calls with different destinations would never end.
 	lastPendingShard := lastShard
 	return c.runPlan(ctx, options, func(current *directory.Directory) (moves []directory.Move, _ error) {
 		if shardCount := current.Manifest.ShardCount; firstShard < 0 || firstShard > lastShard || lastShard >= shardCount {
-			return nil, fmt.Errorf("%w: shards are %d to %d, expected a range within 0 to %d", register.ErrInvalidArgument, firstShard, lastShard, shardCount-1)
+			return nil, fmt.Errorf("%w: shards are %d to %d, expected a range within 0 to %d",
+				register.ErrInvalidArgument, firstShard, lastShard, shardCount-1)
 		}
 		if state := current.GetGroupState(destination); state != directory.GroupActive {
 			return nil, fmt.Errorf("destination group %v is %v, expected active", destination, state)
 		}
 		for shard := lastPendingShard; shard >= firstShard; shard-- {
 			if placement := current.GetPlacement(shard); placement.Owner.Group != destination || len(placement.Targets) > 0 {
-				moves = directory.AppendMove(moves, directory.Move{FirstShard: shard, LastShard: shard, Source: placement.Owner.Group, Destination: destination})
+				moves = directory.AppendMove(moves, directory.Move{
+					FirstShard: shard, LastShard: shard, Source: placement.Owner.Group, Destination: destination,
+				})
 			} else if shard == lastPendingShard {
 				lastPendingShard--
 			}
@@ -164,8 +170,7 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 func (m *mover) waitAfterConflict(ctx context.Context, shard int, progressedAt time.Duration) error {
 	now := m.config.Runtime.Now()
 	m.sleepUntil(ctx, now+platform.AddJitter(m.config.Runtime, max((now-progressedAt)/2, minRetryDelay)))
-	groups := m.connection.Directory().GetPlacement(shard).Groups
-	return m.runConcurrently(len(groups), func(index int) error { return m.syncGroup(ctx, m.connection, groups[index]) })
+	return m.syncGroups(ctx, m.connection.Directory().GetPlacement(shard).Groups)
 }
 
 // executeStep performs the longest suffix of move that has one placement and is within the limits of a step.

@@ -52,11 +52,7 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, erro
 	if len(seeds) == 0 {
 		return nil, fmt.Errorf("%w: the seed list is empty", register.ErrInvalidArgument)
 	}
-	type attempt struct {
-		client *Client
-		err    error
-	}
-	attempts := platform.NewInbox[attempt](pool.Runtime)
+	attempts := platform.NewInbox[connectResult](pool.Runtime)
 	offset := int(pool.Runtime.Random() % uint64(len(seeds)))
 	// A seed that many clients dial at once is slow, so it gets all the time that the caller allows. Its timeout
 	// ends after the deadline, so that the error matches ctx.Err().
@@ -68,10 +64,7 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, erro
 	for startedCount := 0; len(failures) < len(seeds) && ctx.Err() == nil; {
 		for limit := min(2*startedCount+1, len(seeds)); startedCount < limit; startedCount++ {
 			address := seeds[(offset+startedCount)%len(seeds)]
-			pool.Runtime.Go(func() {
-				client, err := connectToSeed(pool, seeds, address, timeout)
-				attempts.Put(attempt{client, err})
-			})
+			pool.Runtime.Go(func() { attempts.Put(connectToSeed(pool, seeds, address, timeout)) })
 		}
 		for _, result := range attempts.Take(4 * pollInterval) {
 			if result.err == nil {
@@ -85,22 +78,6 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, erro
 	}
 	failures = append(failures[:min(len(failures), maxReportedSeeds)], ctx.Err())
 	return nil, fmt.Errorf("%w: none of %d seeds returned a directory: %w", register.ErrUnavailable, len(seeds), errors.Join(failures...))
-}
-
-func connectToSeed(pool *rpc.Pool, seeds []string, address string, timeout time.Duration) (*Client, error) {
-	reply, err := rpc.Call(rpc.Endpoint{Peer: pool.GetPeer(address), Timeout: timeout}, wire.GetManifest, wire.Empty{}, nil)
-	if err != nil {
-		return nil, err
-	}
-	manifest, err := directory.ParseManifest(reply.Payload)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", address, err)
-	}
-	client := NewClient(pool, seeds, directory.New(manifest))
-	endpoint := client.GetNodeEndpoint(address)
-	endpoint.Timeout = timeout
-	_, err = rpc.SyncDirectory(endpoint, client)
-	return client, err
 }
 
 // Directory returns the cached directory, which may be stale.

@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -18,7 +20,61 @@ const (
 	seedCheckTimeout = time.Second
 	// maxCheckedSeeds bounds the connections that Connect opens if a long list has other spellings than the directory.
 	maxCheckedSeeds = 32
+	// A host name may denote several nodes, and each dial begins with the next one. A seed with a host name gets up to
+	// maxSeedDials connections. The delay between them doubles from minSeedDialDelay, because a seed may just be slow.
+	maxSeedDials     = 5
+	minSeedDialDelay = 200 * time.Millisecond
 )
+
+type connectResult struct {
+	client *Client
+	err    error
+}
+
+// connectToSeed reads the directory from any of the nodes that address denotes.
+func connectToSeed(pool *rpc.Pool, seeds []string, address string, timeout time.Duration) (result connectResult) {
+	runtime, dialLimit := pool.Runtime, maxSeedDials
+	if _, err := netip.ParseAddrPort(address); err == nil {
+		dialLimit = 1
+	}
+	results, deadline := platform.NewInbox[connectResult](runtime), runtime.Now()+timeout
+	for dialCount, failureCount := 0, 0; ; {
+		remaining := (deadline - runtime.Now()).Round(time.Millisecond)
+		if dialCount == 0 || (dialCount < dialLimit && remaining > 0 && !pool.IsClosed()) {
+			endpoint := rpc.Endpoint{Peer: pool.GetPeer(address), Timeout: remaining}
+			if dialCount > 0 {
+				endpoint.Peer = rpc.NewPeer(runtime, pool.Network, address, nil)
+				defer endpoint.Peer.Close()
+			}
+			runtime.Go(func() { results.Put(readDirectory(pool, seeds, endpoint)) })
+			dialCount++
+		} else if failureCount == dialCount {
+			return result
+		}
+		for _, result = range results.Take(minSeedDialDelay << (dialCount - 1)) {
+			// The dialer tries every address of a host, so a refused connection means that no node listens.
+			if result.err == nil || errors.Is(result.err, platform.ErrConnectionRefused) {
+				return result
+			}
+			failureCount++
+		}
+	}
+}
+
+func readDirectory(pool *rpc.Pool, seeds []string, endpoint rpc.Endpoint) connectResult {
+	reply, err := rpc.Call(endpoint, wire.GetManifest, wire.Empty{}, nil)
+	if err != nil {
+		return connectResult{err: err}
+	}
+	manifest, err := directory.ParseManifest(reply.Payload)
+	if err != nil {
+		return connectResult{err: err}
+	}
+	client := NewClient(pool, seeds, directory.New(manifest))
+	endpoint.Target.Cluster = manifest.ClusterID
+	_, err = rpc.SyncDirectory(endpoint, client)
+	return connectResult{client, err}
+}
 
 // CheckSameCluster fails if node, which answered at address, belongs to another cluster than current.
 func CheckSameCluster(current *directory.Directory, address string, node wire.NodeStatus) error {

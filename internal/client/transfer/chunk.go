@@ -3,11 +3,9 @@
 package transfer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -24,25 +22,26 @@ type Entry struct {
 	Hash   uint64
 	// IsConfirmed reports that a quorum of every group replied with this version, so a read needs no write-back (R4).
 	IsConfirmed bool
-
-	groupIndex int
 }
 
 // Chunk holds every name from the first requested hash to LastHash, in ascending order of hash.
 type Chunk struct {
 	Entries  []Entry
 	LastHash uint64
+	// StoreLatency is the highest wire.TransferReply.StoreLatency of the members that were read.
+	StoreLatency time.Duration
 }
 
 // ReadChunk reads the start of request.Hashes from a quorum of every group of placement, which each shard in that range
 // must have. It returns cluster.ErrObsolete if the placement changes.
 func ReadChunk(
-	ctx context.Context, client *cluster.Client, placement *directory.Placement, request wire.TransferRequest, timeout time.Duration,
+	ctx context.Context, client *cluster.Client, placement *directory.Placement, request wire.TransferRequest,
+	timeout time.Duration,
 ) (Chunk, error) {
 	request.Fingerprint = placement.Fingerprint
-	lastHash := request.Hashes.Last
-	var copies []Entry
-	for groupIndex, group := range placement.Groups {
+	chunk := Chunk{LastHash: request.Hashes.Last}
+	var payloads replyPayloads
+	for _, group := range placement.Groups {
 		replies, err := cluster.Gather(ctx, client, cluster.Request[rpc.Reply[wire.TransferReply]]{
 			Group: group, Timeout: timeout, IsHedged: true, IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
 			Ask: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
@@ -53,44 +52,21 @@ func ReadChunk(
 		if err != nil {
 			return Chunk{}, err
 		}
-		for _, reply := range replies {
-			lastHash = min(lastHash, reply.Message.LastHash)
-			for record := range register.Records(reply.Payload) {
-				copies = append(copies, Entry{Record: record, Hash: register.HashName(record.Name()), groupIndex: groupIndex})
-			}
+		for _, reply := range replies[:quorum.Size] {
+			chunk.LastHash = min(chunk.LastHash, reply.Message.LastHash)
+			chunk.StoreLatency = max(chunk.StoreLatency, reply.Message.StoreLatency)
+			payloads = append(payloads, reply.Payload)
 		}
 	}
-	copies = slices.DeleteFunc(copies, func(entry Entry) bool { return entry.Hash > lastHash })
-	return Chunk{Entries: mergeCopies(copies, len(placement.Groups)), LastHash: lastHash}, nil
-}
-
-// mergeCopies reduces the members' copies of each name to one Entry.
-func mergeCopies(copies []Entry, groupCount int) []Entry {
-	slices.SortFunc(copies, func(a, b Entry) int {
-		if a.Hash != b.Hash {
-			return cmp.Compare(a.Hash, b.Hash)
-		}
-		return cmp.Or(bytes.Compare(a.Record.Name(), b.Record.Name()), b.Record.Tag().Compare(a.Record.Tag()))
-	})
-	merged, holderCounts := copies[:0], make([]int, groupCount)
-	for index := 0; index < len(copies); {
-		highest := copies[index]
-		clear(holderCounts)
-		for ; index < len(copies) && bytes.Equal(copies[index].Record.Name(), highest.Record.Name()); index++ {
-			if copies[index].Record.Tag() == highest.Record.Tag() {
-				holderCounts[copies[index].groupIndex]++
-			}
-		}
-		highest.IsConfirmed = slices.Min(holderCounts) >= quorum.Size
-		merged = append(merged, highest)
-	}
-	return merged
+	chunk.Entries = payloads.mergeEntries(register.HashRange{First: request.Hashes.First, Last: chunk.LastHash})
+	return chunk, nil
 }
 
 // StoreChunk stores records, which must fit in one frame, at a quorum of group as one chunk of a move (R11). It returns
 // cluster.ErrObsolete if the placement changes or group is no longer active. records must not be modified afterwards.
 func StoreChunk(
-	ctx context.Context, client *cluster.Client, group directory.GroupID, request wire.MoveRequest, records []byte, timeout time.Duration,
+	ctx context.Context, client *cluster.Client, group directory.GroupID, request wire.MoveRequest, records []byte,
+	timeout time.Duration,
 ) error {
 	hasPlacementChanged := newPlacementCheck(request.Hashes, request.Fingerprint)
 	_, err := cluster.Gather(ctx, client, cluster.Request[wire.Empty]{

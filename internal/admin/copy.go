@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+const (
+	// A move has maxCopyTasks chunks in flight, which gives 100 MB/s if reading and storing one takes 10 ms.
+	defaultChunkBytes = 256 << 10
+	maxCopyTasks      = 4
+	// maxStoreBytes bounds the records of one frame. It exceeds the largest record.
+	maxStoreBytes = 2 * register.MaxValueBytes
+	// spaceCheckDelay is the time after which a store without a quorum checks whether the destination is full.
+	spaceCheckDelay = 250 * time.Millisecond
+)
+
+// copier reads the shards of one run from every group of placement and stores them at destination (R11).
+type copier struct {
+	*mover
+	placement   *directory.Placement
+	destination directory.GroupID
+	request     wire.MoveRequest
+
+	recordCount, byteCount atomic.Int64
+	// failure is the first error of any task. It ends the other tasks.
+	failure atomic.Pointer[error]
+}
+
+// copyRecords copies the shards of run, which have placement, to run.Destination.
+func (m *mover) copyRecords(
+	ctx context.Context, placement *directory.Placement, run directory.Move, usesReserve bool,
+) error {
+	hashes := m.connection.Directory().GetHashRange(run.FirstShard, run.LastShard)
+	c := &copier{mover: m, placement: placement, destination: run.Destination}
+	c.request = wire.MoveRequest{Hashes: hashes, Fingerprint: placement.Fingerprint, UsesReserve: usesReserve}
+	err := c.copyConcurrently(ctx, hashes)
+	m.result.RecordCount += c.recordCount.Load()
+	m.result.ByteCount += c.byteCount.Load()
+	return err
+}
+
+// copyConcurrently copies one chunk, which completes a small run, and divides the rest of hashes among several tasks.
+func (c *copier) copyConcurrently(ctx context.Context, hashes register.HashRange) error {
+	lastHash, err := c.copyChunk(ctx, hashes)
+	if err != nil || lastHash == hashes.Last {
+		return err
+	}
+	taskCount := maxCopyTasks
+	if c.BytesPerSecond != 0 {
+		taskCount = 1
+	}
+	parts := splitHashRange(register.HashRange{First: lastHash + 1, Last: hashes.Last}, taskCount)
+	return c.runConcurrently(len(parts), func(index int) error {
+		if err := c.copyRange(ctx, parts[index]); err != nil && c.failure.CompareAndSwap(nil, &err) {
+			return err
+		}
+		return nil
+	})
+}
+
+// splitHashRange divides hashes into at most partCount parts of about equal size.
+func splitHashRange(hashes register.HashRange, partCount int) (parts []register.HashRange) {
+	width := (hashes.Last - hashes.First) / uint64(partCount)
+	for ; hashes.Last-hashes.First > width; hashes.First += width + 1 {
+		parts = append(parts, register.HashRange{First: hashes.First, Last: hashes.First + width})
+	}
+	return append(parts, hashes)
+}
+
+// copyRange copies hashes chunk by chunk, unless another task fails.
+func (c *copier) copyRange(ctx context.Context, hashes register.HashRange) error {
+	for c.failure.Load() == nil {
+		lastHash, err := c.copyChunk(ctx, hashes)
+		if err != nil || lastHash == hashes.Last {
+			return err
+		}
+		hashes.First = lastHash + 1
+	}
+	return nil
+}
+
+// copyChunk copies the start of hashes. It then waits for as long as the rate limit and the members' latency require.
+func (c *copier) copyChunk(ctx context.Context, hashes register.HashRange) (lastHash uint64, err error) {
+	runtime, read := c.config.Runtime, wire.TransferRequest{Hashes: hashes, MaxBytes: c.getChunkBytes()}
+	resumeTime := runtime.Now()
+	chunk, err := transfer.ReadChunk(ctx, c.connection, c.placement, read, c.config.Timeout)
+	if err != nil {
+		return 0, err
+	}
+	for _, records := range splitIntoFrames(chunk.Entries) {
+		if err := c.storeRecords(ctx, records); err != nil {
+			return 0, err
+		}
+		c.byteCount.Add(int64(len(records)))
+		if c.BytesPerSecond != 0 {
+			resumeTime += time.Duration(int64(len(records)) * int64(time.Second) / c.BytesPerSecond)
+		}
+	}
+	c.recordCount.Add(int64(len(chunk.Entries)))
+	c.sleepUntil(ctx, max(resumeTime, runtime.Now()+transfer.ComputePause(chunk.StoreLatency)))
+	return chunk.LastHash, nil
+}
+
+// splitIntoFrames concatenates the records of entries. It returns at least one payload, because even an empty store
+// proves that the destination had the placement and was not draining (R11, R12).
+func splitIntoFrames(entries []transfer.Entry) (payloads [][]byte) {
+	totalBytes := 0
+	for _, entry := range entries {
+		totalBytes += len(entry.Record)
+	}
+	records := make([]byte, 0, totalBytes)
+	for _, entry := range entries {
+		if len(records)+len(entry.Record) > maxStoreBytes {
+			payloads, records = append(payloads, records), records[len(records):]
+		}
+		records = append(records, entry.Record...)
+	}
+	return append(payloads, records)
+}
+
+func (c *copier) storeRecords(ctx context.Context, records []byte) error {
+	err := transfer.StoreChunk(ctx, c.connection, c.destination, c.request, records, spaceCheckDelay)
+	if errors.Is(err, wire.StatusNoSpace) {
+		if err := c.checkSpace(ctx, c.destination); err != nil {
+			return err
+		}
+	}
+	if errors.Is(err, register.ErrUnavailable) {
+		err = transfer.StoreChunk(ctx, c.connection, c.destination, c.request, records, c.config.Timeout)
+	}
+	if errors.Is(err, wire.StatusNoSpace) {
+		return newNoSpaceError(c.destination)
+	}
+	return err
+}
