@@ -49,6 +49,7 @@ func (m *machine) start() {
 	config := node.Config{Runtime: host, Network: host, Storage: c.config.storage, Address: m.address, Logger: c.newLogger(m.address)}
 	config.Storage.FileSystem, config.Storage.Directory = m.disk.mount(host), dataDirectory
 	config.Relay = m.newRelayConfig()
+	config.Host = m.address // The members of a group may share a relay here.
 	config.Seeds = m.seeds
 	if c.config.awaitsEveryPeer {
 		config.RecoveryGracePeriod = platform.NoTimeout
