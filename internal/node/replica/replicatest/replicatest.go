@@ -1,0 +1,41 @@
+// Package replicatest opens replicas on in-memory disks.
+package replicatest
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// Open opens member 0 of a cluster with one group and one shard, as a trusted founder if disk is empty. It closes the
+// replica when t ends.
+func Open(t testing.TB, disk *vfstest.MemoryDisk) *replica.Replica {
+	t.Helper()
+	var group directory.GroupManifest
+	for index := range group.Founders {
+		member := directory.Member{Address: fmt.Sprintf("node%d:7400", index)}
+		group.Founders[index] = directory.Founder{ID: directory.NodeID(index + 1), Member: member}
+	}
+	manifest, err := directory.NewManifest(1, []directory.GroupManifest{group})
+	testkit.RequireNoError(t, err)
+	opened, err := replica.Open(replica.Config{
+		Runtime: platform.System{}, Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data"},
+		Member: group.Founders[0].Member, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
+	})
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { testkit.RequireNoError(t, opened.Store.Close()) })
+	if opened.Directory() == nil {
+		testkit.RequireNoError(t, opened.UpdateMetadata(func(next *replica.Metadata) {
+			next.Manifest, next.Group = manifest, group
+			next.Incarnation, next.IsTrusted = directory.InitialTag, true
+		}))
+	}
+	return opened
+}
