@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"iter"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -20,11 +21,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-const (
-	scanPageEntryCount = 1000
-	// putWindowBytes bounds the values that one PutMany has in flight, so that it cannot fill the queue by itself.
-	putWindowBytes = 4 << 20
-)
+const scanPageEntryCount = 1000
 
 // Config configures a Client.
 type Config struct {
@@ -34,8 +31,10 @@ type Config struct {
 	TLS *tls.Config
 	// Timeout ends a call whose context has no deadline, and each step of a Scan. The default is 2 s.
 	Timeout time.Duration
-	// Zone makes reads prefer the replicas in this zone.
+	// Zone makes reads take their values from a replica in this zone, if one is among the three that they ask.
 	Zone string
+	// Logger, if set, gets a record when a replica becomes slow or recovers.
+	Logger *slog.Logger
 }
 
 // Result is the outcome of reading one name.
@@ -44,9 +43,15 @@ type Result struct {
 	Err   error
 }
 
+// Entry is a name with its value.
+type Entry struct {
+	Name  string
+	Value []byte
+	// Timestamp, unless zero, makes PutMany write the entry as PutAt does. Scan leaves it zero.
+	Timestamp time.Time
+}
+
 type (
-	// Entry is a Name with its Value.
-	Entry = coordinator.Entry
 	// Location is the Shard of a name, the Group that owns it and the addresses of its Replicas.
 	Location = coordinator.Location
 	// Stats holds the cumulative counters and latency histograms of a Client.
@@ -78,7 +83,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	connected, err := coordinator.Connect(ctx, coordinator.Config{
 		Runtime: platform.System{}, Network: transport.Dialer{TLS: config.TLS},
-		Seeds: seeds, Zone: config.Zone, Timeout: timeout,
+		Seeds: seeds, Zone: config.Zone, Timeout: timeout, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -132,55 +137,23 @@ func (c *Client) Put(ctx context.Context, name string, value []byte) error {
 	return c.write(ctx, coordinator.KindPut, name, value)
 }
 
-// PutMany writes entries concurrently and returns their errors in order. It is not a transaction. Of several entries
-// with one name, the last takes effect last.
-func (c *Client) PutMany(ctx context.Context, entries []Entry) []error {
-	if err := c.checkNameCount(len(entries)); err != nil {
-		return slices.Repeat([]error{err}, len(entries))
-	}
-	failures, deadline := make([]error, len(entries)), platform.System{}.Now()+c.timeout
-	superseding := findSupersedingEntries(entries)
-	for start, end := 0, 0; end < len(entries); start = end {
-		request := acquireRequest()
-		for valueBytes := 0; end < len(entries) && valueBytes < putWindowBytes; end++ {
-			if superseding[end] == 0 {
-				request.add(coordinator.KindPut, entries[end].Name, entries[end].Value)
-				valueBytes += len(entries[end].Value)
-			}
-		}
-		request.Deadline = deadline
-		c.run(ctx, request)
-		for index, operations := start, request.Operations; index < end; index++ {
-			if superseding[index] == 0 {
-				failures[index], operations = operations[0].Err, operations[1:]
-			}
-		}
-		request.release()
-	}
-	for index, lastIndex := range superseding {
-		failures[index] = failures[lastIndex]
-	}
-	return failures
+// PutAt sets the value of name unless name holds a later version, in which case it returns ErrSuperseded. A Put or
+// Delete has the version of its own time. Repeating a PutAt is harmless, also after ErrUnknownOutcome.
+//
+// timestamp counts in microseconds. It must be after the year 2000 and at most a minute in the future. A timestamp from
+// before the last reclamation of tombstones gives ErrExpired.
+func (c *Client) PutAt(ctx context.Context, name string, timestamp time.Time, value []byte) error {
+	request := acquireRequest()
+	defer request.release()
+	request.add(coordinator.KindPutAt, name, value).Timestamp = convertTimestamp(timestamp)
+	c.run(ctx, request)
+	return request.Operations[0].Err
 }
 
-// findSupersedingEntries maps the index of each valid entry whose name occurs again to that of the last valid
-// occurrence. The earlier entry takes effect immediately before it, so it need not be sent.
-func findSupersedingEntries(entries []Entry) map[int]int {
-	superseding := make(map[int]int)
-	lastIndexes, _ := nameIndexPool.Get().(map[string]int)
-	defer nameIndexPool.Put(lastIndexes)
-	defer clear(lastIndexes)
-	for index, entry := range slices.Backward(entries) {
-		if len(entry.Value) > MaxValueBytes {
-			continue
-		}
-		if lastIndex, isRepeated := lastIndexes[entry.Name]; isRepeated {
-			superseding[index] = lastIndex
-		} else {
-			lastIndexes[entry.Name] = index
-		}
-	}
-	return superseding
+// convertTimestamp returns Unix microseconds. It clamps the times that would overflow, all of which are invalid.
+func convertTimestamp(timestamp time.Time) uint64 {
+	const maxSeconds = 1 << 42
+	return uint64(min(max(timestamp.Unix(), 0), maxSeconds))*1e6 + uint64(timestamp.Nanosecond())/1e3
 }
 
 // Create gives name an empty value if it is absent. It never overwrites a value, and cannot report who was first.
@@ -215,7 +188,7 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error
 				return
 			}
 			for _, entry := range page.Entries {
-				if !yield(entry, nil) {
+				if !yield(Entry{Name: entry.Name, Value: entry.Value}, nil) {
 					return
 				}
 			}

@@ -39,13 +39,12 @@ func (r *request) release() {
 	requestPool.Put(r)
 }
 
-func (r *request) add(kind coordinator.Kind, name string, value []byte) {
+func (r *request) add(kind coordinator.Kind, name string, value []byte) *coordinator.Operation {
 	r.Operations = slices.Grow(r.Operations, 1)[:len(r.Operations)+1]
 	operation := &r.Operations[len(r.Operations)-1]
 	operation.Kind, operation.Name, operation.Value = kind, name, value
+	return operation
 }
-
-var nameIndexPool = sync.Pool{New: func() any { return make(map[string]int) }}
 
 // checkNameCount refuses a request for nameCount names that exceeds the limit or finds every queue full.
 func (c *Client) checkNameCount(nameCount int) error {

@@ -67,7 +67,7 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 		value, isFound := b.values[name]
 		switch operation.Found, operation.Err = isFound, injectedErrors[name]; {
 		case operation.Err != nil:
-		case isWriteKind(operation.Kind) && call.IsAbandoned():
+		case isWriteKind(operation.Kind) && call.IsAbandoned(false):
 			operation.Err = register.ErrUnavailable
 		case operation.Kind == coordinator.KindPut:
 			b.values[name] = string(operation.Value)

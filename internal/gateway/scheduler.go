@@ -180,7 +180,7 @@ func (s *scheduler) getOpenCall(isWrite bool, deadline time.Duration) *call {
 	}
 	open.scheduler, open.Deadline, open.fullDeadline = s, deadline, deadline
 	open.isWrite, open.isRetry, open.hasSuccessor = isWrite, false, false
-	open.IsAbandoned, open.ResultLimitBytes = s.isAbandoned, maxResultBytes
+	open.IsAbandoned, open.ResultLimitBytes = func(bool) bool { return s.isAbandoned() }, maxResultBytes
 	s.openCalls = append(s.openCalls, open)
 	return open
 }

@@ -24,13 +24,13 @@ func TestWriteOfDisconnectedClientIsNotApplied(t *testing.T) {
 	client := connectClient(t, startServer(t, Config{Backend: backend}))
 	client.SendBytes("SET a 1\nSCAN 0\n") // SCAN blocks the receiver, so only the kernel knows of the FIN.
 	write := backend.expectCall(t, "put a 1")
-	if write.IsAbandoned() {
+	if write.IsAbandoned(false) {
 		t.Error("IsAbandoned() = true for a connected client, expected false")
 	}
 	if err := client.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 		t.Fatalf("CloseWrite: %v", err)
 	}
-	waitUntil(t, "the write is abandoned", write.IsAbandoned)
+	waitUntil(t, "the write is abandoned", func() bool { return write.IsAbandoned(false) })
 	backend.executeCall(write)
 	client.ExpectReplies("-UNAVAILABLE ", "*2\r\n$1\r\n0\r\n*0\r\n")
 	client.ExpectEOF()

@@ -49,7 +49,6 @@ type loadBatch struct {
 func newLoadBatch() *loadBatch {
 	batch := &loadBatch{done: make(chan struct{}, 1)}
 	batch.call.Done = func() { batch.done <- struct{}{} }
-	batch.call.RestoreTag.Sequence = 1
 	return batch
 }
 

@@ -1,78 +1,82 @@
-// Package coordinator runs register operations against the members of a cluster. It has no durable state.
+// Package coordinator schedules the operations of package abd on the members of a cluster. It has no durable state.
 //
-// Submit routes each operation to a lane of its shard's group. A lane puts the pending operations of one phase into a
-// batch, sends that as one frame per member, and moves each operation to its next phase when a quorum has replied.
+// Submit hands a whole call to one event loop, which keeps a queue for each group. A flush turns the queued operations
+// of all groups into batches, and writes them with one system call per connection. Replies move the operations to
+// their next phase, and the calls that have ended are completed together.
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 )
-
-// DefaultTimeout is the value of Config.Timeout if that is zero.
-const DefaultTimeout = 2 * time.Second
 
 // Config configures a Coordinator.
 type Config struct {
 	Runtime platform.Runtime
 	Network platform.Network
 	Seeds   []string
-	// Zone makes queries prefer the members in that zone.
+	// Zone makes queries take values from a member in that zone.
 	Zone string
 	// Timeout bounds a call without a deadline.
 	Timeout time.Duration
-	// BatchInterval is the time between two batches of new operations for a group. Zero adapts it to the load.
+	// BatchInterval is the least time between two batches of new operations for a group. Zero adapts it to the load.
 	BatchInterval time.Duration
-	// ProcessorCount is the number of cores that the coordinator may use. Zero means runtime.GOMAXPROCS.
+	// MinLoopCount is the number of event loops without load. It is at least 1.
+	MinLoopCount int
+	// ProcessorCount raises MinLoopCount to one loop per 8 processors.
 	ProcessorCount int
+	// Logger, if set, gets a record when a member becomes slow or recovers.
+	Logger *slog.Logger
 }
 
 // Coordinator runs operations. It is safe for concurrent use.
 type Coordinator struct {
-	config   Config
-	client   *cluster.Client
-	writerID uint64
-	routes   atomic.Pointer[routingTable]
-	pacer    pacer
-
-	lastSequence    atomic.Uint64
+	config Config
+	client *cluster.Client
+	routes atomic.Pointer[routingTable]
+	// The first activeLoopCount of loops get new calls.
+	loops           [maxLoopCount]*loop
+	activeLoopCount atomic.Uint32
 	refusedCount    atomic.Uint64
-	activeCallCount atomic.Int64
-	refreshedAt     atomic.Int64
-	isClosed        atomic.Bool
 }
 
 // Connect reads the directory from one of config.Seeds.
 func Connect(ctx context.Context, config Config) (*Coordinator, error) {
-	if config.Timeout == 0 {
-		config.Timeout = DefaultTimeout
-	}
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.MinLoopCount = min(max(config.MinLoopCount, config.ProcessorCount/8, 1), maxLoopCount)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	pool := rpc.NewPool(config.Runtime, config.Network)
 	client, err := cluster.Connect(ctx, pool, config.Seeds)
 	if err != nil {
 		pool.Close()
 		return nil, err
 	}
-	c := &Coordinator{config: config, client: client, writerID: config.Runtime.Random() &^ 1}
-	c.routes.Store(&routingTable{})
-	c.updateRoutes(client.Directory())
+	c := &Coordinator{config: config, client: client}
+	c.routes.Store(new(routingTable).update(client.Directory()))
+	c.activeLoopCount.Store(uint32(config.MinLoopCount))
+	for index := range c.loops {
+		c.loops[index] = newLoop(c, index)
+	}
 	client.OnChange = c.updateRoutes
 	return c, nil
 }
 
+// Cluster returns the cached directory and the connections for control calls.
+func (c *Coordinator) Cluster() *cluster.Client { return c.client }
+
 // CheckCapacity refuses operationCount operations if Submit would refuse them whatever their names. It costs nothing
 // per operation, so a caller that uses it before it builds a large Call keeps overload from reducing goodput.
 func (c *Coordinator) CheckCapacity(operationCount int) error {
-	for _, current := range c.routes.Load().routed {
-		if !current.wasFull.Load() {
+	for _, current := range c.loops[:c.activeLoopCount.Load()] {
+		if !current.isFull.Load() {
 			return nil
 		}
 	}
@@ -82,102 +86,50 @@ func (c *Coordinator) CheckCapacity(operationCount int) error {
 
 // Submit starts the operations of call. It never waits for the network.
 func (c *Coordinator) Submit(call *Call) {
-	call.startedAt = c.config.Runtime.Now()
-	deadline := call.Deadline
-	if deadline == 0 {
-		deadline = call.startedAt + c.config.Timeout
-	}
-	call.expiresAt.Store(int64(deadline))
-	call.resultBytes.Store(0)
-	routes := c.routes.Load()
-	var accepted operationList
-	for index := range call.Operations {
-		operation := &call.Operations[index]
-		if operation.prepare(call); operation.Err == nil {
-			operation.route = routes.getRoute(operation.hash)
-			accepted.push(operation)
-		}
-	}
-	if accepted.length == 0 {
+	if !c.startCall(call) {
 		call.Done()
-		return
-	}
-	c.activeCallCount.Add(1)
-	call.remainingCount.Store(int64(accepted.length))
-	c.dispatch(accepted, call.startedAt, (*lane).submit)
-}
-
-// prepare validates the operation and resets its results.
-func (o *Operation) prepare(call *Call) {
-	o.progress = progress{call: call, hash: register.HashNameString(o.Name)}
-	o.Found, o.Location, o.Err = false, nil, register.ValidateNameLength(len(o.Name))
-	switch {
-	case o.Kind == KindGet:
-		o.Value = o.Value[:0]
-	case !o.Kind.hasInputValue():
-		o.Value = nil
-	case o.Err == nil:
-		o.Err, o.isBulk = register.ValidateValueLength(len(o.Value)), len(o.Value) > wire.MaxInlineValueBytes
 	}
 }
 
-// laneLists is scratch space with one list per lane index.
-type laneLists struct {
-	lists []operationList
-	lanes []*lane
-}
-
-var laneListsPool = sync.Pool{New: func() any { return new(laneLists) }}
-
-// dispatch hands operations to their lanes, as one list per lane. The caller holds no lane's mutex.
-func (c *Coordinator) dispatch(operations operationList, now time.Duration, deliver func(*lane, operationList, time.Duration)) {
-	if operations.length == 1 {
-		deliver(operations.head.getLane(), operations, now)
-		return
-	}
-	scratch, _ := laneListsPool.Get().(*laneLists)
-	for operation := range operations.drain {
-		destination := operation.getLane()
-		if missing := destination.index + 1 - len(scratch.lists); missing > 0 {
-			scratch.lists = append(scratch.lists, make([]operationList, missing)...)
+// startCall returns false, with the error of each operation set, if no operation could start.
+func (c *Coordinator) startCall(call *Call) bool {
+	wallClock := c.config.Runtime.WallClock() / uint64(time.Microsecond)
+	call.submitTime, call.loop, call.Trace = c.config.Runtime.Now(), nil, Trace{}
+	call.isCanceled.Store(false)
+	validCount := 0
+	for index := range call.Operations {
+		if call.Operations[index].Start(wallClock) == abd.ActionSend {
+			validCount++
 		}
-		if scratch.lists[destination.index].head == nil {
-			scratch.lanes = append(scratch.lanes, destination)
+	}
+	if validCount == 0 {
+		return false
+	}
+	call.loop = c.loops[uint32(call.Operations[0].Hash())%c.activeLoopCount.Load()]
+	err := call.loop.submit(call)
+	if err == nil {
+		return true
+	}
+	for index := range call.Operations {
+		if operation := &call.Operations[index]; operation.Err == nil {
+			operation.Fail(err)
 		}
-		scratch.lists[destination.index].push(operation)
 	}
-	for _, destination := range scratch.lanes {
-		deliver(destination, scratch.lists[destination.index], now)
-		scratch.lists[destination.index] = operationList{}
-	}
-	scratch.lanes = scratch.lanes[:0]
-	laneListsPool.Put(scratch)
+	return false
 }
 
-// Cancel ends the remaining operations of call within milliseconds, as if its deadline had passed. The caller must not
-// submit call again before Cancel returns.
+// Cancel ends the remaining operations of call at once, as if its deadline had passed. The caller must not submit call
+// again before Cancel returns.
 func (c *Coordinator) Cancel(call *Call) {
-	call.expiresAt.Store(0)
-	for _, current := range c.routes.Load().lanes {
-		current.requestSweep()
+	if owner := call.loop; owner != nil && !call.isCanceled.Swap(true) {
+		owner.post(func() { owner.cancelCall(call) })
 	}
 }
 
 // Close fails the current and all later operations with register.ErrClosed.
 func (c *Coordinator) Close() {
-	c.isClosed.Store(true)
 	c.client.Pool.Close()
-	for _, current := range c.routes.Load().lanes {
+	for _, current := range c.loops {
 		current.close()
-	}
-}
-
-// reserveSequences returns the first of count sequence numbers that exceed all earlier ones and wallClock (R2).
-func (c *Coordinator) reserveSequences(wallClock uint64, count int) uint64 {
-	for {
-		last := c.lastSequence.Load()
-		if base := max(last, wallClock); c.lastSequence.CompareAndSwap(last, base+uint64(count)) {
-			return base + 1
-		}
 	}
 }

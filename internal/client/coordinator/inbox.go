@@ -1,54 +1,128 @@
 package coordinator
 
 import (
-	"sync/atomic"
+	"encoding/binary"
+	"sync"
 	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// maxInboxListLength is the longest list of new operations that does not pay for locking its lane.
-const maxInboxListLength = 64
+// input is what other goroutines have given a loop since its last turn.
+type input struct {
+	calls          []*Call
+	operationCount int
+	events         []func()
+}
 
-// inbox is a lock-free stack of new operations. It keeps thousands of callers from queuing on a lane's mutex.
-//
-// Invariant: unless top is nil, a goroutine is about to lock the lane, or the lane's timer is set for a flush.
+// inbox holds the calls and events for a loop.
 type inbox struct {
-	top atomic.Pointer[Operation]
+	mutex sync.Mutex
+	input
+	// isFlushScheduled reports that the loop has a timer for its next flush, so a new call need not wake it.
+	isFlushScheduled    bool
+	isStarted, isClosed bool
 }
 
-// flushPending is the bottom of an inbox whose lane has set its timer for a flush.
-var flushPending Operation
+// replyInbox holds the reply frames for a loop, each behind its length in 4 bytes.
+type replyInbox struct {
+	mutex  sync.Mutex
+	frames []byte
+}
 
-// submit hands new operations to the lane.
-func (l *lane) submit(operations operationList, now time.Duration) {
-	for {
-		previous := l.inbox.top.Load()
-		if operations.tail.next = previous; !l.inbox.top.CompareAndSwap(previous, operations.head) {
-			continue
-		}
-		if previous == nil || operations.length > maxInboxListLength {
-			l.lockAt(now)
-			l.unlock()
-		}
-		return
+// submit hands call to the loop, or returns the reason for which all its operations must fail.
+func (l *loop) submit(call *Call) error {
+	in := &l.inbox
+	in.mutex.Lock()
+	switch {
+	case in.isClosed:
+		in.mutex.Unlock()
+		return register.ErrClosed
+	case in.operationCount >= maxInboxOperationCount:
+		in.mutex.Unlock()
+		l.coordinator.refusedCount.Add(uint64(len(call.Operations)))
+		return errQueueFull
+	}
+	previousCount, wasStarted, isOnlyCall := in.operationCount, in.isStarted, l.callCount.Add(1) == 1
+	in.calls, in.isStarted = append(in.calls, call), true
+	in.operationCount += len(call.Operations)
+	needsWakeup := (previousCount == 0 && !in.isFlushScheduled) ||
+		(previousCount < fullQueueLength && in.operationCount >= fullQueueLength)
+	in.mutex.Unlock()
+
+	switch {
+	case !wasStarted:
+		l.config.Runtime.Go(l.run)
+	case isOnlyCall:
+		l.tryTurn(false)
+	case needsWakeup:
+		l.signal.Notify()
+	}
+	return nil
+}
+
+// post runs event in the loop's next turn, after it has admitted the calls that were submitted earlier.
+func (l *loop) post(event func()) {
+	l.inbox.mutex.Lock()
+	l.inbox.events = append(l.inbox.events, event)
+	l.inbox.mutex.Unlock()
+	l.signal.Notify()
+}
+
+// postReply copies a query or store reply for the loop's next turn.
+func (l *loop) postReply(frame []byte) {
+	in := &l.replyInbox
+	in.mutex.Lock()
+	wasEmpty := len(in.frames) == 0
+	in.frames = append(binary.LittleEndian.AppendUint32(in.frames, uint32(len(frame))), frame...)
+	in.mutex.Unlock()
+	switch {
+	case !wasEmpty:
+	case l.callCount.Load() <= 1:
+		l.tryTurn(true)
+	default:
+		l.signal.Notify()
 	}
 }
 
-// drainInbox admits the submitted operations. The caller holds the lane's mutex.
-func (l *lane) drainInbox() {
-	if l.inbox.top.Load() == nil {
-		return
+// processInput admits the new calls, applies the replies and runs the events. The loop and each inbox swap two buffers.
+func (l *loop) processInput() {
+	l.inbox.mutex.Lock()
+	taken := l.inbox.input
+	l.inbox.input = l.spareInput
+	l.inbox.mutex.Unlock()
+	l.replyInbox.mutex.Lock()
+	frames := l.replyInbox.frames
+	l.replyInbox.frames = l.spareFrames
+	l.replyInbox.mutex.Unlock()
+
+	l.now, l.wallClock = l.config.Runtime.Now(), l.config.Runtime.WallClock()/uint64(time.Microsecond)
+	if routes := l.coordinator.routes.Load(); routes != l.routes {
+		l.setRoutes(routes)
 	}
-	isFull := l.isFull()
-	for next := l.inbox.top.Swap(nil); next != nil && next != &flushPending; {
-		operation := next
-		next = operation.next
-		l.admit(operation, isFull)
+	for remaining := frames; len(remaining) > 0; {
+		end := 4 + binary.LittleEndian.Uint32(remaining)
+		l.handleReply(remaining[4:end])
+		remaining = remaining[end:]
 	}
+	l.replyAddress = ""
+	for _, call := range taken.calls {
+		l.admitCall(call)
+	}
+	for _, event := range taken.events {
+		event()
+	}
+	clear(taken.calls)
+	clear(taken.events)
+	l.spareInput, l.spareFrames = input{calls: taken.calls[:0], events: taken.events[:0]}, frames[:0]
 }
 
-// deferSubmissions lets callers skip the mutex until the flush that the queued queries are waiting for.
-func (l *lane) deferSubmissions() {
-	if l.flushAt != never && l.queues[phaseQuery].length > 0 {
-		l.inbox.top.CompareAndSwap(nil, &flushPending)
+// publishFlushSchedule tells submit whether the loop will flush without a wakeup.
+func (l *loop) publishFlushSchedule(isScheduled bool) {
+	l.inbox.mutex.Lock()
+	defer l.inbox.mutex.Unlock()
+	if l.inbox.isFlushScheduled && !isScheduled && len(l.inbox.calls) > 0 {
+		l.signal.Notify()
 	}
+	l.inbox.isFlushScheduled = isScheduled
 }

@@ -1,151 +1,136 @@
 package coordinator
 
 import (
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// reading is what the counted replies to one query say about one name.
-type reading struct {
-	quorum.Selection
-	// answer has the selected tag, and the value if any such answer does. It is nil without a quorum of equal placements.
-	answer wire.Answer
+// durationSmoothingFactor is the number of recent batches that dominate the average duration of a phase.
+const durationSmoothingFactor = 16
 
-	// The other fields hold for the whole batch.
-	batch *batch
-	// isExhaustive reports that every member was asked and no further reply is expected.
-	isExhaustive bool
-	hasSpace     bool // A quorum is below its limits.
-	hasSameView  bool // A quorum reports the members that the coordinator has cached (R13).
-	nextSequence uint64
-	checkedCall  *Call // The last call whose IsAbandoned returned false.
-}
+var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline passed or its caller may have given up",
+	register.ErrUnavailable)
 
-func (b *batch) addReply(memberIndex int, header *wire.ReplyHeader, body []byte) error {
-	validate := wire.ValidateAnswers
-	if b.phase == phaseStore {
-		validate = wire.ValidateStoreReply
+// handleReply applies a frame whose header rpc.Peer has validated.
+func (l *loop) handleReply(frame []byte) {
+	header := &l.replyHeader
+	body, err := header.Parse(frame)
+	id := decodeRequestID(header.ID)
+	if err != nil || id.queueIndex >= len(l.queues) || l.queues[id.queueIndex] == nil || id.memberIndex >= quorum.MemberCount {
+		return
 	}
-	if err := validate(body, len(b.entries)); err != nil {
-		return err
+	q := l.queues[id.queueIndex]
+	member := &q.links[id.memberIndex]
+	if id.isRelayed && !member.recordRelayedReply(header.Status) {
+		return
 	}
-	b.replies[memberIndex] = append(b.replies[memberIndex][:0], body...)
-	if header.Flags&wire.FlagNearLimit != 0 {
-		b.nearLimit |= quorum.SetOf(memberIndex)
+	member.recordReply(header, id.sequence)
+	b := q.findBatch(id.sequence)
+	if b == nil {
+		return
 	}
-	b.collector.Add(memberIndex, header.Stamp)
-	return nil
-}
-
-// decideBatch advances the operations of b, which has replies from a quorum. An operation that those do not decide
-// waits for further replies or, if isFinal, repeats its phase.
-func (l *lane) decideBatch(b *batch, isFinal bool) {
-	if b.phase == phaseStore {
-		l.decideStores(b, isFinal)
-	} else {
-		l.decideQueries(b, isFinal)
-	}
-}
-
-func (l *lane) decideStores(b *batch, isFinal bool) {
-	var mismatched quorum.Set
-	for memberIndex := range b.collector.Counted().All() {
-		if len(b.replies[memberIndex]) > 0 {
-			mismatched |= quorum.SetOf(memberIndex)
-			l.links[memberIndex].startSync()
+	b.outstanding &^= quorum.SetOf(id.memberIndex)
+	if header.Status == wire.StatusOK {
+		if err := b.round.AddReply(id.memberIndex, header, body); err != nil {
+			member.recordFailure(err)
 		}
 	}
-	for index := range b.entries {
-		acknowledged, operations := b.collector.Counted(), &b.entries[index].operations
-		for memberIndex := range mismatched.All() {
-			if b.replies[memberIndex][index] != 0 {
-				acknowledged &^= quorum.SetOf(memberIndex)
-			}
+	if !b.round.Counted().IsQuorum() {
+		q.hedgeIfShort(b)
+		return
+	}
+	q.recordDuration(b)
+	l.replyAddress = q.group.Members[id.memberIndex].Address
+	q.decideBatch(b, b.phase == abd.PhaseQuery || b.outstanding == 0 || b.outstanding&q.getResponsiveMembers() == 0)
+	q.releaseFinishedBatches(b.phase)
+}
+
+// recordDuration updates the average duration of the phase when b first has a quorum.
+func (q *groupQueue) recordDuration(b *batch) {
+	duration := min(q.loop.now-b.sendTime, maxRetryDelay)
+	switch {
+	case b.hasQuorum:
+	case b.phase == abd.PhaseStore:
+		q.storeDuration += (duration - q.storeDuration) / durationSmoothingFactor
+	case b.phase == abd.PhaseQuery:
+		q.queryDuration += (duration - q.queryDuration) / durationSmoothingFactor
+		if !q.isBulk {
+			q.loop.recordQueryDuration(b.sendTime)
 		}
-		if !acknowledged.IsQuorum() && !isFinal {
+	}
+	b.hasQuorum = true
+}
+
+// decideBatch advances the tasks of b, which has replies from a quorum. A task that those do not decide waits for
+// further replies or, if isFinal, repeats its phase.
+func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
+	undecided := b.tasks[:0]
+	for _, t := range b.tasks {
+		if t.hasEnded() {
 			continue
 		}
-		b.operationCount -= operations.length
-		for operation := range operations.drain {
-			if acknowledged.IsQuorum() {
-				l.advanceStore(operation)
-			} else {
-				l.park(operation)
-			}
+		var action abd.Action
+		if b.phase == abd.PhaseStore {
+			action = t.operation.HandleStoreResult(b.round.IsAcknowledged(int(t.entryIndex)), isFinal)
+		} else {
+			action = q.decideQuery(b, t, isFinal)
+		}
+		if action == abd.ActionNone {
+			undecided = append(undecided, t)
+		} else {
+			q.loop.executeAction(t, action)
+		}
+	}
+	clear(b.tasks[len(undecided):])
+	b.tasks = undecided
+	for memberIndex := range b.round.Counted().All() {
+		if b.round.Mismatched().Contains(memberIndex) {
+			q.links[memberIndex].startSync()
+		}
+		if b.phase == abd.PhaseQuery {
+			q.health[memberIndex].RecordAnswers(q.loop.now, b.entryCount, b.round.CountStaleAnswers(memberIndex))
 		}
 	}
 }
 
-func (l *lane) decideQueries(b *batch, isFinal bool) {
-	counted := b.collector.Counted()
-	current := reading{
-		batch: b, isExhaustive: isFinal && b.phase == phaseWideQuery,
-		hasSpace: (counted &^ b.nearLimit).IsQuorum(), hasSameView: b.collector.GetMembersWithView(l.group.View).IsQuorum(),
+// decideQuery passes the answers of b to the operation of t.
+func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
+	l, operation := q.loop, t.operation
+	var result abd.QueryResult
+	b.round.Select(int(t.entryIndex), &result)
+	if !t.reserveResult(result.ValueLength()) {
+		return operation.Fail(ErrResultLimit)
 	}
-	cursor := answerCursor{members: counted, bodies: b.replies}
-	remainingCount := 0
-	for index := range b.entries {
-		current.Selection, current.answer = cursor.selectNext()
-		operations := &b.entries[index].operations
-		for operation := range operations.drain {
-			switch {
-			case current.answer != nil && l.advanceQuery(operation, &current):
-			case !isFinal:
-				operations.push(operation)
-				remainingCount++
-			case b.phase == phaseQuery:
-				operation.phase = phaseWideQuery
-				l.forward(operation)
-			default:
-				l.park(operation)
-			}
-		}
+	if operation.Kind == KindLookup && operation.GroupIndex() == 0 {
+		shard := l.routes.directory.GetShard(operation.Hash())
+		operation.Location = &Location{Shard: shard, Group: b.group.ID.String(), Replicas: b.group.Addresses()}
 	}
-	b.operationCount = remainingCount
-	for memberIndex := range counted.All() {
-		if cursor.mismatched.Contains(memberIndex) {
-			l.links[memberIndex].startSync()
-		}
-		if b.phase == phaseQuery {
-			l.links[memberIndex].countAnswers(len(b.entries), cursor.staleCounts[memberIndex])
-		}
+	t.valueLength, t.call.queryEndTime = int32(result.ValueLength()), l.now
+	action := operation.HandleQueryResult(&result, isFinal)
+	switch {
+	case action == abd.ActionAdmitWrite && t.isTooLate():
+		return operation.Fail(errAbandoned)
+	case action == abd.ActionAdmitWrite:
+		t.valueLength = int32(len(operation.Value))
+		return operation.StartWrite(&l.writer, &b.round)
+	case operation.IsWriteBack():
+		l.stats.WriteBackCount++
+	case action == abd.ActionReturn && operation.Kind.IsRead() && b.phase == abd.PhaseQuery &&
+		operation.GroupIndex() == 0 && !q.isBulk:
+		l.stats.OneRoundReadCount++
 	}
+	return action
 }
 
-// answerCursor reads the query replies of several members in step.
-type answerCursor struct {
-	members     quorum.Set
-	bodies      [quorum.MemberCount][]byte
-	mismatched  quorum.Set
-	staleCounts [quorum.MemberCount]int
-}
-
-// selectNext applies R9 and R4 to the next answer of each member. The result is nil without a quorum of equal placements.
-func (c *answerCursor) selectNext() (selection quorum.Selection, selected wire.Answer) {
-	var answers [quorum.MemberCount]wire.Answer
-	var matching quorum.Set
-	tags := make([]register.Tag, 0, quorum.MemberCount)
-	for memberIndex := range c.members.All() {
-		answers[memberIndex], c.bodies[memberIndex] = wire.CutAnswer(c.bodies[memberIndex])
-		if !answers[memberIndex].Has(wire.AnswerMismatch) {
-			matching |= quorum.SetOf(memberIndex)
-			tags = append(tags, answers[memberIndex].Tag())
-		}
+// isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24).
+func (t *task) isTooLate() bool {
+	if t.call.loop.now >= t.call.deadline {
+		return true
 	}
-	if c.mismatched |= c.members &^ matching; !matching.IsQuorum() {
-		return selection, nil
-	}
-	selection = quorum.Select(tags)
-	for memberIndex := range matching.All() {
-		switch answer := answers[memberIndex]; {
-		case answer.Tag() == selection.Tag:
-			if selected == nil || answer.Has(wire.AnswerHasValue) || !selected.Has(wire.AnswerHasValue|wire.AnswerTooLarge) {
-				selected = answer
-			}
-		case answer.Tag().Less(selection.Tag):
-			c.staleCounts[memberIndex]++
-		}
-	}
-	return selection, selected
+	isAbandoned, kind := t.call.call.IsAbandoned, t.operation.Kind
+	return isAbandoned != nil && (kind == KindPut || kind == KindDelete) && isAbandoned(t.operation.HasLaterWrite())
 }

@@ -1,96 +1,127 @@
 package coordinator
 
 import (
-	"cmp"
-	"maps"
-	"runtime"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
-const (
-	// processorsPerLane is the number of cores whose callers can share one lane's mutex without much contention.
-	processorsPerLane = 4
-	maxLanesPerGroup  = 8
-)
-
-// routingTable is an immutable mapping from shards to lanes.
+// routingTable is an immutable mapping from shards to groups.
 type routingTable struct {
 	directory *directory.Directory
 	byShard   []*route
-	groups    map[directory.GroupID]*groupLanes
-	lanes     []*lane
-	// routed holds the lanes, other than bulk lanes, of the groups that own a shard.
-	routed []*lane
+	// groups holds every group that a placement has named. A group keeps its index in later tables.
+	groups []*groupDescription
+	// A loop refuses new operations for a group at groupLimitBytes, and therefore all of them at totalLimitBytes.
+	groupLimitBytes, totalLimitBytes int
 }
 
-// route is one placement with the lanes of its groups. Shards with equal placements share a route.
+// route is one placement. Shards with equal placements share it.
 type route struct {
-	fingerprint uint64
-	groups      []*groupLanes
+	placement *directory.Placement
+	// groupIndexes holds the index in routingTable.groups of each group of the placement.
+	groupIndexes []int
 }
 
-// groupLanes are the lanes of one group. Large values have their own lane, and so their own connections.
-type groupLanes struct {
-	lanes []*lane
-	bulk  *lane
+// groupDescription is a group with the hashes of the stamps that its members send while they have the same view.
+type groupDescription struct {
+	directory.Group
+	stampHashes [quorum.MemberCount]uint64
+	// firstMemberIndex starts the preferred quorum. It depends only on the group, so all coordinators agree on it.
+	firstMemberIndex int
 }
 
-func (t *routingTable) getRoute(hash uint64) *route { return t.byShard[t.directory.GetShard(hash)] }
+func (t *routingTable) getRoute(operation *Operation) *route {
+	return t.byShard[t.directory.GetShard(operation.Hash())]
+}
 
-// getLane returns the lane for the operation's next request.
-func (o *Operation) getLane() *lane {
-	group := o.route.groups[o.groupIndex]
-	if o.isBulk {
-		return group.bulk
+// update returns the table for current, which is no older than t.directory.
+func (t *routingTable) update(current *directory.Directory) *routingTable {
+	next := &routingTable{directory: current, byShard: make([]*route, current.Manifest.ShardCount)}
+	groupIndexes := make(map[directory.GroupID]int)
+	getGroupIndex := func(group directory.GroupID) int {
+		if _, exists := groupIndexes[group]; !exists {
+			groupIndexes[group] = len(next.groups)
+			next.groups = append(next.groups, describeGroup(current.GetGroup(group)))
+		}
+		return groupIndexes[group]
 	}
-	return group.lanes[(o.hash&0xffff)*uint64(len(group.lanes))>>16]
+	for _, group := range t.groups {
+		getGroupIndex(group.ID)
+	}
+	byFingerprint, owners := make(map[uint64]*route), make(map[directory.GroupID]bool)
+	for shard := range next.byShard {
+		placement := current.GetPlacement(shard)
+		shared := byFingerprint[placement.Fingerprint]
+		if shared == nil {
+			shared = &route{placement: placement}
+			for _, group := range placement.Groups {
+				shared.groupIndexes = append(shared.groupIndexes, getGroupIndex(group))
+			}
+			byFingerprint[placement.Fingerprint], owners[placement.Owner.Group] = shared, true
+		}
+		next.byShard[shard] = shared
+	}
+	next.groupLimitBytes = min(max(maxQueuedBytes/len(owners), minGroupQueuedBytes), maxGroupQueuedBytes)
+	next.totalLimitBytes = len(owners) * next.groupLimitBytes
+	return next
+}
+
+func describeGroup(group directory.Group) *groupDescription {
+	description := &groupDescription{Group: group, firstMemberIndex: int(group.ID % quorum.MemberCount)}
+	for memberIndex := range description.stampHashes {
+		description.stampHashes[memberIndex] = group.View.GetStamp(memberIndex).Hash()
+	}
+	return description
 }
 
 // updateRoutes publishes the routing table for current. Calls do not overlap.
 func (c *Coordinator) updateRoutes(current *directory.Directory) {
-	previous := c.routes.Load()
-	table := &routingTable{
-		directory: current,
-		byShard:   make([]*route, current.Manifest.ShardCount),
-		groups:    make(map[directory.GroupID]*groupLanes),
-		lanes:     slices.Clip(previous.lanes),
-	}
-	maps.Copy(table.groups, previous.groups)
-	groupCount := max(len(current.ListGroups(directory.GroupActive)), 1)
-	laneCount := min(max(cmp.Or(c.config.ProcessorCount, runtime.GOMAXPROCS(0))/processorsPerLane/groupCount, 1), maxLanesPerGroup)
-	byFingerprint, isRouted := make(map[uint64]*route), make(map[directory.GroupID]bool)
-	for shard := range table.byShard {
-		placement := current.GetPlacement(shard)
-		shared := byFingerprint[placement.Fingerprint]
-		if shared == nil {
-			shared = &route{fingerprint: placement.Fingerprint}
-			for _, group := range placement.Groups {
-				shared.groups = append(shared.groups, c.getGroupLanes(table, group, laneCount))
-			}
-			byFingerprint[placement.Fingerprint] = shared
-			if !isRouted[placement.Owner.Group] {
-				isRouted[placement.Owner.Group], table.routed = true, append(table.routed, shared.groups[0].lanes...)
-			}
-		}
-		table.byShard[shard] = shared
-	}
-	c.routes.Store(table)
-	for _, existing := range previous.lanes {
-		existing.setGroup(current.GetGroup(existing.groupID))
-		existing.requestSweep()
+	c.routes.Store(c.routes.Load().update(current))
+	for _, notified := range c.loops {
+		notified.signal.Notify()
 	}
 }
 
-// getGroupLanes returns the lanes of group, which it adds to table if necessary.
-func (c *Coordinator) getGroupLanes(table *routingTable, group directory.GroupID, laneCount int) *groupLanes {
-	if table.groups[group] == nil {
-		first := len(table.lanes)
-		for offset := range laneCount + 1 {
-			table.lanes = append(table.lanes, newLane(c, table.directory, group, first+offset, offset == 0))
-		}
-		table.groups[group] = &groupLanes{bulk: table.lanes[first], lanes: slices.Clone(table.lanes[first+1:])}
+// setRoutes makes the loop use routes, and repeats the phase of each operation whose placement has changed (R9).
+//
+// Invariant: every operation of the loop has the placement that loop.routes has for its name.
+func (l *loop) setRoutes(routes *routingTable) {
+	l.routes = routes
+	var tasks []*task
+	var actions []abd.Action
+	for _, queue := range l.openQueues {
+		queue.setGroup(routes.groups[queue.index/queuesPerGroup])
+		queue.removeTasks(func(t *task) bool {
+			if t.hasEnded() {
+				return true
+			}
+			action := t.operation.SetPlacement(routes.getRoute(t.operation).placement)
+			if action != abd.ActionNone {
+				tasks, actions = append(tasks, t), append(actions, action)
+			}
+			return action != abd.ActionNone
+		})
 	}
-	return table.groups[group]
+	for index, rerouted := range tasks {
+		l.executeAction(rerouted, actions[index])
+	}
+}
+
+// getQueue returns the queue for the operation's next request.
+func (l *loop) getQueue(operation *Operation) *groupQueue {
+	index := queuesPerGroup * l.routes.getRoute(operation).groupIndexes[operation.GroupIndex()]
+	if operation.IsBulk() {
+		index++
+	}
+	if index >= len(l.queues) {
+		l.queues = slices.Grow(l.queues, index+1-len(l.queues))[:index+1]
+	}
+	if l.queues[index] == nil {
+		l.queues[index] = newGroupQueue(l, index, operation.IsBulk())
+		l.openQueues = append(l.openQueues, l.queues[index])
+	}
+	return l.queues[index]
 }

@@ -1,8 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
+	"errors"
 	"math/bits"
+	"slices"
 	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const (
@@ -41,7 +47,7 @@ type Stats struct {
 	ReadCount uint64
 	// OneRoundReadCount counts those that finished in one round trip.
 	OneRoundReadCount uint64
-	// WriteCount counts successful Puts, Deletes and Creates.
+	// WriteCount counts successful Puts, Deletes, Creates and PutAts, superseded ones included.
 	WriteCount uint64
 	// WriteBackCount counts the reads that had to store their result.
 	WriteBackCount uint64
@@ -57,6 +63,49 @@ type Stats struct {
 	QueueDropCount uint64
 
 	ReadLatency, WriteLatency LatencyHistogram
+
+	// Groups describes each group that an operation has needed, in ascending order of ID.
+	Groups []GroupStats
+}
+
+// GroupStats holds the latencies of the operations that ended at one group, and the state of its members.
+type GroupStats struct {
+	Group                     string
+	ReadLatency, WriteLatency LatencyHistogram
+	Members                   [quorum.MemberCount]MemberStats
+}
+
+// MemberStats describes one member as a client sees it.
+type MemberStats struct {
+	Address string
+	// RoundTrip is the average time to answer a query over about the last second of use, or 0 before the first reply.
+	RoundTrip time.Duration
+	// HedgeCount counts the requests that the member did not answer in time.
+	HedgeCount uint64
+	// ErrorCount counts connection failures, dropped frames and refusals.
+	ErrorCount uint64
+	// IsSlow reports that the member fails or is silent, or that its round trip is far above the fastest member's.
+	IsSlow bool
+}
+
+func (s *Stats) addGroup(added *GroupStats) {
+	index, exists := slices.BinarySearchFunc(s.Groups, added.Group, func(group GroupStats, id string) int {
+		return cmp.Compare(group.Group, id)
+	})
+	if !exists {
+		s.Groups = slices.Insert(s.Groups, index, *added)
+		return
+	}
+	group := &s.Groups[index]
+	group.ReadLatency.add(&added.ReadLatency)
+	group.WriteLatency.add(&added.WriteLatency)
+	for memberIndex, addedMember := range added.Members {
+		member := &group.Members[memberIndex]
+		member.HedgeCount += addedMember.HedgeCount
+		member.ErrorCount += addedMember.ErrorCount
+		member.RoundTrip = max(member.RoundTrip, addedMember.RoundTrip)
+		member.IsSlow = member.IsSlow || addedMember.IsSlow
+	}
 }
 
 // Add adds the counters of other to s.
@@ -74,16 +123,50 @@ func (s *Stats) Add(other *Stats) {
 	s.QueueDropCount += other.QueueDropCount
 	s.ReadLatency.add(&other.ReadLatency)
 	s.WriteLatency.add(&other.WriteLatency)
+	for index := range other.Groups {
+		s.addGroup(&other.Groups[index])
+	}
 }
 
 // Stats returns the counters since Connect.
 func (c *Coordinator) Stats() (total Stats) {
 	total.OverloadCount = c.refusedCount.Load()
 	total.ErrorCount = total.OverloadCount
-	for _, current := range c.routes.Load().lanes {
-		current.mutex.Lock()
-		total.Add(&current.stats)
-		current.mutex.Unlock()
+	for _, current := range c.loops {
+		current.addStats(&total)
 	}
 	return total
+}
+
+func (l *loop) addStats(total *Stats) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	total.Add(&l.stats)
+	for _, queue := range l.openQueues {
+		group := GroupStats{Group: queue.group.ID.String(), ReadLatency: queue.readLatency, WriteLatency: queue.writeLatency}
+		for memberIndex := range queue.links {
+			member, stats := &queue.links[memberIndex], &group.Members[memberIndex]
+			*stats = MemberStats{Address: member.getAddress(), HedgeCount: member.hedgeCount, ErrorCount: member.errorCount}
+			if l.index == 0 && !queue.isBulk { // The other loops are not always active.
+				stats.RoundTrip, stats.IsSlow = member.roundTrip.average, member.isSlow
+			}
+		}
+		total.ReadLatency.add(&group.ReadLatency)
+		total.WriteLatency.add(&group.WriteLatency)
+		total.addGroup(&group)
+	}
+}
+
+// countResult counts the operation of t, which has ended.
+func (l *loop) countResult(t *task) {
+	switch err, latency := t.operation.Err, l.now-t.call.submitTime; {
+	case err == nil && t.operation.Kind.IsRead():
+		l.stats.ReadCount++
+		t.queue.readLatency.record(latency)
+	case err == nil || errors.Is(err, register.ErrSuperseded):
+		l.stats.WriteCount++
+		t.queue.writeLatency.record(latency)
+	case !errors.Is(err, ErrResultLimit):
+		l.stats.ErrorCount++
+	}
 }

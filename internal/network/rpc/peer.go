@@ -30,8 +30,8 @@ var ErrTimeout = errors.New("no reply")
 
 // Listener receives the replies to the frames of Peer.Send. Its methods are called with no lock of the Peer held.
 type Listener interface {
-	// HandleReply processes a query or store reply. body is valid only during the call. An error closes the connection.
-	HandleReply(header wire.ReplyHeader, body []byte) error
+	// HandleReply processes a query or store reply. frame has a valid header, and is valid only during the call.
+	HandleReply(frame []byte)
 	// HandleDisconnect reports that requests sent so far may never be answered.
 	HandleDisconnect()
 }
@@ -144,7 +144,8 @@ func (p *Peer) disconnect(cause error) {
 
 // HandleFrame implements platform.Handler.
 func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
-	header, body, err := wire.ParseReply(frame)
+	var header wire.ReplyHeader
+	body, err := header.Parse(frame)
 	if err != nil {
 		return err
 	}
@@ -160,10 +161,10 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 		pending.signal.Notify()
 	}
 	p.mutex.Unlock()
-	if isControl || p.listener == nil {
-		return nil
+	if !isControl && p.listener != nil {
+		p.listener.HandleReply(frame)
 	}
-	return p.listener.HandleReply(header, body)
+	return nil
 }
 
 // HandleClose implements platform.Handler.

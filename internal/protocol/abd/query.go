@@ -40,7 +40,7 @@ func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
 	case isExhaustive:
 		return true
 	case o.overwrites(result.Tag, result.answer.Has(wire.AnswerExists)):
-		return result.round.hasSpace() || !o.addsData(result.answer)
+		return result.round.hasSpace() || result.round.nearLimit.IsQuorum() || !o.addsData(result.answer)
 	}
 	return result.IsConfirmed
 }

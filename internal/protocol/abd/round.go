@@ -16,6 +16,8 @@ type Round struct {
 	nearLimit  quorum.Set
 	mismatched quorum.Set
 	entryCount int
+	// selectedCount exceeds the index of every entry that Select has been called for.
+	selectedCount int
 	// wallClock is the coordinator's time of the first send, and medianClock caches that of the replies.
 	wallClock, medianClock uint64
 	replies                [quorum.MemberCount]reply
@@ -49,7 +51,7 @@ func (r *QueryResult) ValueLength() int {
 // change. wallClock is in Unix microseconds.
 func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock uint64) {
 	r.phase, r.entryCount, r.wallClock = phase, entryCount, wallClock
-	r.tally, r.nearLimit, r.mismatched = quorum.Tally{Expected: view}, 0, 0
+	r.tally, r.nearLimit, r.mismatched, r.selectedCount = quorum.Tally{Expected: view}, 0, 0, 0
 }
 
 // AddReply copies a reply with wire.StatusOK, which replaces any earlier one from memberIndex.
@@ -87,7 +89,7 @@ func (r *Round) Counted() quorum.Set { return r.tally.Counted() }
 // Mismatched returns the members that are known to have had another placement for some entry (R9).
 func (r *Round) Mismatched() quorum.Set { return r.mismatched }
 
-// CountStaleAnswers returns the number of calls of Select in which the member's tag was below the selected one.
+// CountStaleAnswers returns the number of selected entries in which the member's tag was below the selected one.
 func (r *Round) CountStaleAnswers(memberIndex int) int { return r.replies[memberIndex].staleCount }
 
 // IsAcknowledged reports whether a quorum has stored the entry under the coordinator's placement (R9).
@@ -124,14 +126,14 @@ func (r *Round) Select(entryIndex int, result *QueryResult) {
 	for memberIndex := range matching.All() {
 		switch answer := answers[memberIndex]; {
 		case answer.Tag() != result.Tag:
-			if answer.Tag().Less(result.Tag) {
+			if entryIndex >= r.selectedCount && answer.Tag().Less(result.Tag) {
 				r.replies[memberIndex].staleCount++
 			}
 		case selected == nil, answer.Has(wire.AnswerHasValue), !selected.Has(wire.AnswerHasValue | wire.AnswerTooLarge):
 			selected = answer
 		}
 	}
-	result.answer = selected
+	result.answer, r.selectedCount = selected, max(r.selectedCount, entryIndex+1)
 }
 
 // hasSpace reports whether a quorum is below its memory and disk limits.

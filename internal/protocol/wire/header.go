@@ -54,6 +54,8 @@ const (
 	FlagNearLimit
 	// FlagExpectedStamp, in a reply, replaces a stamp whose hash is RequestHeader.StampHash.
 	FlagExpectedStamp
+	// FlagDeferred marks a store that no operation waits for, so that its commit may wait for further stores.
+	FlagDeferred
 )
 
 // Target is the member that a request is for. A zero Group matches any node of Cluster, and the zero Target any node.

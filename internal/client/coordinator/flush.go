@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/abd"
+)
+
+// flushState is the part of a loop that decides when to send.
+type flushState struct {
+	pacer platform.Pacer
+	// readyQueues holds the queues that may be able to send a batch.
+	readyQueues []*groupQueue
+	// hasUrgentQueue reports that one of them would gain nothing from waiting for the next flush.
+	hasUrgentQueue bool
+	// nextQueryTime is the earliest flush of new operations by Config.BatchInterval.
+	nextQueryTime      time.Duration
+	inFlightQueryCount int
+	// sampledFlushTime identifies the last flush whose queueing delay the pacer has.
+	sampledFlushTime time.Duration
+	// usesRelays reports that the last flush was for several groups, whose frames a relay can carry in one write.
+	usesRelays bool
+	// unflushed holds the connections with frames that have not been written.
+	unflushed []*connection
+}
+
+// isLoaded reports whether operations wait for flushes, and therefore whether fewer frames are worth some latency.
+func (l *loop) isLoaded() bool {
+	return len(l.calls) > 1 && (l.pacer.IsLoaded() || l.config.BatchInterval > 0)
+}
+
+// flushQueues sends what is due, and returns the time of the next flush, or never if nothing waits for one.
+func (l *loop) flushQueues() (flushTime time.Duration) {
+	// The only call has nothing to be batched with. Without load, the round trip of a query is a sufficient interval.
+	isOnlyCall := len(l.calls) == 1
+	isDue := isOnlyCall || l.now >= l.pacer.NextFlushTime() || (!l.pacer.IsLoaded() && l.inFlightQueryCount == 0)
+	if isDue && len(l.readyQueues) > 0 {
+		l.flushAllQueues(isOnlyCall)
+	} else if l.hasUrgentQueue {
+		for _, queue := range l.readyQueues {
+			if queue.isUrgent() {
+				queue.sendBatches(abd.PhaseQuery)
+			}
+		}
+	}
+	l.hasUrgentQueue = false
+	l.flushConnections()
+
+	flushTime = never
+	if isDue {
+		l.readyQueues = slices.DeleteFunc(l.readyQueues, func(queue *groupQueue) bool {
+			sendTime := queue.computeSendTime()
+			flushTime, queue.isReady = min(flushTime, sendTime), sendTime != never
+			return !queue.isReady
+		})
+		flushTime = max(flushTime, l.pacer.NextFlushTime())
+	} else if len(l.readyQueues) > 0 {
+		flushTime = l.pacer.NextFlushTime()
+	}
+	l.publishFlushSchedule(flushTime == l.pacer.NextFlushTime() && l.pacer.IsLoaded())
+	return flushTime
+}
+
+// flushAllQueues sends the batches of all groups, and measures what that costs.
+func (l *loop) flushAllQueues(isOnlyCall bool) {
+	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
+	isQueryDue := l.now >= l.nextQueryTime
+	l.usesRelays = len(l.readyQueues) > 1
+	for _, queue := range l.readyQueues {
+		switch {
+		case isOnlyCall || queue.isUrgent():
+			queue.sendBatches(abd.PhaseQuery)
+		case l.now < queue.computeSendTime():
+		case isQueryDue:
+			queue.sendBatches(abd.PhaseQuery)
+		default:
+			queue.sendBatches(abd.PhaseWideQuery) // An operation waits for Config.BatchInterval only once.
+		}
+	}
+	if isQueryDue && l.inFlightQueryCount > previousQueryCount {
+		l.nextQueryTime = l.now + l.config.BatchInterval
+	}
+	if len(l.unflushed) > 0 {
+		l.flushConnections()
+		l.pacer.RecordFlush(startTime, l.config.Runtime.Now())
+	}
+}
+
+func (l *loop) flushConnections() {
+	for _, flushed := range l.unflushed {
+		flushed.isUnflushed = false
+		flushed.peer.Flush()
+	}
+	l.unflushed = l.unflushed[:0]
+}
+
+// recordQueryDuration gives the pacer the fastest query of each flush. That is the delay which all groups share, so a
+// slow group does not lengthen the interval of the others.
+func (l *loop) recordQueryDuration(sendTime time.Duration) {
+	if sendTime > l.sampledFlushTime {
+		l.sampledFlushTime = sendTime
+		l.pacer.RecordQueueingDelay(l.now - sendTime)
+	}
+}

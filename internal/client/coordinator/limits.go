@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+)
+
+// DefaultTimeout is the value of Config.Timeout if that is zero.
+const DefaultTimeout = 2 * time.Second
+
+const never = platform.NoTimeout
+
+// Limits on memory.
+const (
+	// A group's queue refuses new operations above its share of maxQueuedBytes, within the two bounds below. An operation
+	// counts with its name, its value and operationOverheadBytes, so a queue holds at least 20,000 small ones.
+	maxQueuedBytes         = 128 << 20
+	minGroupQueuedBytes    = 8 << 20
+	maxGroupQueuedBytes    = 32 << 20
+	operationOverheadBytes = 256
+	// maxInboxOperationCount bounds the operations that a loop has not yet put into a queue.
+	maxInboxOperationCount = maxQueuedBytes / operationOverheadBytes
+	// unmeteredValueBytes is the size up to which values do not count toward Call.ResultLimitBytes.
+	unmeteredValueBytes = 1 << 10
+	// maxFreeTaskCount bounds the tasks, of 48 bytes each, that a loop keeps for reuse.
+	maxFreeTaskCount = 1 << 16
+)
+
+// Limits on batches.
+const (
+	maxBatchBytes = 256 << 10
+	// A phase has at most this many batches and bytes in flight, which stays below a connection's queue limit.
+	maxInFlightBatches = 16
+	maxInFlightBytes   = 2 << 20
+	// fullQueueLength is the number of operations at which a frame's fixed cost, about 30 us at both ends, is a tenth
+	// of its total, so that waiting for a flush gains nothing.
+	fullQueueLength = 1024
+	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
+	maxRelayedBytes = 32 << 10
+	// backlogInterval is the time between two bulk stores to the members outside the preferred quorum. With a rewrite
+	// every 4 s, those members lack about 1% of the latest versions.
+	backlogInterval = 50 * time.Millisecond
+)
+
+// Timers.
+const (
+	// A request is overdue after minHedgeDelay plus twice the usual duration of its phase.
+	minHedgeDelay = 2 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout.
+	maxBackoffDelay = 10 * time.Second
+	// resendInterval repeats a request that is still unanswered although its connection has not failed.
+	resendInterval = 400 * time.Millisecond
+	// probeInterval is the longest that queries leave a member unused. A hedge therefore finds its connection open, and
+	// its round trip is known.
+	probeInterval = 2 * time.Second
+	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
+	relayProbeInterval = 250 * time.Millisecond
+	// syncRetryDelay separates a failed directory sync from the next.
+	syncRetryDelay = 100 * time.Millisecond
+	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.
+	syncWaitTimeout = 5 * time.Millisecond
+	// Two passes over the deadlines of all calls are separated by minExpirySpacing, plus expirySpacingPerCall, which
+	// keeps them below a tenth of the loop's time.
+	minExpirySpacing     = time.Millisecond
+	expirySpacingPerCall = 200 * time.Nanosecond
+)
+
+// The number of loops. Each one sends its own frames, so a second one starts only when the first is nearly saturated.
+const (
+	maxLoopCount = 8
+	// processorsPerLoop leaves a processor for the callers and the socket readers of each loop.
+	processorsPerLoop = 2
+	utilizationWindow = 250 * time.Millisecond
+	// Splitting a loop at addLoopPercent leaves two above removeLoopPercent.
+	addLoopPercent    = 75
+	removeLoopPercent = 25
+)

@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/health"
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+)
+
+// memberSelection is the destination of the batches of one flush.
+type memberSelection struct {
+	// preferred is the quorum that gets the queries, and under load also the stores.
+	preferred quorum.Set
+	// valueSource is the one of those that returns values.
+	valueSource quorum.Set
+}
+
+// selectMembers returns the three healthiest members. While all are healthy, every coordinator selects the same three,
+// so their queries find each other's stores. Different groups start at different members, which spreads the load
+// over the zones.
+func (q *groupQueue) selectMembers() (selection memberSelection) {
+	order := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
+	selection.valueSource = quorum.SetOf(order[0])
+	for _, memberIndex := range order[:quorum.Size] {
+		selection.preferred |= quorum.SetOf(memberIndex)
+		if zone := q.loop.config.Zone; zone != "" && zone == q.group.Members[memberIndex].Zone {
+			selection.valueSource = quorum.SetOf(memberIndex)
+		}
+	}
+	return selection
+}
+
+// getHedgeDelay returns the time after which a request of phase is overdue.
+func (q *groupQueue) getHedgeDelay(phase abd.Phase) time.Duration {
+	duration := q.queryDuration
+	if phase == abd.PhaseStore {
+		duration = max(duration, q.storeDuration)
+	}
+	return minHedgeDelay + 2*duration
+}
+
+// getExpectedDelay returns the time within which a healthy member answers any request.
+func (q *groupQueue) getExpectedDelay() time.Duration { return q.getHedgeDelay(abd.PhaseStore) }
+
+func (q *groupQueue) filterMembers(isIncluded func(member *link) bool) (members quorum.Set) {
+	for memberIndex := range q.links {
+		if isIncluded(&q.links[memberIndex]) {
+			members |= quorum.SetOf(memberIndex)
+		}
+	}
+	return members
+}
+
+func (q *groupQueue) getResponsiveMembers() quorum.Set {
+	now, expectedDelay := q.loop.now, q.getExpectedDelay()
+	return q.filterMembers(func(member *link) bool { return member.health.IsResponsive(now, expectedDelay) })
+}
+
+// getBroadcastMembers returns all members but the silent ones, which get one frame per health.SilenceTimeout.
+func (q *groupQueue) getBroadcastMembers() quorum.Set {
+	now, expectedDelay := q.loop.now, q.getExpectedDelay()
+	return q.filterMembers(func(member *link) bool {
+		return !member.health.IsSilent(now, expectedDelay) || member.health.IsUnusedFor(now, health.SilenceTimeout)
+	})
+}
+
+// getProbedMembers returns the members whose round trip has not been measured for probeInterval.
+func (q *groupQueue) getProbedMembers() quorum.Set {
+	return q.filterMembers(func(member *link) bool { return !q.isBulk && member.roundTrip.needsProbe(q.loop.now) })
+}

@@ -1,0 +1,151 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/health"
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+)
+
+// queuesPerGroup gives large values a queue of their own, and with it their own connections.
+const queuesPerGroup = 2
+
+// groupQueue holds the tasks of one loop that need one group.
+type groupQueue struct {
+	loop   *loop
+	index  int
+	isBulk bool
+	// isReady reports that the queue is in loop.readyQueues.
+	isReady       bool
+	hasEndedTasks bool
+	queuedBytes   int
+
+	waiting [abd.PhaseCount][]*task
+	// batches are in flight, oldest first.
+	batches       [abd.PhaseCount][]*batch
+	inFlightBytes [abd.PhaseCount]int
+	// deferred tasks wait for a directory sync, at most until resumeTime, before they repeat their phase.
+	deferred   []*task
+	resumeTime time.Duration
+
+	group        *groupDescription
+	lastSequence uint64
+	lastSendTime time.Duration
+	// queryDuration and storeDuration are moving averages of the time from a request to its quorum.
+	queryDuration, storeDuration time.Duration
+	health                       health.Group
+	links                        [quorum.MemberCount]link
+	backlog                      storeBacklog
+	timeout                      timeoutErrors
+	readLatency, writeLatency    LatencyHistogram
+}
+
+func newGroupQueue(l *loop, index int, isBulk bool) *groupQueue {
+	q := &groupQueue{loop: l, index: index, isBulk: isBulk, storeDuration: 2 * minHedgeDelay}
+	for memberIndex := range q.links {
+		q.links[memberIndex].initialize(q, memberIndex)
+	}
+	q.setGroup(l.routes.groups[index/queuesPerGroup])
+	return q
+}
+
+func (q *groupQueue) setGroup(group *groupDescription) {
+	for memberIndex, member := range group.Members {
+		if q.group != nil && q.group.View[memberIndex] != group.View[memberIndex] {
+			q.links[memberIndex].relayRoute.reset()
+		}
+		q.links[memberIndex].direct.peer.SetAddress(member.Address)
+	}
+	q.group = group
+}
+
+// addTask queues a task for the next batch of its phase. A task that comes from another queue is never refused.
+func (q *groupQueue) addTask(t *task) {
+	if t.queue != nil {
+		t.queue.queuedBytes -= int(t.queuedBytes)
+	}
+	t.queue = q
+	q.queuedBytes += int(t.queuedBytes)
+	phase := t.operation.Phase()
+	q.waiting[phase] = append(q.waiting[phase], t)
+	if !q.isReady || q.isBulk || len(q.waiting[phase]) == fullQueueLength {
+		q.markReady()
+	}
+}
+
+func (q *groupQueue) markReady() {
+	q.loop.hasUrgentQueue = q.loop.hasUrgentQueue || q.isUrgent()
+	if !q.isReady {
+		q.isReady = true
+		q.loop.readyQueues = append(q.loop.readyQueues, q)
+	}
+}
+
+// isUrgent reports whether the queue would gain nothing from further operations.
+func (q *groupQueue) isUrgent() bool {
+	return q.isBulk || max(len(q.waiting[abd.PhaseQuery]), len(q.waiting[abd.PhaseStore])) >= fullQueueLength
+}
+
+func (q *groupQueue) canSend(phase abd.Phase) bool {
+	return len(q.waiting[phase]) > 0 && len(q.batches[phase]) < maxInFlightBatches &&
+		q.inFlightBytes[phase] < maxInFlightBytes
+}
+
+// computeSendTime returns the earliest flush that the queue takes part in, or never if it cannot send. While a query
+// is in flight, the queue waits for half of its usual duration, so a congested group gets fewer and larger batches.
+func (q *groupQueue) computeSendTime() (sendTime time.Duration) {
+	if len(q.batches[abd.PhaseQuery]) > 0 {
+		sendTime = q.lastSendTime + q.queryDuration/2
+	}
+	switch {
+	case q.canSend(abd.PhaseStore) || q.canSend(abd.PhaseWideQuery):
+		return sendTime
+	case q.canSend(abd.PhaseQuery):
+		return max(sendTime, q.loop.nextQueryTime)
+	}
+	return never
+}
+
+// sendBatches sends the waiting tasks of firstPhase and of the later phases.
+func (q *groupQueue) sendBatches(firstPhase abd.Phase) {
+	q.lastSendTime = q.loop.now
+	members := q.selectMembers()
+	q.sendBacklogIfDue(members.preferred)
+	for phase := firstPhase; phase < abd.PhaseCount; phase++ {
+		for q.canSend(phase) {
+			q.sendBatch(phase, members)
+		}
+	}
+}
+
+// deferTask holds a task whose replies did not agree with the cached directory.
+func (q *groupQueue) deferTask(t *task) {
+	if len(q.deferred) == 0 {
+		q.resumeTime = q.loop.now + syncWaitTimeout
+		q.loop.retryTime = min(q.loop.retryTime, q.resumeTime)
+	}
+	q.deferred = append(q.deferred, t)
+}
+
+func (q *groupQueue) resumeDeferredTasks() {
+	for _, t := range q.deferred {
+		if !t.hasEnded() {
+			q.addTask(t)
+		}
+	}
+	q.deferred = nil
+}
+
+// removeTasks removes the tasks for which isRemoved returns true from every list of the queue.
+func (q *groupQueue) removeTasks(isRemoved func(*task) bool) {
+	q.deferred = slices.DeleteFunc(q.deferred, isRemoved)
+	for phase := range abd.PhaseCount {
+		q.waiting[phase] = slices.DeleteFunc(q.waiting[phase], isRemoved)
+		for _, sent := range q.batches[phase] {
+			sent.tasks = slices.DeleteFunc(sent.tasks, isRemoved)
+		}
+		q.releaseFinishedBatches(phase)
+	}
+}

@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// relayConnection carries the frames of all the members on one host.
+type relayConnection struct {
+	connection
+	address       string
+	lastReplyTime time.Duration
+}
+
+// relayRoute is the way to one member through a relay. The member's own address remains the fallback.
+type relayRoute struct {
+	// relay is nil unless the member has reported one.
+	relay *relayConnection
+	// isUsable is set by each reply that comes through the relay, so a relay that is unreachable delays no operation.
+	isUsable bool
+	// discoveryTime is the earliest request for the member's relay port, and probeTime the earliest probe of the route.
+	discoveryTime, probeTime time.Duration
+}
+
+// reset forgets the relay of a member that has restarted or moved.
+func (r *relayRoute) reset() { *r = relayRoute{} }
+
+// selectRelay reports whether a request with bodyBytes should go through the member's relay. If that would help but
+// the route is unknown or has failed, it starts to find it for later requests.
+func (m *link) selectRelay(bodyBytes int) bool {
+	q, route := m.queue, &m.relayRoute
+	switch now := q.loop.now; {
+	case !q.loop.usesRelays || q.isBulk || bodyBytes > maxRelayedBytes || m.health.IsSilent(now, q.getExpectedDelay()):
+	case route.isUsable:
+		return true
+	case now >= route.discoveryTime:
+		m.startRelayDiscovery()
+	case route.relay != nil && now >= route.probeTime:
+		route.probeTime = now + relayProbeInterval
+		route.relay.send(m.newHeader(request{kind: wire.KindQuery, group: q.group}, true), nil)
+	}
+	return false
+}
+
+func (m *link) startRelayDiscovery() {
+	l, address := m.queue.loop, m.getAddress()
+	endpoint := rpc.Endpoint{Peer: m.direct.peer, Target: m.getTarget()}
+	m.relayRoute.discoveryTime = never
+	l.config.Runtime.Go(func() {
+		status, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
+		host, _, parseErr := hostport.Parse(address)
+		l.post(func() {
+			if err != nil {
+				m.relayRoute.discoveryTime = l.now + probeInterval
+			} else if status.Message.RelayPort != 0 && parseErr == nil && address == m.getAddress() {
+				m.relayRoute.relay = l.getRelay(hostport.Format(host, status.Message.RelayPort))
+			}
+		})
+	})
+}
+
+// getRelay returns the loop's one connection to the relay at address.
+func (l *loop) getRelay(address string) *relayConnection {
+	index := slices.IndexFunc(l.relays, func(relay *relayConnection) bool { return relay.address == address })
+	if index >= 0 {
+		return l.relays[index]
+	}
+	added := &relayConnection{address: address}
+	added.initialize(l, address, func() {
+		for _, queue := range l.openQueues {
+			for memberIndex := range queue.links {
+				if member := &queue.links[memberIndex]; member.relayRoute.relay == added {
+					member.bypassRelay()
+				}
+			}
+		}
+	})
+	l.relays = append(l.relays, added)
+	return added
+}
+
+// recordRelayedReply reports whether a reply with this status is the member's own, and not the relay's.
+func (m *link) recordRelayedReply(status wire.Status) bool {
+	route := &m.relayRoute
+	if route.relay != nil {
+		route.relay.lastReplyTime, route.isUsable = m.queue.loop.now, true
+	}
+	if status == wire.StatusNoRoute || status == wire.StatusWrongTarget {
+		m.bypassRelay()
+		return false
+	}
+	return true
+}
+
+func (m *link) bypassRelay() {
+	m.relayRoute.isUsable = false
+	m.queue.handleLostRequests(m.memberIndex, true)
+}

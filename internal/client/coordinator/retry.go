@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// runTimers does what is due without a reply, and lowers loop.retryTime to the queue's next timer.
+func (q *groupQueue) runTimers() {
+	l := q.loop
+	if q.hasEndedTasks {
+		q.hasEndedTasks = false
+		q.removeTasks((*task).hasEnded)
+	}
+	for phase := range abd.PhaseCount {
+		for _, b := range q.batches[phase] {
+			if l.now >= b.retryTime {
+				q.retryBatch(b)
+			}
+			if len(b.tasks) > 0 {
+				l.retryTime = min(l.retryTime, b.retryTime)
+			}
+		}
+		q.releaseFinishedBatches(phase)
+	}
+	if l.now >= q.backlog.getTimeout() {
+		q.sendBacklog(wire.FlagDeferred)
+	}
+	l.retryTime = min(l.retryTime, q.backlog.getTimeout())
+	if l.now >= q.resumeTime {
+		q.resumeDeferredTasks()
+	} else if len(q.deferred) > 0 {
+		l.retryTime = min(l.retryTime, q.resumeTime)
+	}
+}
+
+// retryBatch handles a batch whose replies are overdue.
+func (q *groupQueue) retryBatch(b *batch) {
+	l := q.loop
+	b.retryCount++
+	if b.retryCount == 1 {
+		for memberIndex := range b.outstanding.All() {
+			q.links[memberIndex].recordOverdue(b)
+		}
+	}
+	if b.round.Counted().IsQuorum() {
+		q.decideBatch(b, true)
+		return
+	}
+	if l.now-b.resendTime >= resendInterval {
+		b.outstanding, b.resendTime = 0, l.now
+	}
+	// A request that a relay may have lost is repeated at the member's own address.
+	b.outstanding &^= b.relayed & q.filterMembers(func(member *link) bool {
+		return b.retryCount > 1 || !member.relayRoute.isUsable
+	})
+	q.hedge(b)
+	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
+	// Each retry can dial, resend and refresh. At a fixed rate, the waiting clients of an overloaded node keep it so.
+	b.retryTime = l.now + max(b.retryDelay, min((l.now-b.sendTime-DefaultTimeout)/2, maxBackoffDelay))
+	if l.now-max(b.sendTime, l.refreshTime) >= cluster.RefreshInterval {
+		l.refreshTime = l.now
+		l.coordinator.client.StartRefresh(q.group.ID)
+	}
+}
+
+// hedge sends b to every member from which it has no valid reply and expects none.
+func (q *groupQueue) hedge(b *batch) {
+	b.isHedged = true
+	if q.transmit(b, quorum.AllMembers&^b.outstanding&^b.round.Counted(), wire.FlagValues) {
+		q.loop.stats.HedgeCount++
+	}
+}
+
+// hedgeIfShort hedges without delay, once per batch, when the expected replies cannot form a quorum.
+func (q *groupQueue) hedgeIfShort(b *batch) {
+	if !b.isHedged && !(b.outstanding | b.round.Counted()).IsQuorum() {
+		q.hedge(b)
+	}
+}
+
+// handleLostRequests stops waiting for the requests that one connection to a member carried. Those that went through a
+// relay are repeated at the member's own address.
+func (q *groupQueue) handleLostRequests(memberIndex int, wereRelayed bool) {
+	member := quorum.SetOf(memberIndex)
+	for phase := range q.batches {
+		for _, b := range q.batches[phase] {
+			if b.outstanding&member == 0 || (b.relayed&member != 0) != wereRelayed {
+				continue
+			}
+			b.outstanding &^= member
+			if wereRelayed {
+				q.transmit(b, member, wire.FlagValues)
+			}
+			q.hedgeIfShort(b)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+// Package health ranks the members of a group by their recent replies. It affects only latency, never a result.
+package health
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+)
+
+// A score is a duration, because it falls by one second per second.
+const (
+	// avoidedScore is the score from which other members are preferred. Reaching it adds avoidancePenalty, so that the
+	// selection does not change with every reply.
+	avoidedScore     = 700 * time.Millisecond
+	avoidancePenalty = time.Second
+	// overduePenalty and replyCredit tolerate one overdue request in 12, or two in a row.
+	overduePenalty = 250 * time.Millisecond
+	replyCredit    = 20 * time.Millisecond
+	// stalePenalty applies to a reply whose tags are all old. With replyCredit, it tolerates one old tag in 16.
+	stalePenalty = 16 * replyCredit
+	// outageScore applies to a member that has missed stores. It is stale until those are repaired or overwritten.
+	outageScore = 5 * time.Second
+	maxScore    = 2 * outageScore
+)
+
+// SilenceTimeout is the time without a reply after which a member gets only one frame per such interval, unless a
+// quorum needs it. A backlog of frames would keep it from being useful when it resumes.
+const SilenceTimeout = 100 * time.Millisecond
+
+// Member is the health of one member as one coordinator sees it. The zero value is healthy. Times are monotonic.
+type Member struct {
+	// recoveryTime is the time at which the score reaches zero.
+	recoveryTime time.Duration
+	lastSendTime time.Duration
+	// silenceStartTime is the time of the first request since the last reply, or 0.
+	silenceStartTime time.Duration
+	isOverdue        bool // A request has become overdue since the last reply.
+	isDown           bool // The last event was a connection failure, a dropped frame or a refusal.
+}
+
+func (m *Member) addScore(now, change time.Duration) {
+	previous := max(m.recoveryTime-now, 0)
+	score := previous + change
+	if previous < avoidedScore && score >= avoidedScore {
+		score += avoidancePenalty
+	}
+	m.recoveryTime = now + min(score, maxScore)
+}
+
+// RecordRequest records that a request was queued for the member.
+func (m *Member) RecordRequest(now time.Duration) {
+	m.lastSendTime = now
+	m.silenceStartTime = cmp.Or(m.silenceStartTime, now)
+}
+
+// RecordReply records any reply. A member that took longer than expectedDelay stays avoided if it is, so that no
+// operation has to wait for it to find that out.
+func (m *Member) RecordReply(now, expectedDelay time.Duration) {
+	switch {
+	case m.HasOutage(now, expectedDelay):
+		m.recoveryTime = max(m.recoveryTime, now+outageScore)
+	case m.getSilence(now) > expectedDelay && m.recoveryTime-now >= avoidedScore:
+		m.recoveryTime = max(m.recoveryTime, now+avoidedScore+avoidancePenalty)
+	}
+	m.silenceStartTime, m.isOverdue, m.isDown = 0, false, false
+}
+
+// RecordAnswers records a query reply in which staleCount of answerCount tags were below the selected ones.
+func (m *Member) RecordAnswers(now time.Duration, answerCount, staleCount int) {
+	m.addScore(now, stalePenalty*time.Duration(staleCount)/time.Duration(answerCount)-replyCredit)
+}
+
+// RecordOverdue records that a request had to be sent to other members.
+func (m *Member) RecordOverdue(now time.Duration) {
+	m.isOverdue = true
+	m.addScore(now, overduePenalty)
+}
+
+// RecordFailure records a connection failure, a dropped frame or a refusal.
+func (m *Member) RecordFailure() { m.isDown = true }
+
+func (m *Member) getSilence(now time.Duration) time.Duration {
+	return now - cmp.Or(m.silenceStartTime, now)
+}
+
+// IsSilent reports whether the member has not replied for SilenceTimeout beyond expectedDelay.
+func (m *Member) IsSilent(now, expectedDelay time.Duration) bool {
+	return m.getSilence(now) >= SilenceTimeout+expectedDelay
+}
+
+// HasOutage reports whether the member is down or silent.
+func (m *Member) HasOutage(now, expectedDelay time.Duration) bool {
+	return m.isDown || m.IsSilent(now, expectedDelay)
+}
+
+// IsResponsive reports whether a reply from the member is worth waiting for.
+func (m *Member) IsResponsive(now, expectedDelay time.Duration) bool {
+	return !m.isOverdue && !m.HasOutage(now, expectedDelay)
+}
+
+// IsUnusedFor reports whether the member has had no request for duration.
+func (m *Member) IsUnusedFor(now, duration time.Duration) bool {
+	return m.lastSendTime == 0 || now-m.lastSendTime >= duration
+}
+
+// Group is the health of the members of one group, by member index.
+type Group [quorum.MemberCount]Member
+
+// Rank orders the member indexes from the best to the worst. Healthy members are in cyclic order from firstIndex, so
+// that coordinators which use the same firstIndex agree on a quorum without communication.
+func (g *Group) Rank(now, expectedDelay time.Duration, firstIndex int) (order [quorum.MemberCount]int) {
+	var costs [quorum.MemberCount]time.Duration
+	for index := range g {
+		order[index] = (firstIndex + index) % quorum.MemberCount
+		switch member := &g[index]; {
+		case member.HasOutage(now, expectedDelay):
+			costs[index] = math.MaxInt64
+		case member.isOverdue:
+			costs[index] = maxScore + 1
+		case member.recoveryTime-now >= avoidedScore:
+			costs[index] = member.recoveryTime - now
+		}
+	}
+	if costs != [quorum.MemberCount]time.Duration{} {
+		slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
+	}
+	return order
+}
