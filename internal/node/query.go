@@ -67,10 +67,10 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		record, answerFlags := scratch.records[index], wire.AnswerExists
 		switch {
 		case current.GetFingerprint(scratch.keys[index].Hash) != query.Fingerprint():
-			answers = wire.AppendAnswer(answers, register.Tag{}, wire.AnswerMismatch, nil)
+			answers = wire.AppendAnswer(answers, register.Version{}, wire.AnswerMismatch, nil)
 			continue
 		case record == nil:
-			answers = wire.AppendAnswer(answers, register.Tag{}, 0, nil)
+			answers = wire.AppendAnswer(answers, register.Version{}, 0, nil)
 			continue
 		case record.IsTombstone():
 			answerFlags = 0
@@ -80,7 +80,7 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		default:
 			answerFlags |= wire.AnswerHasValue
 		}
-		answers = wire.AppendAnswer(answers, record.Tag(), answerFlags, record.Value())
+		answers = wire.AppendAnswer(answers, record.Version(), answerFlags, record.Value())
 	}
 	scratch.answers = answers
 }

@@ -10,8 +10,12 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// FormatVersion is the version of the data directory format that this package reads and writes.
-const FormatVersion = 1
+const (
+	// FormatVersion is the version of the data directory format that this package writes.
+	FormatVersion = 2
+	// oldestFormatVersion is the oldest version that it reads. Every file of that version is valid in FormatVersion.
+	oldestFormatVersion = 1
+)
 
 // An envelope wraps the manifest, the metadata and each segment header. Its layout is the same in every version:
 //
@@ -50,14 +54,18 @@ func decodeEnvelope(magic string, envelope []byte) ([]byte, error) {
 		binary.LittleEndian.Uint64(envelope[envelopeChecksumOffset:]) != xxhash.Sum64(envelope[envelopeVersionOffset:]) {
 		return nil, errCorrupt
 	}
-	if version := binary.LittleEndian.Uint32(envelope[envelopeVersionOffset:]); version != FormatVersion {
-		return nil, fmt.Errorf("%w %d, expected %d", ErrUnknownFormat, version, FormatVersion)
+	if version := getFormatVersion(envelope); version < oldestFormatVersion || version > FormatVersion {
+		return nil, fmt.Errorf("%w %d, expected %d to %d", ErrUnknownFormat, version, oldestFormatVersion, FormatVersion)
 	}
 	payload, length := envelope[envelopeHeaderBytes:], int(binary.LittleEndian.Uint32(envelope[envelopeLengthOffset:]))
 	if length > len(payload) {
 		return nil, errCorrupt
 	}
 	return payload[:length], nil
+}
+
+func getFormatVersion(envelope []byte) uint32 {
+	return binary.LittleEndian.Uint32(envelope[envelopeVersionOffset:])
 }
 
 func appendUint64s(buffer []byte, values ...uint64) []byte {

@@ -16,6 +16,8 @@ type replayer struct {
 	store *Store
 	// sequence is the highest batch sequence known to have been durable.
 	sequence uint64
+	// needsMigration is set if the manifest is intact and has an earlier format version.
+	needsMigration bool
 }
 
 func replayDirectory(store *Store) error {
@@ -48,6 +50,13 @@ func replayDirectory(store *Store) error {
 	if r.sequence < loaded.durableSequence {
 		r.reportDamage(manifestFileName,
 			fmt.Errorf("batch %d was durable, but the segments end at batch %d", loaded.durableSequence, r.sequence))
+	}
+	if r.needsMigration {
+		// This atomic rename is the whole migration. It precedes every record that an earlier release would take for
+		// damage, and makes that release refuse the directory.
+		if err := r.directory.replaceFile(manifestFileName, loaded.encode()); err != nil {
+			return err
+		}
 	}
 	store.commitSequence.Store(r.sequence)
 	if err := r.distributeSegments(); err != nil {
@@ -100,6 +109,7 @@ func (r *replayer) loadManifest() (loaded manifest, err error) {
 	payload, err := r.readEnvelope(manifestFileName, manifestMagic)
 	if err == nil {
 		loaded, err = decodeManifest(payload)
+		r.needsMigration = err == nil && getFormatVersion(r.buffer) < FormatVersion
 	}
 	return loaded, r.classifyError(manifestFileName, err)
 }
@@ -177,7 +187,7 @@ func (r *replayer) replaySegment(replayed *segment) error {
 			r.sequence = parsed.sequence - 1
 		}
 		if parsed.isIntact {
-			r.store.table.Merge(parsed.records, replayed.tableGeneration)
+			r.store.table.Replay(parsed.records, replayed.tableGeneration)
 			r.sequence, replayed.appendOffset = max(r.sequence, parsed.sequence), int64(parsed.endOffset)
 		}
 	}

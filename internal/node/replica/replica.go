@@ -73,6 +73,7 @@ func (r *Replica) load() error {
 		}
 	})
 	damage := r.Store.Damage()
+	r.Store.Table().FinishReplay(damage == nil)
 	if damage != nil {
 		r.Logger.Warn("disk is untrusted", "evidence", damage)
 	}
@@ -106,7 +107,7 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 	next = new(*previous)
 	update(next)
 	next.derive(r.Member.Address)
-	r.snapshot.Store(next)
+	r.storeSnapshot(previous, next)
 	r.mutex.Unlock()
 	if next.State != previous.State {
 		r.Logger.Info("node is "+string(next.State), "group", next.Target.Group, "incarnation", next.Metadata.Incarnation.String())

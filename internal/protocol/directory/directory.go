@@ -16,6 +16,7 @@ type Directory struct {
 	digests      Digests
 	placements   []*Placement
 	fingerprints []uint64
+	highestSweep uint64
 }
 
 // Group is the state and the members of one group.
@@ -86,7 +87,7 @@ func (d *Directory) ListLiveGroups() []GroupID { return d.ListGroups(GroupActive
 
 // Supersedes reports whether merging entry would leave d unchanged.
 func (d *Directory) Supersedes(entry Register) bool {
-	if entry.Key.Kind >= KindOwner && entry.Key.Index >= d.Manifest.ShardCount {
+	if entry.Key.Kind >= KindOwner && entry.Key.getLastShard() >= d.Manifest.ShardCount {
 		return true
 	}
 	return !d.GetRegister(entry.Key).Tag.Less(entry.Tag) || d.isFinishedTarget(entry)
@@ -106,6 +107,7 @@ func (d *Directory) Merge(registers []Register) *Directory {
 	merged := *d
 	var isCopied [BucketCount]bool
 	var changedShards []int
+	var thresholds []Register
 	for _, entry := range registers[firstChange:] {
 		if merged.Supersedes(entry) {
 			continue
@@ -120,7 +122,11 @@ func (d *Directory) Merge(registers []Register) *Directory {
 		} else {
 			*bucket = slices.Insert(*bucket, index, entry)
 		}
-		changedShards = d.appendAffectedShards(changedShards, entry)
+		if entry.Key.isThreshold() {
+			thresholds = append(thresholds, entry)
+		} else {
+			changedShards = d.appendAffectedShards(changedShards, entry)
+		}
 	}
 	for bucketIndex, bucket := range merged.buckets {
 		if isCopied[bucketIndex] {
@@ -128,12 +134,15 @@ func (d *Directory) Merge(registers []Register) *Directory {
 			merged.digests[bucketIndex] = merged.computeDigest(bucketIndex)
 		}
 	}
-	if len(changedShards) > 0 {
+	if len(changedShards)+len(thresholds) > 0 {
 		merged.placements, merged.fingerprints = slices.Clone(d.placements), slices.Clone(d.fingerprints)
 	}
 	for _, shard := range changedShards {
 		merged.placements[shard] = merged.computePlacement(shard)
 		merged.fingerprints[shard] = merged.placements[shard].Fingerprint
+	}
+	for _, entry := range thresholds {
+		merged.raiseThresholds(entry)
 	}
 	return &merged
 }

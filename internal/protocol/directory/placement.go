@@ -17,8 +17,9 @@ type Assignment struct {
 	Tag   register.Tag
 }
 
-// Placement is the owner and the active targets of a shard. It is immutable.
+// Placement is the owner, the active targets and the thresholds of a shard. It is immutable.
 type Placement struct {
+	register.Thresholds
 	Owner Assignment
 	// Targets are in ascending order of tag.
 	Targets []Assignment
@@ -26,8 +27,10 @@ type Placement struct {
 	Groups []GroupID
 	// HighestTag also covers the targets whose groups have been removed. A new target must exceed it.
 	HighestTag register.Tag
-	// Fingerprint is a hash of Owner and Targets (R9).
+	// Fingerprint is a hash of Owner, Targets and Thresholds (R9).
 	Fingerprint uint64
+	// AssignmentFingerprint is a hash of Owner and Targets alone.
+	AssignmentFingerprint uint64
 }
 
 func newPlacement(owner Assignment, targets []Assignment, highestTag register.Tag) *Placement {
@@ -40,8 +43,23 @@ func newPlacement(owner Assignment, targets []Assignment, highestTag register.Ta
 			placement.Groups = append(placement.Groups, assignment.Group)
 		}
 	}
-	placement.Fingerprint = xxhash.Sum64(encoded)
+	placement.AssignmentFingerprint = xxhash.Sum64(encoded)
+	placement.Fingerprint = placement.AssignmentFingerprint
 	return placement
+}
+
+// withThresholds returns a placement that differs from p only in its thresholds.
+func (p *Placement) withThresholds(thresholds register.Thresholds) *Placement {
+	if thresholds == p.Thresholds {
+		return p
+	}
+	var encoded []byte
+	for _, field := range []uint64{p.AssignmentFingerprint, thresholds.Floor, thresholds.Fence, thresholds.Sweep} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, field)
+	}
+	changed := *p
+	changed.Thresholds, changed.Fingerprint = thresholds, xxhash.Sum64(encoded)
+	return &changed
 }
 
 // Contains reports whether group is the owner or an active target.
@@ -95,7 +113,7 @@ func (d *Directory) computePlacement(shard int) *Placement {
 	bucket := d.buckets[d.getBucketIndex(owner.Key)]
 	start, _ := slices.BinarySearchFunc(bucket, Key{Kind: KindTarget, Index: shard}, compareKey)
 	for _, target := range bucket[start:] {
-		if target.Key.Index != shard {
+		if target.Key.Index != shard || target.Key.Kind != KindTarget {
 			break
 		}
 		if highestTag.Less(target.Tag) {
@@ -106,10 +124,11 @@ func (d *Directory) computePlacement(shard int) *Placement {
 		}
 	}
 	ownerGroup := GroupID(binary.LittleEndian.Uint64([]byte(owner.value)))
-	return newPlacement(Assignment{Group: ownerGroup, Tag: owner.Tag}, targets, highestTag)
+	placement := newPlacement(Assignment{Group: ownerGroup, Tag: owner.Tag}, targets, highestTag)
+	return placement.withThresholds(d.placements[shard].Thresholds)
 }
 
-// SharesPlacements reports whether d was derived from earlier without a change to any owner or target.
+// SharesPlacements reports whether d was derived from earlier without a change to any placement.
 func (d *Directory) SharesPlacements(earlier *Directory) bool {
 	return &d.fingerprints[0] == &earlier.fingerprints[0]
 }

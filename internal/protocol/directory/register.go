@@ -28,6 +28,9 @@ const (
 	KindMember
 	KindOwner
 	KindTarget
+	KindFloor
+	KindFence
+	KindSweep
 )
 
 // GroupState is the value of a group register, and also the counter of its tag.
@@ -64,9 +67,10 @@ func decodeMember(value string) (member Member) {
 // Key names a directory register.
 type Key struct {
 	Kind Kind
-	// Index is the member index of a member register, and the shard of an owner or target register.
+	// Index is the member index of a member register, the shard of an owner or target register, and the first shard of
+	// a threshold register.
 	Index int
-	// Group is zero for an owner register.
+	// Group is zero for an owner register, and the number of shards for a threshold register.
 	Group GroupID
 }
 
@@ -79,8 +83,10 @@ func (k Key) String() string {
 		return fmt.Sprintf("member/%v/%d", k.Group, k.Index)
 	case KindOwner:
 		return fmt.Sprintf("owner/%d", k.Index)
-	default:
+	case KindTarget:
 		return fmt.Sprintf("target/%d/%v", k.Index, k.Group)
+	default:
+		return fmt.Sprintf("%s/%d-%d", [...]string{"floor", "fence", "sweep"}[k.Kind-KindFloor], k.Index, k.getLastShard())
 	}
 }
 
@@ -180,6 +186,8 @@ func parseRegister(record register.Record) (entry Register, isValid bool) {
 		return entry, key.Group == 0 && len(entry.value) == 8
 	case KindTarget:
 		return entry, entry.value == ""
+	case KindFloor, KindFence, KindSweep:
+		return entry, key.Group >= 1 && key.Group <= MaxShardCount && entry.value == ""
 	}
 	return entry, false
 }

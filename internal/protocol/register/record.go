@@ -21,25 +21,34 @@ const (
 	FlagTombstone Flags = 1 << iota
 	// FlagSystem puts the name in the reserved namespace, which no user name can address.
 	FlagSystem
+	// FlagMarked reports that a mark above the counter of the tag follows the value (R25).
+	FlagMarked
 )
 
 // Record is one version of one register, in the encoding shared by frames, the table and segments:
 //
-//	tag (24) | name length (2) | value length (3) | flags (1) | name | value
+//	tag (24) | name length (2) | value length (3) | flags (1) | name | mark (8), if FlagMarked | value
 //
 // Integers are little-endian. The slice covers exactly one record.
 type Record []byte
 
-// AppendRecord appends one encoded Record to buffer.
+// AppendRecord appends one encoded Record to buffer. Its mark is the counter of tag.
 func AppendRecord[Name string | []byte](buffer []byte, name Name, tag Tag, flags Flags, value []byte) []byte {
+	return append(appendHeaderAndName(buffer, name, tag, flags&^FlagMarked, len(value)), value...)
+}
+
+func appendHeaderAndName[Name string | []byte](buffer []byte, name Name, tag Tag, flags Flags, valueLength int) []byte {
 	buffer = AppendTag(buffer, tag)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(name)))
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(value))|uint32(flags)<<24)
-	return append(append(buffer, name...), value...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(valueLength)|uint32(flags)<<24)
+	return append(buffer, name...)
 }
 
 // Tag returns the version of the record.
 func (r Record) Tag() Tag { return DecodeTag(r) }
+
+// Counter returns the counter of the tag.
+func (r Record) Counter() uint64 { return binary.LittleEndian.Uint64(r) }
 
 // Flags returns the flags of the record.
 func (r Record) Flags() Flags { return Flags(r[RecordHeaderBytes-1]) }
@@ -54,7 +63,9 @@ func (r Record) IsSystem() bool { return r.Flags()&FlagSystem != 0 }
 func (r Record) Name() []byte { return r[RecordHeaderBytes : RecordHeaderBytes+r.nameLength()] }
 
 // Value returns the value. It aliases r.
-func (r Record) Value() []byte { return r[RecordHeaderBytes+r.nameLength():] }
+func (r Record) Value() []byte { return r[RecordHeaderBytes+r.nameLength()+r.markLength():] }
+
+func (r Record) markLength() int { return int(r.Flags()&FlagMarked) * (MarkBytes / int(FlagMarked)) }
 
 func (r Record) nameLength() int { return int(binary.LittleEndian.Uint16(r[TagBytes:])) }
 
@@ -64,7 +75,8 @@ func (r Record) valueLength() int {
 
 // FirstRecord returns the record at the start of records, which must begin with a valid one.
 func FirstRecord(records []byte) Record {
-	return records[:RecordHeaderBytes+Record(records).nameLength()+Record(records).valueLength()]
+	header := Record(records)
+	return records[:RecordHeaderBytes+header.nameLength()+header.valueLength()+header.markLength()]
 }
 
 // Records iterates over concatenated records that ValidateRecords accepts.
@@ -88,11 +100,15 @@ func ValidateRecords(records []byte) (recordCount int, err error) {
 		}
 		header := Record(records)
 		nameLength, valueLength := header.nameLength(), header.valueLength()
-		size := RecordHeaderBytes + nameLength + valueLength
+		size := RecordHeaderBytes + nameLength + valueLength + header.markLength()
 		if nameLength == 0 || nameLength > MaxNameBytes || valueLength > MaxValueBytes || size > len(records) ||
-			header.Flags() > FlagTombstone|FlagSystem || (header.IsTombstone() && valueLength > 0) {
+			header.Flags() > FlagTombstone|FlagSystem|FlagMarked || (header.IsTombstone() && valueLength > 0) {
 			return 0, fmt.Errorf("record %d: invalid header: name length=%d, value length=%d, flags=%#x, remaining bytes=%d",
 				recordCount, nameLength, valueLength, header.Flags(), len(records))
+		}
+		if record := header[:size]; record.IsMarked() && record.Mark() <= record.Tag().Counter {
+			return 0, fmt.Errorf("record %d: mark=%d is not above the counter of tag=%v",
+				recordCount, record.Mark(), record.Tag())
 		}
 		records = records[size:]
 	}

@@ -73,16 +73,24 @@ const (
 	AnswerTooLarge
 	// AnswerMismatch reports that the placements differ, so the answer does not count (R9).
 	AnswerMismatch
+	// answerHasMark reports that a mark above the counter of the tag follows the header (R25).
+	answerHasMark
 )
 
 // Answer is the entry of a query reply for the Query with the same index:
 //
-//	tag (24) | value length (3) | flags (1) | value, if AnswerHasValue
+//	tag (24) | value length (3) | flags (1) | mark (8), if it is above the counter | value, if AnswerHasValue
 type Answer []byte
 
 // AppendAnswer appends one Answer to body.
-func AppendAnswer(body []byte, tag register.Tag, flags AnswerFlags, value []byte) []byte {
-	body = binary.LittleEndian.AppendUint32(register.AppendTag(body, tag), uint32(len(value))|uint32(flags)<<24)
+func AppendAnswer(body []byte, version register.Version, flags AnswerFlags, value []byte) []byte {
+	if version.Mark > version.Tag.Counter {
+		flags |= answerHasMark
+	}
+	body = binary.LittleEndian.AppendUint32(register.AppendTag(body, version.Tag), uint32(len(value))|uint32(flags)<<24)
+	if flags&answerHasMark != 0 {
+		body = binary.LittleEndian.AppendUint64(body, version.Mark)
+	}
 	if flags&AnswerHasValue != 0 {
 		body = append(body, value...)
 	}
@@ -91,6 +99,17 @@ func AppendAnswer(body []byte, tag register.Tag, flags AnswerFlags, value []byte
 
 // Tag returns the durable tag of the register.
 func (a Answer) Tag() register.Tag { return register.DecodeTag(a) }
+
+// Mark returns the durable mark of the register (R25).
+func (a Answer) Mark() uint64 {
+	if a.Has(answerHasMark) {
+		return binary.LittleEndian.Uint64(a[answerHeaderBytes:])
+	}
+	return binary.LittleEndian.Uint64(a)
+}
+
+// Version returns the tag and the mark.
+func (a Answer) Version() register.Version { return register.Version{Tag: a.Tag(), Mark: a.Mark()} }
 
 // Has reports whether one of flags is set.
 func (a Answer) Has(flags AnswerFlags) bool { return AnswerFlags(a[answerHeaderBytes-1])&flags != 0 }
@@ -101,13 +120,20 @@ func (a Answer) ValueLength() int {
 }
 
 // Value returns the value, which is empty without AnswerHasValue. It aliases a.
-func (a Answer) Value() []byte { return a[answerHeaderBytes:] }
+func (a Answer) Value() []byte { return a[a.getValueOffset():] }
+
+func (a Answer) getValueOffset() int {
+	if a.Has(answerHasMark) {
+		return answerHeaderBytes + register.MarkBytes
+	}
+	return answerHeaderBytes
+}
 
 func getAnswerSize(body Answer) int {
 	if body.Has(AnswerHasValue) {
-		return answerHeaderBytes + body.ValueLength()
+		return body.getValueOffset() + body.ValueLength()
 	}
-	return answerHeaderBytes
+	return body.getValueOffset()
 }
 
 // CutAnswer splits a body that ValidateAnswers accepts after its first Answer.

@@ -63,6 +63,9 @@ func (t *Table) FindBatch(keys []Key, results []register.Record) {
 			case cell == nil:
 			case bytes.Equal(cell.Name(), keys[index].Name):
 				results[index] = register.FirstRecord(cell)
+				if t.isVoid(cell, keys[index].Hash) {
+					results[index] = nil
+				}
 			default: // Two names have the same hash.
 				results[index] = t.Find(keys[index])
 			}
@@ -70,8 +73,8 @@ func (t *Table) FindBatch(keys []Key, results []register.Record) {
 	}
 }
 
-// Merge stores each of the concatenated, valid records whose tag is above the stored one, marks it with generation,
-// and returns the number of records. generation never decreases between calls.
+// Merge merges each of the concatenated, valid records into the table (R25, R28), gives generation to those that
+// change, and returns the number of records. generation never decreases between calls.
 // Merge takes the lock, for about maxLockedBytes at a time.
 func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 	var lookups chunk

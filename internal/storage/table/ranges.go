@@ -13,7 +13,7 @@ func containsHash(hashes register.HashRange, hash uint64) bool {
 
 // VisitRange visits the user records, tombstones included, with a hash from hashes.First to lastHash, in a
 // deterministic order. lastHash is below hashes.Last only if the records total at least maxBytes, which they exceed by
-// at most the records of one hash.
+// at most the records of one hash. Void records count toward maxBytes, but are not visited.
 func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(register.Record)) (lastHash uint64) {
 	remainingBytes := max(maxBytes, 1)
 	var selected []*slot
@@ -33,7 +33,9 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 		}
 		for position, occupied := range selected {
 			record := t.arena.getRecord(occupied)
-			visit(record)
+			if !t.isVoid(record, occupied.hash) {
+				visit(record)
+			}
 			remainingBytes -= len(record)
 			if remainingBytes <= 0 && (position+1 == len(selected) || selected[position+1].hash != occupied.hash) {
 				return occupied.hash
@@ -47,7 +49,7 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 // time.
 func (t *Table) DropRange(hashes register.HashRange) {
 	for _, partitionIndex := range t.listNonemptyPartitions(hashes) {
-		t.dropFromPartition(partitionIndex, hashes)
+		t.dropFromPartition(partitionIndex, func(candidate *slot) bool { return containsHash(hashes, candidate.hash) })
 	}
 }
 
@@ -62,13 +64,13 @@ func (t *Table) listNonemptyPartitions(hashes register.HashRange) (partitionInde
 	return partitionIndexes
 }
 
-func (t *Table) dropFromPartition(partitionIndex uint64, hashes register.HashRange) {
+func (t *Table) dropFromPartition(partitionIndex uint64, shouldDrop func(*slot) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	owner := t.getPartition(partitionIndex)
 	for position := range owner.slots {
 		// A removal can move a later slot to this position.
-		for dropped := &owner.slots[position]; !dropped.isEmpty() && containsHash(hashes, dropped.hash); {
+		for dropped := &owner.slots[position]; !dropped.isEmpty() && shouldDrop(dropped); {
 			t.countRecord(owner, dropped.hash, t.arena.getRecord(dropped), -1)
 			t.freeCell(dropped)
 			owner.removeAt(uint64(position))

@@ -33,13 +33,15 @@ type Key struct {
 type Stats struct {
 	// RecordCount counts the user names that exist, and TombstoneCount the deleted ones.
 	RecordCount, TombstoneCount int64
+	// ReclaimedTombstoneCount counts the tombstones that DropVoid has removed.
+	ReclaimedTombstoneCount int64
 	// RecordBytes is the encoded size of all records, system records included.
 	RecordBytes int64
 	// MemoryBytes is the size of the indexes and of the occupied arena cells.
 	MemoryBytes int64
 }
 
-// Table maps each name to its record with the highest tag. A method that returns or visits records requires the caller
+// Table maps each name to the merge of its records (R25). A method that returns or visits records requires the caller
 // to hold RLock unless it says otherwise, and the records are valid until RUnlock.
 type Table struct {
 	mutex  sync.RWMutex
@@ -47,6 +49,18 @@ type Table struct {
 	stats  Stats
 	arena  arena
 	groups [PartitionCount/partitionsPerGroup + 1][]partition
+
+	// sweeps is nil until SetSweeps. No record whose mark is at least highestSweep is void.
+	sweeps       Sweeps
+	highestSweep uint64
+
+	// The remaining fields belong to the task that replays or writes the log.
+
+	// highestRaisedMark is the highest mark of the records with register.FlagMarked in the log.
+	highestRaisedMark uint64
+	isReplaying       bool
+	// conflictingRecords await FinishReplay, and the results of their merges, unloggedRecords, await VisitCombined.
+	conflictingRecords, unloggedRecords []byte
 }
 
 // emptyGroup stands in for every unallocated group. It is never modified.
@@ -67,14 +81,21 @@ func (t *Table) RLock() { t.mutex.RLock() }
 // RUnlock releases RLock.
 func (t *Table) RUnlock() { t.mutex.RUnlock() }
 
-// Find returns the user record of key, or nil if the name was never written.
+// Find returns the user record of key, or nil if the name was never written or its record is void.
 func (t *Table) Find(key Key) register.Record {
-	_, record := t.getPartition(key.Hash>>partitionShift).find(key, &t.arena)
+	return t.findInPartition(key.Hash>>partitionShift, key)
+}
+
+func (t *Table) findInPartition(partitionIndex uint64, key Key) register.Record {
+	_, record := t.getPartition(partitionIndex).find(key, &t.arena)
+	if record == nil || t.isVoid(record, key.Hash) {
+		return nil
+	}
 	return record
 }
 
-// PartitionDigest returns an order-independent checksum of the name hashes and tags in one partition, or 0 if it is
-// empty. The caller holds RLock.
+// PartitionDigest returns an order-independent checksum of the name hashes, tags and marks in one partition, or 0 if
+// it is empty. The caller holds RLock.
 func (t *Table) PartitionDigest(index int) uint64 { return t.getPartition(uint64(index)).digest }
 
 // Digest returns the sum of all partition digests. The caller holds RLock.
@@ -99,15 +120,16 @@ func (t *Table) AppendSystemRecords(buffer []byte) []byte {
 	return buffer
 }
 
-// VisitChanges calls visit, until it returns false, for each of the concatenated records whose tag is above that of
-// the stored record, which is nil for a new name. It takes the lock.
+// VisitChanges calls visit, until it returns false, for each of the concatenated records that is not void and has
+// a higher tag or mark than the stored record, which is nil for a new name. It takes the lock.
 func (t *Table) VisitChanges(records []byte, visit func(stored, record register.Record) bool) {
 	t.RLock()
 	defer t.RUnlock()
 	for record := range register.Records(records) {
 		key := makeKey(record)
-		_, stored := t.getPartition(selectPartition(record, key.Hash)).find(key, &t.arena)
-		if (stored == nil || stored.Tag().Less(record.Tag())) && !visit(stored, record) {
+		stored := t.findInPartition(selectPartition(record, key.Hash), key)
+		isChange := !t.isVoid(record, key.Hash) && (stored == nil || !stored.Version().Supersedes(record.Version()))
+		if isChange && !visit(stored, record) {
 			return
 		}
 	}
@@ -130,25 +152,29 @@ func (t *Table) hasGroup(partitionIndex uint64) bool {
 	return &t.groups[partitionIndex/partitionsPerGroup][0] != &emptyGroup[0]
 }
 
-// mergeRecord stores record if its tag is above the stored one. The caller holds the write lock.
+// mergeRecord applies R25 and R28 to one record. The caller holds the write lock.
 func (t *Table) mergeRecord(record register.Record, hash uint64, generation Generation) {
+	if t.isVoid(record, hash) {
+		return
+	}
 	partitionIndex := selectPartition(record, hash)
 	if !t.hasGroup(partitionIndex) {
 		t.groups[partitionIndex/partitionsPerGroup] = make([]partition, partitionsPerGroup)
 	}
 	owner := t.getPartition(partitionIndex)
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
-	switch {
-	case found == nil:
+	if found == nil {
 		if owner.recordCount == 0 {
 			owner.oldestGeneration = generation
 		}
 		t.stats.MemoryBytes += owner.resizeFor(owner.recordCount + 1)
 		found = owner.insert(hash)
 		t.arena.allocateCell(found, len(record))
-	case !stored.Tag().Less(record.Tag()):
-		return
-	default:
+	} else {
+		record = t.selectReplacement(stored, record, hash)
+		if record == nil {
+			return
+		}
 		t.countRecord(owner, hash, stored, -1)
 		if len(stored) != len(record) && !fitsCell(len(record), len(t.arena.getCell(found))) {
 			t.freeCell(found)
@@ -158,6 +184,21 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	found.generation = generation
 	copy(t.arena.getCell(found), record)
 	t.countRecord(owner, hash, record, 1)
+}
+
+// selectReplacement returns the record that replaces stored when received is merged, or nil if stored remains.
+func (t *Table) selectReplacement(stored, received register.Record, hash uint64) register.Record {
+	switch {
+	case stored.Mark() < received.Counter() || t.isVoid(stored, hash):
+		return received
+	case stored.Version().Supersedes(received.Version()):
+		return nil
+	}
+	merged, isCombined := register.MergeRecords(stored, received)
+	if isCombined && t.isReplaying {
+		return t.deferConflict(stored, received)
+	}
+	return merged
 }
 
 // freeCell releases the cell of a slot by moving the last record of its size class into it. The slot keeps its stale
@@ -186,7 +227,7 @@ func (t *Table) countRecord(owner *partition, hash uint64, record register.Recor
 		t.stats.RecordCount += sign
 	}
 	tag := record.Tag()
-	digest := uint64(sign) * mixBits(mixBits(mixBits(hash^tag.Counter)^tag.Sequence)^tag.WriterID)
+	digest := uint64(sign) * mixBits(mixBits(mixBits(hash^tag.Counter)^tag.Sequence)^tag.WriterID^mixBits(record.Mark()))
 	owner.digest += digest
 	t.digest += digest
 }

@@ -1,0 +1,44 @@
+package table
+
+import "github.com/korimo/quoreg/internal/protocol/register"
+
+// Sweeps is an immutable map from name hashes to sweeps (R25). A directory snapshot implements it.
+type Sweeps interface {
+	GetSweep(hash uint64) uint64
+	GetHighestSweep() uint64
+}
+
+// SetSweeps makes the table treat the void records as absent (R28). They count in Stats and in the digests until
+// DropVoid removes them. SetSweeps calls publish with the write lock held, so that a reader sees the records and the
+// placement of the same sweep (R9).
+func (t *Table) SetSweeps(sweeps Sweeps, publish func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sweeps, t.highestSweep = sweeps, sweeps.GetHighestSweep()
+	publish()
+}
+
+// isVoid reports whether the mark of record, whose name has hash, is below its sweep. The caller holds the lock.
+func (t *Table) isVoid(record register.Record, hash uint64) bool {
+	return record.Counter() < t.highestSweep && t.isBelowSweep(record, hash)
+}
+
+// isBelowSweep is separate from isVoid so that the compiler inlines the check that decides for current records.
+func (t *Table) isBelowSweep(record register.Record, hash uint64) bool {
+	return !record.IsSystem() && record.Mark() < t.sweeps.GetSweep(hash)
+}
+
+// DropVoid frees the void records with a hash in hashes. It takes the write lock for one nonempty partition at a time,
+// and any task may call it.
+func (t *Table) DropVoid(hashes register.HashRange) {
+	for _, partitionIndex := range t.listNonemptyPartitions(hashes) {
+		t.dropFromPartition(partitionIndex, func(candidate *slot) bool {
+			record := t.arena.getRecord(candidate)
+			isDropped := containsHash(hashes, candidate.hash) && t.isVoid(record, candidate.hash)
+			if isDropped && record.IsTombstone() {
+				t.stats.ReclaimedTombstoneCount++
+			}
+			return isDropped
+		})
+	}
+}
