@@ -108,7 +108,7 @@ func (c *benchRunCommand) Validate() error {
 	case c.GeneratorCount > 1 && c.StartAt.time.IsZero():
 		return fmt.Errorf("--generator-count=%d needs --start-at, with the same value for every generator", c.GeneratorCount)
 	}
-	return cmp.Or(c.validateTraffic(len(c.Gateways) > 0), c.buildRunDataset().Validate(), load.Validate())
+	return cmp.Or(c.validateTraffic(len(c.Gateways) > 0, c.Timestamps), c.buildRunDataset().Validate(), load.Validate())
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
@@ -132,6 +132,9 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		}
 		defer clients.Close()
 		store = clients
+		if c.Mode == "async" {
+			store = target.AsyncClients{Clients: clients}
+		}
 	}
 	generator, err := c.prepareGenerator(ctx, config, store)
 	if err != nil {
@@ -181,7 +184,6 @@ func (c *benchRunCommand) generateLoad(ctx context.Context, generator *loadgen.G
 	}
 	load := c.buildRunLoad()
 	if writeTarget, isRESP := store.(target.RESP); isRESP {
-		loadgen.LimitProcessors(load, c.GeneratorCount)
 		for index := range c.WriteGateways {
 			writeTarget.Addresses, writeTarget.PrefersFirstAddress = slices.Concat(c.WriteGateways[index:], c.WriteGateways[:index]), true
 			load.WriteTargets = append(load.WriteTargets, writeTarget)

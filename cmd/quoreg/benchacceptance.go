@@ -80,7 +80,7 @@ func (c *benchAcceptanceCommand) buildConfig() (acceptance.Config, error) {
 		UsesTLS: c.TLS, NodeFlags: strings.Fields(c.NodeFlags), GatewayFlags: strings.Fields(c.GatewayFlags),
 		Dataset: c.buildDataset(), Load: c.buildLoad(c.Records, c.Clients == 0),
 		FaultNames: convertKeywords(c.Faults), FaultDuration: c.FaultDuration, FaultGap: c.FaultGap,
-		Fleet: fleet, Progress: os.Stderr,
+		IsAsync: c.Mode == "async", Fleet: fleet, Progress: os.Stderr,
 	}
 	if workerCount := len(fleet.WorkerHosts); workerCount > 0 {
 		config.GatewayCount = (c.Gateways + workerCount - 1) / workerCount
@@ -99,7 +99,7 @@ func (c *benchAcceptanceCommand) buildConfig() (acceptance.Config, error) {
 		config.Load.Reads.SessionCount = cmp.Or(c.Readers, acceptanceReaderCount)
 		config.Load.Writes.SessionCount = cmp.Or(c.Writers, writerCount)
 	}
-	return config, cmp.Or(fleetErr, binaryErr, c.validateTraffic(c.Clients == 0), config.Validate())
+	return config, cmp.Or(fleetErr, binaryErr, c.validateTraffic(c.Clients == 0, c.Timestamps), config.Validate())
 }
 
 func (c *benchAcceptanceCommand) Run(ctx context.Context) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,12 +11,16 @@ import (
 	"github.com/korimo/quoreg/internal/testing/loadgen"
 )
 
+// asyncSessionCount lets 4,000 requests per second take 64 ms each.
+const asyncSessionCount = 256
+
 // datasetFlags describes the records of the bench command.
 type datasetFlags struct {
 	Records         int       `default:"${default_records}" help:"Number of drivers, each with one record."`
 	NamePrefix      string    `default:"bench/" help:"Prefix of the names that the run overwrites. Eight digits follow it."`
 	NameSize        byteCount `placeholder:"SIZE" help:"Extend the names to this size with leading zeros."`
 	ValueSize       byteCount `default:"100" help:"Size of a value, from 16 bytes to 1 MiB."`
+	Timestamps      bool      `help:"Write with PutAt or QUOREG.SETAT."`
 	Zipf            float64   `default:"0.9" help:"Zipf exponent of reads; 0 is uniform."`
 	LargeValueShare float64   `placeholder:"FRACTION" help:"Fraction of the records that have --large-value-size."`
 	LargeValueSize  byteCount `default:"16KiB" help:"Size of a large value."`
@@ -27,7 +32,8 @@ func (f datasetFlags) buildDataset() loadgen.Dataset {
 	return loadgen.Dataset{
 		NamePrefix: f.NamePrefix, NameBytes: int(f.NameSize), RecordCount: f.Records, ValueBytes: int(f.ValueSize),
 		ZipfExponent: f.Zipf, LargeValueShare: f.LargeValueShare, LargeValueBytes: int(f.LargeValueSize),
-		MaxSizeRecordCount: f.MaxSizeRecords, SampleCount: f.SampledRecords, GeneratorCount: 1,
+		MaxSizeRecordCount: f.MaxSizeRecords, SampleCount: f.SampledRecords, HasTimestamps: f.Timestamps,
+		GeneratorCount: 1,
 	}
 }
 
@@ -39,7 +45,7 @@ type trafficFlags struct {
 	Duration         time.Duration `default:"10s" help:"Length of the measurement."`
 	Warmup           time.Duration `default:"${default_warmup}" help:"Unmeasured traffic before the measurement."`
 	StartAt          startTime     `placeholder:"TIME" help:"Start of the measurement, in RFC 3339 or Unix seconds. Required with several generators."`
-	Mode             keyword       `default:"${default_mode}" enum:"mixed,groups,single,batch" help:"Requests: mixed (single reads and groups), groups, single or batch."`
+	Mode             keyword       `default:"${default_mode}" enum:"mixed,groups,single,batch,async" help:"Requests: mixed (single reads and groups), groups, single, batch or async."`
 	GroupSize        int           `default:"20" help:"Mean number of names in a group of reads."`
 	ReadBatchSize    int           `placeholder:"N" help:"Most reads per GetMany, MGET or pipeline (default: 2048 in batch mode, else no batching)."`
 	WriteBatchSize   int           `placeholder:"N" help:"Most writes per PutMany or pipeline (default: 2048 in batch mode, 50 for gateways in modes mixed and groups, else 1)."`
@@ -51,8 +57,10 @@ type trafficFlags struct {
 	MaxBacklog       time.Duration `default:"2s" help:"Longest wait for a free goroutine or connection. After it, an operation counts as an error."`
 }
 
-func (f trafficFlags) validateTraffic(usesGateways bool) error {
+func (f trafficFlags) validateTraffic(usesGateways, hasTimestamps bool) error {
 	switch {
+	case f.Mode == "async" && (usesGateways || hasTimestamps):
+		return errors.New("--mode=async needs Go clients, and has no --timestamps")
 	case !f.StartAt.time.IsZero() && time.Until(f.StartAt.time) < f.Warmup:
 		return fmt.Errorf("--start-at=%s: expected a future time that allows for the preload and --warmup",
 			f.StartAt.time.Format(time.RFC3339))
@@ -82,11 +90,16 @@ func (f trafficFlags) buildLoad(recordCount int, usesGateways bool) loadgen.Load
 		reads.SingleShare = 0
 	case "single":
 		reads.SingleShare, writes.BatchSize = 1, 1
-	case "batch":
+	case "batch", "async":
 		reads.SessionCount, reads.BatchSize, writes.BatchSize, reads.SingleShare = 16, 2048, 2048, 1
 	}
+	if f.Mode == "async" { // A session only collects the callbacks of the calls that were due together.
+		reads.SessionCount, reads.BatchDelay, writes.BatchDelay = asyncSessionCount, 0, 0
+	}
 	reads.BatchSize, writes.BatchSize = cmp.Or(f.ReadBatchSize, reads.BatchSize), cmp.Or(f.WriteBatchSize, writes.BatchSize)
-	if writes.BatchSize > 1 {
+	if f.Mode == "async" {
+		writes.SessionCount = asyncSessionCount
+	} else if writes.BatchSize > 1 {
 		writes.SessionCount = 32
 	}
 	reads.SessionCount, writes.SessionCount = cmp.Or(f.Readers, reads.SessionCount), cmp.Or(f.Writers, writes.SessionCount)

@@ -40,6 +40,8 @@ type Config struct {
 	NodeCount int
 	// Each worker machine uses ClientCount Go clients or, if that is 0, GatewayCount gateways.
 	GatewayCount, ClientCount int
+	// IsAsync makes Go clients use GetAsync and PutAsync.
+	IsAsync bool
 	// DividesWrites sends each write to the gateway or client that serves its range of name hashes.
 	DividesWrites           bool
 	UsesTLS                 bool

@@ -68,9 +68,6 @@ func (m *machine) measureWorker(ctx context.Context) (*report.Report, error) {
 	if err := generator.Preload(ctx, store); err != nil {
 		return nil, err
 	}
-	if m.config.ClientCount == 0 {
-		loadgen.LimitProcessors(m.config.Load, len(m.listWorkerHosts()))
-	}
 	run, err := generator.Start(ctx, store, m.buildLoad(writeTargets))
 	if err != nil {
 		return nil, err
@@ -130,10 +127,16 @@ func (m *machine) dialClients(
 		return err
 	})
 	m.cleanups = append(m.cleanups, clients.Close)
-	for client := range slices.Chunk(clients, 1) {
-		writeTargets = append(writeTargets, client)
+	newTarget := func(clients target.Clients) target.Target {
+		if m.config.IsAsync {
+			return target.AsyncClients{Clients: clients}
+		}
+		return clients
 	}
-	return clients, writeTargets, err
+	for client := range slices.Chunk(clients, 1) {
+		writeTargets = append(writeTargets, newTarget(client))
+	}
+	return newTarget(clients), writeTargets, err
 }
 
 // newGenerator marks the group of the node of wipeNode as affected. The first worker's hot record is in that group too.

@@ -12,13 +12,16 @@ import (
 	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
 
+var processStartTime = time.Now()
+
 func readClock() time.Duration { return platform.System{}.Now() }
 
 // operation is one read or write of a request.
 type operation struct {
 	recordIndex uint32
 	hasFailed   bool
-	// nameByte is loaded in a short loop, where the cache misses of many names overlap.
+	// class and nameByte are loaded in a short loop, where the cache misses of many records overlap.
+	class    recordClass
 	nameByte byte
 	floor    checker.Floor
 	stamp    checker.Stamp
@@ -53,7 +56,8 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 	for index := range c.operations {
 		read := &c.operations[index]
 		name := c.records.getName(read.recordIndex)
-		c.names[index], read.nameByte, read.floor = name, name[len(name)-1], c.checker.BeginRead(read.recordIndex)
+		c.names[index], read.nameByte = name, name[len(name)-1]
+		read.class, read.floor = c.records.getClass(read.recordIndex), c.checker.BeginRead(read.recordIndex)
 	}
 	results := c.session.Read(c.names)
 	endTime = readClock()
@@ -75,18 +79,39 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 func (c *caller) sendWrites(startTime time.Duration) (endTime time.Duration, err error) {
 	c.entries, c.values = resizeSlice(c.entries, len(c.operations)), c.values[:0]
 	for index := range c.operations {
+		write := &c.operations[index]
+		write.class = c.records.getClass(write.recordIndex)
+		c.checker.PrefetchState(write.recordIndex)
+	}
+	for index := range c.operations {
 		write, offset := &c.operations[index], len(c.values)
-		c.values, write.stamp = c.checker.BeginWrite(c.values, write.recordIndex, c.records.getValueBytes(write.recordIndex), int64(startTime))
-		c.entries[index] = quoreg.Entry{Name: c.records.getName(write.recordIndex), Value: c.values[offset:]}
+		valueBytes := c.records.getValueBytes(write.recordIndex)
+		c.values, write.stamp = c.checker.BeginWrite(c.values, write.recordIndex, valueBytes, int64(startTime))
+		c.entries[index].Name, c.entries[index].Value = c.records.getName(write.recordIndex), c.values[offset:]
+	}
+	if c.records.dataset.HasTimestamps {
+		c.assignTimestamps()
 	}
 	failures := c.session.Write(c.entries)
 	endTime = readClock()
-	for index := range c.operations {
-		write := &c.operations[index]
-		if write.hasFailed = failures[index] != nil; write.hasFailed {
-			err = failures[index]
+	for index, failure := range failures {
+		write, outcome := &c.operations[index], history.OutcomeSuccess
+		// Only a concurrent write can supersede this one, which then counts as applied immediately before that write.
+		// If the store reports ErrSuperseded without such a write, the next read is therefore stale.
+		write.hasFailed = failure != nil && !errors.Is(failure, quoreg.ErrSuperseded)
+		if write.hasFailed {
+			err, outcome = failure, history.ClassifyError(failure)
 		}
-		c.checker.EndWrite(write.recordIndex, write.stamp, history.ClassifyError(failures[index]), int64(endTime))
+		c.checker.EndWrite(write.recordIndex, write.stamp, outcome, int64(endTime))
 	}
 	return endTime, err
+}
+
+// assignTimestamps must follow BeginWrite, so that a write's timestamp exceeds that of every write that had ended by
+// then. The monotonic clock keeps that true when the wall clock is set back.
+func (c *caller) assignTimestamps() {
+	timestamp := processStartTime.Add(time.Since(processStartTime))
+	for index := range c.entries {
+		c.entries[index].Timestamp = timestamp
+	}
 }

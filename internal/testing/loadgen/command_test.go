@@ -33,7 +33,8 @@ func TestBenchCommand(t *testing.T) {
 
 	// Each run finds the data of the previous one.
 	for _, flags := range []string{
-		"--clients=2 --large-value-share=0.01 --max-size-records=1", "--mode=Batch",
+		"--clients=2 --large-value-share=0.01 --max-size-records=1", "--mode=Batch", "--mode=async", "--timestamps",
+		gatewayFlags + " --timestamps --readers=8",
 		gatewayFlags + " --mode=single --readers=8 --writers=8", gatewayFlags + " --mode=batch --pipeline-gets",
 	} {
 		runBench(bench + flags)

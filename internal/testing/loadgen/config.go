@@ -33,6 +33,8 @@ type Dataset struct {
 	// RecordCount is the number of drivers of all generators together.
 	RecordCount int
 	ValueBytes  int
+	// HasTimestamps makes every write, those of the preload included, a PutAt with the time at which it is sent.
+	HasTimestamps bool
 	// ZipfExponent is the skew of reads; 0 is uniform.
 	ZipfExponent float64
 	// HotRecordCount is the number of additional records of each generator that have concurrent writers.
@@ -67,6 +69,10 @@ type Shape struct {
 	// one request. SingleShare of the requests have one operation instead.
 	GroupSize   int
 	SingleShare float64
+	// WakeDelay is how long a ready request waits for a busy session to finish before an idle one is woken. The wait
+	// counts as latency. It saves most wakeups of blocking single calls, and is off because it raises their latency
+	// far below the peak; the peer comparison tries it (journal/load-generator.md).
+	WakeDelay time.Duration
 }
 
 // Phase is a named time window, which lasts until the next one starts.

@@ -57,7 +57,7 @@ func (l *lane) dispatchRequests() {
 		now := readClock()
 		l.dropBacklog(now)
 		for assigned = assigned[:0]; len(l.idle) > 0; {
-			next, isReady := l.takeAssignment(now)
+			next, isReady := l.takeAssignment(now, l.schedule.shape.WakeDelay)
 			if !isReady {
 				break
 			}
@@ -65,7 +65,7 @@ func (l *lane) dispatchRequests() {
 			selected.assignment, assigned = next, append(assigned, selected)
 		}
 		isActive = l.schedule.hasOperationBefore(l.run.timeline.getEndTime())
-		delay := l.run.origin + l.schedule.getReadyTime() - now
+		delay := l.run.origin + l.schedule.getReadyTime() + l.schedule.shape.WakeDelay - now
 		l.mutex.Unlock()
 		for _, selected := range assigned {
 			l.wakeWorker(selected)
@@ -91,12 +91,12 @@ func (l *lane) dropBacklog(now time.Duration) {
 	}
 }
 
-// takeAssignment requires l.mutex.
-func (l *lane) takeAssignment(now time.Duration) (next assignment, isReady bool) {
+// takeAssignment returns a request that has been ready for minAge. It requires l.mutex.
+func (l *lane) takeAssignment(now, minAge time.Duration) (next assignment, isReady bool) {
 	if l.isClosedLoop() {
 		return l.takeClosedLoopAssignment(now)
 	}
-	request, isReady := l.schedule.takeRequest(now-l.run.origin, l.run.timeline.getEndTime())
+	request, isReady := l.schedule.takeRequest(now-minAge-l.run.origin, l.run.timeline.getEndTime())
 	return assignment{request, now}, isReady
 }
 
@@ -133,7 +133,8 @@ func (l *lane) sendRequests(w *worker) {
 		}
 		l.mutex.Lock()
 		l.recorder.recordRequest(w.assignment.request, w.operations, endTime-l.run.origin)
-		if w.assignment, isReady = l.takeAssignment(endTime); !isReady {
+		w.assignment, isReady = l.takeAssignment(endTime, 0)
+		if !isReady {
 			l.idle = append(l.idle, w)
 		}
 		l.mutex.Unlock()

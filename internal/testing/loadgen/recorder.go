@@ -57,7 +57,7 @@ func (r *recorder) recordRequest(request span, operations []operation, endTime t
 		end = request.findOffset(start, min(slotEnd, scheduledTime+latencyResolution))
 		var successCounts, errorCounts [classCount]uint64
 		for index := start; index < end; index++ {
-			if class := r.records.getClass(operations[index].recordIndex); operations[index].hasFailed {
+			if class := operations[index].class; operations[index].hasFailed {
 				errorCounts[class]++
 				errorCounts[classAll]++
 			} else {

@@ -89,11 +89,3 @@ func (s *Shape) drawRequestSize() int {
 	}
 	return max(s.BatchSize, 1)
 }
-
-// getMeanRequestSize returns the mean of drawRequestSize.
-func (s *Shape) getMeanRequestSize() float64 {
-	if s.BatchSize <= 1 && s.GroupSize > 1 {
-		return s.SingleShare + (1-s.SingleShare)*float64(s.GroupSize)
-	}
-	return float64(max(s.BatchSize, 1))
-}

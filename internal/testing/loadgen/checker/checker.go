@@ -65,6 +65,13 @@ func (c *Checker) isSampled(recordIndex uint32) bool {
 	return (recordIndex^firstSampledIndex)&c.sampleMask == 0 || recordIndex >= c.firstHotIndex
 }
 
+// PrefetchState loads the state that a write of the record changes. An atomic update waits for its cache miss, whereas
+// the misses of consecutive loads overlap.
+func (c *Checker) PrefetchState(recordIndex uint32) {
+	c.floors[recordIndex].Load()
+	c.writes[recordIndex].window.Load()
+}
+
 // BeginWrite appends the record's next value to buffer. The write must be sent after startTime, and be ended by EndWrite.
 func (c *Checker) BeginWrite(buffer []byte, recordIndex uint32, valueBytes int, startTime int64) ([]byte, Stamp) {
 	state := &c.writes[recordIndex]

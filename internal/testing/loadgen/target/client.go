@@ -7,8 +7,8 @@ import (
 	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 )
 
-// Clients is a Target whose sessions share Go clients. A request for one name calls Get or Put, and any other GetMany
-// or PutMany.
+// Clients is a Target whose sessions share Go clients. A request for one name calls Get, Put or PutAt, and any other
+// GetMany or PutMany.
 type Clients []*quoreg.Client
 
 // DialClients connects clientCount clients.
@@ -67,7 +67,11 @@ func (s *clientSession) Write(entries []quoreg.Entry) []error {
 	if len(entries) != 1 {
 		return s.client.PutMany(context.Background(), entries)
 	}
-	s.failure[0] = s.client.Put(context.Background(), entries[0].Name, entries[0].Value)
+	if entry := &entries[0]; entry.Timestamp.IsZero() {
+		s.failure[0] = s.client.Put(context.Background(), entry.Name, entry.Value)
+	} else {
+		s.failure[0] = s.client.PutAt(context.Background(), entry.Name, entry.Timestamp, entry.Value)
+	}
 	return s.failure[:]
 }
 

@@ -96,6 +96,14 @@ func (r *replyReader) readNumber(expectedType byte) (number int, err error) {
 	return number, r.err
 }
 
+func (r *replyReader) readSetAtReply() error {
+	appliedCount, err := r.readNumber(':')
+	if err == nil && appliedCount == 0 {
+		return quoreg.ErrSuperseded
+	}
+	return err
+}
+
 func (r *replyReader) readArrayHeader(expectedCount int) error {
 	count, err := r.readNumber('*')
 	if err == nil && count != expectedCount {

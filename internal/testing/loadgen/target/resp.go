@@ -155,8 +155,8 @@ func (s *respSession) Read(names []string) []quoreg.Result {
 
 func (s *respSession) Write(entries []quoreg.Entry) []error {
 	s.commands, s.failures = s.commands[:0], s.failures[:0]
-	for _, entry := range entries {
-		s.commands = resp.AppendBulk(resp.AppendBulk(append(s.commands, "*3\r\n$3\r\nSET\r\n"...), entry.Name), entry.Value)
+	for index := range entries {
+		s.appendWrite(&entries[index])
 	}
 	if s.config.SyncedReplicaCount > 0 {
 		replicaCount := strconv.Itoa(s.config.SyncedReplicaCount)
@@ -166,8 +166,12 @@ func (s *respSession) Write(entries []quoreg.Entry) []error {
 		s.commands = resp.AppendBulkArray(s.commands, "WAITAOF", "1", replicaCount, "0")
 	}
 	s.sendCommands()
-	for range entries {
-		s.failures = append(s.failures, s.replies.readStatus())
+	for index := range entries {
+		if entries[index].Timestamp.IsZero() {
+			s.failures = append(s.failures, s.replies.readStatus())
+		} else {
+			s.failures = append(s.failures, s.replies.readSetAtReply())
+		}
 	}
 	if s.config.SyncedReplicaCount > 0 {
 		if err := s.readSyncReply(); err != nil {
@@ -178,6 +182,17 @@ func (s *respSession) Write(entries []quoreg.Entry) []error {
 		}
 	}
 	return s.failures
+}
+
+func (s *respSession) appendWrite(entry *quoreg.Entry) {
+	if entry.Timestamp.IsZero() {
+		s.commands = resp.AppendBulk(append(s.commands, "*3\r\n$3\r\nSET\r\n"...), entry.Name)
+	} else {
+		var digits [20]byte
+		s.commands = resp.AppendBulk(append(s.commands, "*4\r\n$12\r\nQUOREG.SETAT\r\n"...), entry.Name)
+		s.commands = resp.AppendBulk(s.commands, strconv.AppendInt(digits[:0], entry.Timestamp.UnixMicro(), 10))
+	}
+	s.commands = resp.AppendBulk(s.commands, entry.Value)
 }
 
 func (s *respSession) readSyncReply() error {
