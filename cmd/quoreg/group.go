@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -61,6 +62,7 @@ type groupRecoverCommand struct {
 	Group          directory.GroupID `arg:"" help:"ID of the group, as status prints it."`
 	AcceptDataLoss bool              `help:"Required: accept that acknowledged writes may be lost, and that older values may return."`
 	EmptyNodes     addressList       `placeholder:"ADDR,..." help:"One empty node for each member that is permanently stopped."`
+	MovedNodes     addressList       `placeholder:"ADDR,..." help:"Present addresses of members that run on copies of their data directories."`
 	RetiredNodes   addressList       `placeholder:"ADDR,..." help:"Former members whose disks are merged too."`
 	colocationFlags
 	changeFlags
@@ -72,7 +74,8 @@ func (c *groupRecoverCommand) Run(ctx context.Context) error {
 	}
 	result, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.RecoverResult, error) {
 		return client.RecoverGroup(ctx, admin.RecoverOptions{
-			Group: c.Group, EmptyAddresses: c.EmptyNodes, RetiredAddresses: c.RetiredNodes, AllowColocation: c.AllowColocation,
+			Group: c.Group, EmptyAddresses: slices.Concat(c.EmptyNodes, c.MovedNodes),
+			RetiredAddresses: c.RetiredNodes, AllowColocation: c.AllowColocation,
 		})
 	})
 	if err != nil {

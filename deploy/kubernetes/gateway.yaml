@@ -7,12 +7,23 @@ spec:
   ports:
     - {name: resp, port: 7379}
 ---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: quoreg-gateway
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: quoreg-gateway}
+---
 apiVersion: apps/v1
 kind: Deployment
 metadata:
   name: quoreg-gateway
 spec:
   replicas: 2
+  strategy:
+    rollingUpdate: {maxUnavailable: 0, maxSurge: 1}
   selector:
     matchLabels: {app: quoreg-gateway}
   template:
@@ -26,6 +37,12 @@ spec:
         fsGroup: 65532
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: quoreg-gateway}
       containers:
         - name: gateway
           image: quoreg
@@ -33,11 +50,14 @@ spec:
             - gateway
             - --listen=:7379
             - --http=:8379
-            - --seeds=quoreg-0.quoreg:7400,quoreg-1.quoreg:7400,quoreg-2.quoreg:7400
+            - --seeds=quoreg:7400 # The name resolves to every node of the first group.
             - --password-file=/tls/password
           ports:
             - {name: resp, containerPort: 7379}
             - {name: http, containerPort: 8379}
+          lifecycle:
+            preStop: # New connections arrive until every machine has seen the removal of the endpoint.
+              sleep: {seconds: 10}
           livenessProbe:
             httpGet: {path: /livez, port: http}
           readinessProbe:

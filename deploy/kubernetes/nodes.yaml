@@ -1,3 +1,4 @@
+# One group. Each has its own StatefulSet, because the zone spread and the disruption budget must hold per group.
 apiVersion: v1
 kind: Service
 metadata:
@@ -28,6 +29,8 @@ spec:
   replicas: 5
   # With OrderedReady, the first node would wait forever for a recovery quorum.
   podManagementPolicy: Parallel
+  # A RollingUpdate ignores the disruption budget, and deletes a pod while others are unready. Run roll-nodes instead.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app: quoreg-node}
   template:
@@ -50,13 +53,17 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app: quoreg-node}
       containers:
         - name: node
           image: quoreg
-          args: [node, "--listen=:7400", "--advertise=$(POD_NAME).quoreg.$(POD_NAMESPACE).svc:7400", "--http=:8400"]
+          args:
+            - node
+            - --listen=:7400
+            - --advertise=$(POD_NAME).quoreg.$(POD_NAMESPACE).svc:7400
+            - --http=:8400
           ports:
             - {name: quoreg, containerPort: 7400}
             - {name: http, containerPort: 8400}
@@ -68,6 +75,9 @@ spec:
             httpGet: {path: /livez, port: http}
           readinessProbe:
             httpGet: {path: /readyz, port: http}
+            # DNS caches return a restarted pod's old address for 30 s, or 60 s with a cache on each machine. Until then
+            # its peers and clients may not reach it, so it must not count in the disruption budget. It serves earlier.
+            initialDelaySeconds: 70
             periodSeconds: 2
           resources:
             requests: {cpu: "1", memory: 2Gi}

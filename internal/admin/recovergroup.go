@@ -16,7 +16,8 @@ import (
 // RecoverOptions are the parameters of RecoverGroup.
 type RecoverOptions struct {
 	Group directory.GroupID
-	// EmptyAddresses are empty nodes, one for each member that does not answer.
+	// EmptyAddresses are empty nodes, one for each member that does not answer. A node that holds the data
+// directory of a member takes that member's index.
 	EmptyAddresses []string
 	// RetiredAddresses are former members whose records are merged too. Those among the seeds need not be listed.
 	RetiredAddresses []string

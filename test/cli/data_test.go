@@ -22,7 +22,8 @@ func TestDataCommands(t *testing.T) {
 	s.expectOutput("", "put", "driver/1", "--", "-33.9,18.4")
 	s.expectOutput("", "create", "driver/1")
 	s.expectOutput("-33.9,18.4", "get", "driver/1")
-	typedSeeds := " " + strings.ReplaceAll(strings.Join(cluster.Seeds(), " ,\r\n"), "127.0.0.1", "LocalHost") + ",\r\n"
+	// F35: the list begins with a byte order mark.
+	typedSeeds := "\ufeff " + strings.ReplaceAll(strings.Join(cluster.Seeds(), " ,\r\n"), "127.0.0.1", "LocalHost") + ",\r\n"
 	s.expectOutput("-33.9,18.4", "get", "driver/1", "--seeds", typedSeeds)
 
 	var location struct {
