@@ -31,8 +31,6 @@ type Config struct {
 	BatchInterval time.Duration
 	// MinLoopCount is the number of event loops without load. It is at least 1.
 	MinLoopCount int
-	// ProcessorCount raises MinLoopCount to one loop per 8 processors.
-	ProcessorCount int
 	// Logger, if set, gets a record when a member becomes slow or recovers.
 	Logger *slog.Logger
 }
@@ -51,7 +49,7 @@ type Coordinator struct {
 // Connect reads the directory from one of config.Seeds.
 func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	config.MinLoopCount = min(max(config.MinLoopCount, config.ProcessorCount/8, 1), maxLoopCount)
+	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	pool := rpc.NewPool(config.Runtime, config.Network)
 	client, err := cluster.Connect(ctx, pool, config.Seeds)

@@ -24,6 +24,8 @@ type client struct {
 	// coordinator is nil until the client has connected.
 	coordinator *coordinator.Coordinator
 	timeout     time.Duration
+	// lowestClockOffset is the lowest offset to which a fault has set the clock.
+	lowestClockOffset time.Duration
 	// pendingCallCount counts the calls and scans that have not ended.
 	pendingCallCount int
 }
@@ -33,7 +35,7 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 	started := &client{Host: c.newHost(platform.RoleClient), cluster: c, timeout: timeout}
 	started.id = c.processCount
 	config := coordinator.Config{
-		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout, ProcessorCount: drawElement(c.Scheduler, 1, 1, 16),
+		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout, MinLoopCount: drawElement(c.Scheduler, 1, 1, 3),
 		BatchInterval: c.config.batchInterval,
 	}
 	started.Go(func() {
@@ -59,14 +61,21 @@ func (c *client) submit(operations ...*operation) *coordinator.Call {
 	for index, started := range operations {
 		log.recordStart(started, c.id, log.advanceClock())
 		c.cluster.tracef("%s: start %v", c.Address, started)
-		call.Operations[index] = coordinator.Operation{Kind: started.kind, Name: started.name, Value: started.encodeValue()}
+		call.Operations[index] = coordinator.Operation{
+			Kind: started.kind, Name: started.name, Value: started.encodeValue(), Timestamp: started.timestamp,
+		}
 	}
+	startTime, startClock := c.Now(), c.cluster.getTimestamp(c.ClockOffset)
 	call.Done = func() {
 		if c.IsTerminated() {
 			return
 		}
 		c.pendingCallCount--
+		nodeOffsets := c.cluster.sampleNodeClocks()
+		lowestOffset := min(nodeOffsets.lowest, c.lowestClockOffset) - (c.Now() - startTime)
 		for index, ended := range operations {
+			ended.minClock = min(startClock, c.cluster.getTimestamp(lowestOffset))
+			ended.maxClock = max(startClock, c.cluster.getTimestamp(nodeOffsets.highest))
 			c.recordResult(ended, &call.Operations[index])
 			clear(call.Operations[index].Value) // The caller may reuse its buffers.
 		}

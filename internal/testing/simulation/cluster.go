@@ -48,14 +48,16 @@ type cluster struct {
 	processCount int
 	recorder     recorder
 	versions     directoryVersions
-	counts       map[string]int
+	// wrongClocks has an entry for each machine whose clock has ever been wrong.
+	wrongClocks map[*machine]clockRange
+	counts      map[string]int
 }
 
 func newCluster(events *scheduler.Scheduler, config clusterConfig) *cluster {
 	c := &cluster{
 		Scheduler: events, config: config, network: network.New(events, config.networkLatency),
 		sockets:   network.New(events, socketLatency),
-		byAddress: make(map[string]*machine), counts: make(map[string]int),
+		byAddress: make(map[string]*machine), counts: make(map[string]int), wrongClocks: make(map[*machine]clockRange),
 	}
 	c.network.IsSilent = func(address string) bool {
 		target := c.byAddress[address]

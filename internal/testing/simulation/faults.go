@@ -24,7 +24,8 @@ var crashFaults = []fault{
 	{"delayed requests of one kind", (*run).delayRequests},
 	{"bare quorum", (*run).restrictToQuorum},
 	{"stores at a bare quorum", (*run).dropStoresBeyondQuorum},
-	{"clock jump", (*run).changeClock},
+	{"clock jump", injectClockJump(time.Millisecond, year)},
+	{"clock jump by years", injectClockJump(year, 40*year)},
 	{"coordinator pause", (*run).pauseClient},
 	{"coordinator crash", (*run).crashClient},
 	{"node pause", injectIntoNode(func(r *run, victim *machine) { r.pauseHost(victim.host) })},
@@ -66,16 +67,6 @@ func (r *run) scheduleEndAfter(minDuration time.Duration, end func()) {
 	end = sync.OnceFunc(end)
 	r.faultEnds = append(r.faultEnds, end)
 	r.Schedule(minDuration+r.DrawDuration(r.maxFaultDuration/100, r.maxFaultDuration), end)
-}
-
-func (r *run) changeClock(count func()) {
-	offset := r.DrawDuration(time.Millisecond, 365*24*time.Hour) * time.Duration(drawElement(r.Scheduler, -1, 1))
-	if victim := drawElement(r.Scheduler, r.machines...); victim.host != nil && r.DrawBool(0.5) {
-		victim.clockOffset, victim.host.ClockOffset = offset, offset
-	} else {
-		drawElement(r.Scheduler, r.clients...).ClockOffset = offset
-	}
-	count()
 }
 
 func (r *run) pauseHost(host *network.Host) {

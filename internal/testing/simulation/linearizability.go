@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/history"
 )
 
@@ -16,6 +17,7 @@ const checkTimeout = time.Minute
 var historyKinds = map[coordinator.Kind]history.Kind{
 	coordinator.KindGet: history.KindGet, coordinator.KindExists: history.KindExists, coordinator.KindLookup: history.KindExists,
 	coordinator.KindPut: history.KindPut, coordinator.KindDelete: history.KindDelete, coordinator.KindCreate: history.KindCreate,
+	coordinator.KindPutAt: history.KindPutAt,
 }
 
 // checkHistory checks that the operations so far, and the locations that they returned, are linearizable.
@@ -39,6 +41,13 @@ func (c *cluster) checkHistory() error {
 func (o *operation) convertToHistory() history.Operation {
 	converted := history.Operation{
 		ClientID: o.clientID, Kind: historyKinds[o.kind], Name: o.name, Found: o.isFound, Outcome: o.getOutcome(), Start: o.startedAt, End: o.endedAt,
+	}
+	switch o.kind {
+	case coordinator.KindPutAt:
+		converted.Timestamp, converted.IsSuperseded = o.timestamp, errors.Is(o.err, register.ErrSuperseded)
+	case coordinator.KindPut, coordinator.KindDelete:
+		converted.Timestamp, converted.MaxTimestamp = o.minClock, o.maxClock
+	default:
 	}
 	if o.valueID != emptyValueID {
 		converted.Value = strconv.FormatUint(o.valueID, 10)

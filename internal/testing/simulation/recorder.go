@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/testing/history"
 )
 
 const (
@@ -20,6 +22,7 @@ const (
 var kindNames = map[coordinator.Kind]string{
 	coordinator.KindGet: "Get", coordinator.KindExists: "Exists", coordinator.KindLookup: "Lookup",
 	coordinator.KindPut: "Put", coordinator.KindDelete: "Delete", coordinator.KindCreate: "Create",
+	coordinator.KindPutAt: "PutAt",
 }
 
 // operation is what a client asked and what it got.
@@ -28,10 +31,14 @@ type operation struct {
 	kind     coordinator.Kind
 	name     string
 	isScan   bool
-	// paddingBytes lengthens the value of a Put.
+	// paddingBytes lengthens the value of a Put or PutAt.
 	paddingBytes int
+	// timestamp is the version of a PutAt.
+	timestamp uint64
+	// minClock and maxClock bound the clock of R2 from the start to the end. maxClock is 0 until the end.
+	minClock, maxClock uint64
 
-	// valueID identifies the Put, or the Put whose value a Get returned.
+	// valueID identifies the Put or PutAt, or the one whose value a Get returned.
 	valueID  uint64
 	isFound  bool
 	location *coordinator.Location
@@ -42,11 +49,38 @@ type operation struct {
 
 func (o *operation) hasEnded() bool { return o.endedAt != 0 }
 
-func (o *operation) hasSucceeded() bool { return o.hasEnded() && o.err == nil }
+func (o *operation) hasSucceeded() bool { return o.getOutcome() == history.OutcomeSuccess }
 
-// encodeValue returns the value of a Put: its ID, its name and padding that depends on the ID.
+func (o *operation) hasInputValue() bool {
+	return o.kind == coordinator.KindPut || o.kind == coordinator.KindPutAt
+}
+
+// repeat returns another attempt of a PutAt that has started.
+func (o *operation) repeat() *operation {
+	return &operation{kind: o.kind, name: o.name, paddingBytes: o.paddingBytes, timestamp: o.timestamp, valueID: o.valueID}
+}
+
+// listDocumentedErrors returns the errors with which the operation may end.
+func (o *operation) listDocumentedErrors() []error {
+	documented := []error{
+		nil, register.ErrUnavailable, register.ErrUnknownOutcome, register.ErrOverloaded, register.ErrNoSpace,
+	}
+	if o.kind != coordinator.KindPutAt {
+		return documented
+	}
+	timestamp := time.UnixMicro(int64(o.timestamp)).UTC()
+	if timestamp.Year() < 2001 || timestamp.Sub(time.UnixMicro(int64(o.minClock))) > time.Minute {
+		documented = append(documented, register.ErrInvalidArgument)
+	}
+	if o.timestamp < o.maxClock {
+		documented = append(documented, register.ErrExpired)
+	}
+	return append(documented, register.ErrSuperseded)
+}
+
+// encodeValue returns the value of a Put or PutAt: its ID, its name and padding that depends on the ID.
 func (o *operation) encodeValue() []byte {
-	if o.kind != coordinator.KindPut {
+	if !o.hasInputValue() {
 		return nil
 	}
 	return slices.Concat(binary.LittleEndian.AppendUint64(nil, o.valueID), []byte(o.name), bytes.Repeat([]byte{byte(o.valueID)}, o.paddingBytes))
@@ -55,6 +89,9 @@ func (o *operation) encodeValue() []byte {
 // String describes the operation and its result so far.
 func (o *operation) String() string {
 	description := fmt.Sprintf("[%d, %d] %s(%q) value=%d found=%t", o.startedAt, o.endedAt, kindNames[o.kind], o.name, o.valueID, o.isFound)
+	if o.kind == coordinator.KindPutAt {
+		description += fmt.Sprintf(" timestamp=%d", o.timestamp)
+	}
 	switch {
 	case o.isScan:
 		return description + " in a scan"
@@ -87,7 +124,7 @@ func (r *recorder) recordStart(started *operation, clientID int, startedAt int64
 	if index, isKnown := slices.BinarySearch(r.names, started.name); !isKnown {
 		r.names = slices.Insert(r.names, index, started.name)
 	}
-	if started.kind == coordinator.KindPut {
+	if started.hasInputValue() && started.valueID == emptyValueID {
 		r.puts = append(r.puts, started)
 		started.valueID = uint64(len(r.puts))
 	}
@@ -96,11 +133,11 @@ func (r *recorder) recordStart(started *operation, clientID int, startedAt int64
 // recordEnd returns an error if result has an undocumented error, or a value that no Put of its name wrote.
 func (r *recorder) recordEnd(ended *operation, result *coordinator.Operation) error {
 	ended.endedAt, ended.isFound, ended.location, ended.err = r.advanceClock(), result.Found, result.Location, result.Err
-	documentedErrors := []error{nil, register.ErrUnavailable, register.ErrUnknownOutcome, register.ErrOverloaded, register.ErrNoSpace}
-	if !slices.ContainsFunc(documentedErrors, func(documented error) bool { return errors.Is(result.Err, documented) }) {
+	matchesResult := func(documented error) bool { return errors.Is(result.Err, documented) }
+	if !slices.ContainsFunc(ended.listDocumentedErrors(), matchesResult) {
 		return fmt.Errorf("%w: %v has an undocumented error", errWrongAnswer, ended)
 	}
-	if result.Err == nil && !ended.isScan {
+	if ended.hasSucceeded() && !ended.isScan {
 		r.successCount++
 	}
 	if result.Err != nil || ended.kind != coordinator.KindGet || len(result.Value) == 0 {

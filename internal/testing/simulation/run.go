@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/testing/history"
@@ -167,6 +169,8 @@ func (r *run) countOutcomes() {
 		switch {
 		case counted.isScan:
 			r.counts["outcome: name read by Scan"]++
+		case errors.Is(counted.err, register.ErrSuperseded):
+			r.counts["outcome: superseded"]++
 		case counted.hasSucceeded():
 			r.counts["outcome: success"]++
 		case counted.getOutcome() == history.OutcomeUnknown:

@@ -41,7 +41,13 @@ func TestSeedSample(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for _, expected := range slices.Concat(crashFaults, evidentDamageFaults, silentDamageFaults, operatorActions) {
+	for _, name := range []string{relayedFrameCountName, "operation: repeated PutAt", "outcome: superseded"} {
+		if counts[name] == 0 && !t.Failed() {
+			t.Errorf("no seed had the %s", name)
+		}
+	}
+	allFaults := slices.Concat(crashFaults, relayFaults, evidentDamageFaults, silentDamageFaults, operatorActions)
+	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {
 			t.Errorf("no seed injected the fault %q", expected.name)
 		}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -29,6 +30,8 @@ var kindMixes = [][]coordinator.Kind{
 	{coordinator.KindGet, coordinator.KindGet, coordinator.KindGet, coordinator.KindPut, coordinator.KindLookup},
 	{coordinator.KindGet, coordinator.KindGet, coordinator.KindPut, coordinator.KindDelete, coordinator.KindCreate},
 	append([]coordinator.Kind{coordinator.KindGet, coordinator.KindPut}, allKinds...),
+	{coordinator.KindGet, coordinator.KindPutAt},
+	append([]coordinator.Kind{coordinator.KindGet, coordinator.KindPutAt, coordinator.KindPutAt}, allKinds...),
 }
 
 // workload is the distribution of the operations of one run.
@@ -94,12 +97,36 @@ func (r *run) drawOperation() *operation {
 	drawn := &operation{kind: drawElement(r.Scheduler, r.workload.kinds...), name: drawElement(r.Scheduler, r.workload.names...)}
 	r.counts[operationCountName]++
 	r.counts["operation: "+kindNames[drawn.kind]]++
-	if drawn.kind != coordinator.KindPut {
+	if !drawn.hasInputValue() {
 		return drawn
 	}
 	if drawn.paddingBytes = drawElement(r.Scheduler, 0, 0, 100, 1500); r.DrawBool(r.workload.largeValueProbability) {
 		r.counts["operation: Put of a large value"]++
 		drawn.paddingBytes += wire.MaxInlineValueBytes
+	}
+	if drawn.kind == coordinator.KindPutAt {
+		return r.drawAttempt(drawn)
+	}
+	return drawn
+}
+
+// drawAttempt gives a new PutAt its timestamp, or replaces it with another attempt of an earlier one.
+func (r *run) drawAttempt(drawn *operation) *operation {
+	earlier := slices.DeleteFunc(slices.Clone(r.recorder.puts), func(put *operation) bool {
+		return put.kind != coordinator.KindPutAt || put.name != drawn.name
+	})
+	switch {
+	case len(earlier) > 0 && r.DrawBool(0.3):
+		r.counts["operation: repeated PutAt"]++
+		return drawElement(r.Scheduler, earlier[len(earlier)-1], drawElement(r.Scheduler, earlier...)).repeat()
+	case len(earlier) > 0 && r.DrawBool(0.1):
+		r.counts["operation: PutAt with the timestamp of another"]++
+		drawn.timestamp = earlier[len(earlier)-1].timestamp
+	case r.DrawBool(0.1):
+		drawn.timestamp = r.getTimestamp(drawElement(r.Scheduler, r.clients...).ClockOffset)
+	default: // The report is current, was delayed on its way, or comes from a fast clock.
+		offset := r.DrawDuration(time.Microsecond, time.Second)
+		drawn.timestamp = r.getTimestamp(drawElement(r.Scheduler, 0, 0, -offset, -offset, offset))
 	}
 	return drawn
 }

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// wallClockOrigin is an arbitrary time of day, in nanoseconds since the Unix epoch.
-	wallClockOrigin = 1_800_000_000 * time.Second
+	// WallClockOrigin is an arbitrary time of day, in nanoseconds since the Unix epoch.
+	WallClockOrigin = 1_800_000_000 * time.Second
 	// maxRuntimeCallCount turns a loop that never blocks into a failure of its seed.
 	maxRuntimeCallCount = 1_000_000
 )
@@ -39,7 +39,7 @@ func (p *Process) Now() time.Duration {
 }
 
 // WallClock implements platform.Runtime.
-func (p *Process) WallClock() uint64 { return uint64(wallClockOrigin + p.Now() + p.ClockOffset) }
+func (p *Process) WallClock() uint64 { return uint64(WallClockOrigin + p.Now() + p.ClockOffset) }
 
 // Random implements platform.Runtime.
 func (p *Process) Random() uint64 { return p.scheduler.Random.Uint64() }
