@@ -13,19 +13,9 @@ import (
 // value has its own immutable allocation, which batches share.
 const maxSmallValueBytes = 1 << 10
 
-// replyKind selects how the results of a command's accesses become its reply.
-type replyKind uint8
-
-const (
-	replyEncoded replyKind = iota // The command has no access, and command.encodedReply is its reply.
-	replyOK
-	replyValue
-	replyValueArray
-	replyFoundCount
-)
-
 // command is a request that awaits its reply.
 type command struct {
+	spec         *commandSpec // Nil for a command that is unknown or was not parsed.
 	reply        replyKind
 	version      resp.Version
 	accessCount  int
@@ -53,7 +43,9 @@ type batch struct {
 	commands []command
 	accesses []access
 	arena    []byte // Names, small values and encoded replies. Growth leaves earlier slices valid.
+	readTime time.Duration
 	deadline time.Duration
+	observation
 }
 
 var batchPool pool[batch]

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
-	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -40,27 +39,23 @@ var inputPool pool[input]
 
 // connection is the state of one client.
 type connection struct {
-	server            *Server
-	id                uint64
-	socket            *socket
-	stream            net.Conn // socket, or TLS over it.
-	handshakeTimer    *time.Timer
-	scheduler         scheduler
-	batches           chan *batch // From the receiver to the responder.
-	unansweredBatches sync.WaitGroup
-	responderMutex    sync.Mutex
-	hasResponder      bool
+	server                      *Server
+	id                          uint64
+	remoteAddress, localAddress net.Addr
+	socket                      *socket
+	stream                      net.Conn // socket, or TLS over it.
+	handshakeTimer              *time.Timer
+	scheduler                   scheduler
+	batches                     chan *batch // From the receiver to the responder.
+	unansweredBatches           sync.WaitGroup
+	responderMutex              sync.Mutex
+	hasResponder                bool
 
 	// Only the receiver uses the remaining fields.
-	input           *input
-	openBatch       *batch
-	version         resp.Version
-	clientName      string
-	isAuthenticated bool
-	isInTransaction bool // Between a refused MULTI and its EXEC or DISCARD.
-	isQuitting      bool
-
-	authenticationFailureCount int
+	input       *input
+	openBatch   *batch
+	currentSpec *commandSpec // addCommand moves it into the command.
+	session
 }
 
 func newConnection(server *Server, conn *net.TCPConn, id uint64) *connection {
@@ -69,6 +64,8 @@ func newConnection(server *Server, conn *net.TCPConn, id uint64) *connection {
 	return &connection{
 		server:         server,
 		id:             id,
+		remoteAddress:  conn.RemoteAddr(),
+		localAddress:   conn.LocalAddr(),
 		socket:         socket,
 		stream:         socket,
 		handshakeTimer: time.AfterFunc(config.HandshakeTimeout, socket.abort),
@@ -78,23 +75,28 @@ func newConnection(server *Server, conn *net.TCPConn, id uint64) *connection {
 			isAbandoned: socket.checkDisconnected,
 			progress:    platform.System{}.NewSignal(),
 		},
-		batches:         make(chan *batch, maxQueuedBatchCount-1), // The responder holds one more.
-		version:         resp.Version2,
-		isAuthenticated: config.Password == "",
+		batches: make(chan *batch, maxQueuedBatchCount-1), // The responder holds one more.
 	}
 }
 
 // start runs the TLS handshake and then starts a new goroutine, which does not inherit the handshake's large stack.
 func (c *connection) start() {
+	var state tls.ConnectionState
+	var err error
 	if c.server.config.TLS != nil {
 		stream := tls.Server(c.socket, c.server.config.TLS)
 		c.stream = stream
-		if err := completeHandshake(stream); err != nil {
-			c.server.authenticationFailureCount.Add(1)
-			c.server.logWarning("TLS handshake failed", c.socket.RemoteAddr(), err)
-			c.close()
-			return
-		}
+		err = stream.Handshake()
+		state = stream.ConnectionState()
+	}
+	if err == nil {
+		err = c.startSession(state)
+	}
+	if err != nil {
+		c.server.authenticationFailureCount.Add(1)
+		c.server.logWarning("TLS handshake failed", c.remoteAddress, err)
+		c.close()
+		return
 	}
 	if c.isAuthenticated {
 		c.handshakeTimer.Stop()
@@ -102,13 +104,19 @@ func (c *connection) start() {
 	go c.receiveCommands()
 }
 
-// completeHandshake also refuses a certificate without a role, which a shared CA may have issued for another purpose.
-func completeHandshake(stream *tls.Conn) error {
-	err := stream.Handshake()
-	if state := stream.ConnectionState(); err == nil && len(state.PeerCertificates) > 0 {
-		_, err = security.GetPeerRole(state)
+// abort closes the connection and discards its pending replies. Any goroutine may call it.
+func (c *connection) abort() { c.socket.abort() }
+
+// runBlocking adds the result of task as the reply of the current command. The task may block. It runs after all
+// earlier commands of the connection have ended and before any later one starts.
+func (c *connection) runBlocking(task func() (reply []byte, err error)) {
+	c.submitBatch()
+	c.unansweredBatches.Wait()
+	if reply, err := task(); err != nil {
+		c.addError(err)
+	} else {
+		c.addReply(reply)
 	}
-	return err
 }
 
 func (c *connection) close() {
@@ -186,6 +194,7 @@ func (c *connection) handleParseError(err error) {
 func (c *connection) getOpenBatch() *batch {
 	if c.openBatch == nil {
 		c.openBatch = batchPool.get()
+		c.openBatch.readTime = platform.System{}.Now()
 		c.openBatch.deadline = c.scheduler.computeDeadline()
 	}
 	return c.openBatch
@@ -194,6 +203,7 @@ func (c *connection) getOpenBatch() *batch {
 // addCommand appends a command whose accesses are already in the open batch.
 func (c *connection) addCommand(added command) {
 	open := c.getOpenBatch()
+	added.spec, c.currentSpec = c.currentSpec, nil
 	open.commands = append(open.commands, added)
 	if max(len(open.commands), len(open.accesses)) >= maxBatchLength || len(added.encodedReply) > maxSmallValueBytes {
 		c.submitBatch()
@@ -213,7 +223,6 @@ func (c *connection) submitBatch() {
 		return
 	}
 	c.openBatch = nil
-	c.server.commandCount.Add(uint64(len(submitted.commands)))
 	hasAccesses := len(submitted.accesses) > 0 // The responder may release a batch without accesses at once.
 	c.unansweredBatches.Add(1)
 	c.queueBatch(submitted)

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // responderIdleTimeout ends the responder of an idle connection, which frees its stack.
@@ -94,6 +92,7 @@ func (r *responder) answerBatch(answered *batch) bool {
 		accesses = accesses[current.accessCount:]
 	}
 	r.isFlushDue = true
+	r.connection.recordBatch(answered, platform.System{}.Now())
 	return true
 }
 
@@ -151,68 +150,4 @@ func (r *responder) abortConnection(cause error) {
 			fmt.Errorf("%w of %d bytes", cause, server.config.MaxOutputBytes))
 	}
 	socket.abort()
-}
-
-func appendResult(buffer []byte, answered *command, accesses []access) []byte {
-	switch answered.reply {
-	case replyEncoded:
-		return append(buffer, answered.encodedReply...)
-	case replyOK:
-		return append(buffer, resp.OK...)
-	case replyFoundCount:
-		foundCount := 0
-		for index := range accesses {
-			if accesses[index].isFound {
-				foundCount++
-			}
-		}
-		return resp.AppendInteger(buffer, foundCount)
-	case replyValueArray:
-		buffer = resp.AppendArrayHeader(buffer, len(accesses))
-	case replyValue:
-	}
-	for index := range accesses {
-		if accesses[index].isFound {
-			buffer = resp.AppendBulk(buffer, accesses[index].value)
-		} else {
-			buffer = answered.version.AppendNull(buffer)
-		}
-	}
-	return buffer
-}
-
-func findFailure(accesses []access) *access {
-	for index := range accesses {
-		if accesses[index].err != nil {
-			return &accesses[index]
-		}
-	}
-	return nil
-}
-
-// mayHaveWritten reports whether a failed command may have an effect: a DEL can fail for one name and not another.
-func mayHaveWritten(accesses []access) bool {
-	for index := range accesses {
-		current := &accesses[index]
-		if isWriteKind(current.kind) && (current.err == nil || errors.Is(current.err, register.ErrUnknownOutcome)) {
-			return true
-		}
-	}
-	return false
-}
-
-// appendError encodes and counts an error reply. Every code but UNKNOWNOUTCOME promises that nothing was written.
-func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []byte {
-	s.errorReplyCount.Add(1)
-	code := "ERR "
-	switch {
-	case isOutcomeUnknown:
-		code = "UNKNOWNOUTCOME "
-	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed),
-		errors.Is(err, register.ErrUnknownOutcome): // The last is a read in the run of a failed write.
-		code = "UNAVAILABLE "
-	case errors.Is(err, register.ErrOverloaded):
-		code = "OVERLOADED "
-	}
-	return resp.AppendError(buffer, code+err.Error())
 }

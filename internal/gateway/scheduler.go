@@ -79,6 +79,7 @@ func (s *scheduler) applyResults() {
 	defer s.mutex.Unlock()
 	var readDeadline time.Duration
 	for ended := s.endedCalls.Swap(nil); ended != nil; ended = ended.release() {
+		ended.runs[0].first.batch.recordCall(&ended.Call)
 		for index, endedRun := range ended.runs {
 			operation := &ended.Operations[index]
 			if ended.Deadline < ended.fullDeadline && errors.Is(operation.Err, register.ErrUnavailable) {

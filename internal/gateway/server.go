@@ -110,9 +110,7 @@ func Serve(listener *net.TCPListener, config Config) *Server {
 func (s *Server) Shutdown(ctx context.Context) {
 	_ = s.listener.Close() // Fails only if the listener is already closed.
 	s.acceptTask.Wait()
-	s.mutex.Lock()
-	connections := slices.Collect(maps.Keys(s.connections))
-	s.mutex.Unlock()
+	connections := s.listConnections()
 	for _, connection := range connections {
 		connection.socket.stopReceiving()
 	}
@@ -137,6 +135,12 @@ func (s *Server) Stats() Stats {
 		AuthenticationFailureCount: s.authenticationFailureCount.Load(),
 		OutputLimitCount:           s.outputLimitCount.Load(),
 	}
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
 }
 
 func (s *Server) countConnections() int {

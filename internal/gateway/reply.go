@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// replyKind selects how the results of a command's accesses become its reply.
+type replyKind uint8
+
+const (
+	replyEncoded replyKind = iota // The command has no access, and command.encodedReply is its reply.
+	replyOK
+	replyValue
+	replyValueArray
+	replyFoundCount
+)
+
+func appendResult(buffer []byte, answered *command, accesses []access) []byte {
+	switch answered.reply {
+	case replyEncoded:
+		return append(buffer, answered.encodedReply...)
+	case replyOK:
+		return append(buffer, resp.OK...)
+	case replyFoundCount:
+		foundCount := 0
+		for index := range accesses {
+			if accesses[index].isFound {
+				foundCount++
+			}
+		}
+		return resp.AppendInteger(buffer, foundCount)
+	case replyValueArray:
+		buffer = resp.AppendArrayHeader(buffer, len(accesses))
+	case replyValue:
+	}
+	for index := range accesses {
+		if accesses[index].isFound {
+			buffer = resp.AppendBulk(buffer, accesses[index].value)
+		} else {
+			buffer = answered.version.AppendNull(buffer)
+		}
+	}
+	return buffer
+}
+
+func findFailure(accesses []access) *access {
+	for index := range accesses {
+		if accesses[index].err != nil {
+			return &accesses[index]
+		}
+	}
+	return nil
+}
+
+// mayHaveWritten reports whether a failed command may have an effect: a DEL can fail for one name and not another.
+func mayHaveWritten(accesses []access) bool {
+	for index := range accesses {
+		current := &accesses[index]
+		if isWriteKind(current.kind) && (current.err == nil || errors.Is(current.err, register.ErrUnknownOutcome)) {
+			return true
+		}
+	}
+	return false
+}
+
+// appendError encodes and counts an error reply. Every code but UNKNOWNOUTCOME promises that nothing was written.
+func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []byte {
+	s.errorReplyCount.Add(1)
+	code := "ERR "
+	switch {
+	case isOutcomeUnknown:
+		code = "UNKNOWNOUTCOME "
+	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed),
+		errors.Is(err, register.ErrUnknownOutcome): // The last is a read in the run of a failed write.
+		code = "UNAVAILABLE "
+	case errors.Is(err, register.ErrOverloaded):
+		code = "OVERLOADED "
+	}
+	return resp.AppendError(buffer, code+err.Error())
+}
