@@ -15,6 +15,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/platform/logging"
+	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
@@ -113,6 +114,9 @@ func runCommand(arguments []string) error {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stopSignals()
 	context.AfterFunc(ctx, stopSignals) // A second signal ends the process at once.
+	if command := parsed.Command(); command == "gateway" || command == "node" || command == "relay" {
+		go process.ScaleProcessors(ctx)
+	}
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	return parsed.Run(logging.NewLogger(os.Stderr, commands.LogLevel, commands.LogFormat == "json"))
 }
