@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,7 @@ import (
 const minRecordCount = 10_000
 
 type compareCommand struct {
-	Scenarios   []string `default:"${scenarios}" placeholder:"NAME" help:"Any of ${scenarios} (default: all)."`
+	Scenarios   []string `placeholder:"NAME" help:"Any of ${scenarios} (default: all that fit --cores-per-job)."`
 	Systems     []string `placeholder:"NAME" help:"Any of ${systems}. Append -tls to a quoreg or gateway system for TLS (default: depends on the scenario)."`
 	Records     []int    `default:"100000,1000000" help:"Record counts."`
 	Repeats     int      `default:"1" help:"Repetitions of each measurement. Systems alternate."`
@@ -27,6 +28,7 @@ type compareCommand struct {
 	CoresPerJob int      `default:"2" help:"Cores that the servers and the generator of one job share."`
 	Rate        float64  `placeholder:"OPS" help:"Operations per second in scenarios with a constant rate (default: --rate-share of the result of a throughput search)."`
 	RateShare   float64  `default:"0.7" help:"See --rate."`
+	scenario.Workload
 	scenario.Durations
 	programFlags
 	outputFlags
@@ -41,7 +43,14 @@ func (c *compareCommand) Validate() error {
 			names[index] = strings.ToLower(strings.TrimSpace(name))
 		}
 	}
+	if len(c.Scenarios) == 0 {
+		c.Scenarios = slices.DeleteFunc(slices.Sorted(maps.Keys(scenario.Scenarios)), c.lacksCoresFor)
+	}
 	for _, name := range c.Scenarios {
+		if c.lacksCoresFor(name) {
+			return fmt.Errorf("--cores-per-job=%d: expected at least %d for %s", c.CoresPerJob,
+				scenario.MinScalingCoreCount, name)
+		}
 		if _, exists := scenario.Scenarios[name]; !exists {
 			return fmt.Errorf("--scenarios has %q, expected any of %s", name, joinNames(scenario.Scenarios))
 		}
@@ -66,7 +75,11 @@ func (c *compareCommand) Validate() error {
 	for chunk := range slices.Chunk(cores.List(), c.CoresPerJob) {
 		c.coreSets = append(c.coreSets, cpuset.New(chunk...).String())
 	}
-	return nil
+	return c.BuildDataset(slices.Max(c.Records)).Validate()
+}
+
+func (c *compareCommand) lacksCoresFor(scenarioName string) bool {
+	return scenario.Scenarios[scenarioName].ScalingGroupCount > 0 && c.CoresPerJob < scenario.MinScalingCoreCount
 }
 
 func getSearchKey(key results.Key) results.Key {
@@ -137,7 +150,9 @@ func (c *compareCommand) Run() error {
 // buildJob takes the rate from the median of earlier throughput searches, and the tuning from the last of them.
 func (c *compareCommand) buildJob(key results.Key, programPaths map[string]string, earlier []results.Result) scenario.Job {
 	system, _ := scenario.FindSystem(key.System)
-	job := scenario.Job{Key: key, ProgramPath: programPaths[system.Program], Durations: c.Durations, Rate: c.Rate}
+	job := scenario.Job{
+		Key: key, ProgramPath: programPaths[system.Program], Workload: c.Workload, Durations: c.Durations, Rate: c.Rate,
+	}
 	for _, result := range earlier {
 		if result.Key == getSearchKey(key) {
 			job.Rate = c.RateShare * float64(results.GetMedian(results.CollectValues(earlier, result.Key, results.MetricRate)))

@@ -48,6 +48,7 @@ func runJobProcess(job scenario.Job, cores string) (result results.Result, err e
 	if err != nil {
 		return result, err
 	}
+	job.Cores = cores
 	input, err := json.Marshal(job)
 	if err != nil {
 		return result, err

@@ -29,8 +29,10 @@ const (
 type Options struct {
 	// Program is the path of the server.
 	Program string
-	// TLS and HasGateway apply to quoreg only.
-	TLS, HasGateway bool
+	// The remaining fields apply to quoreg only. IsAsync selects GetAsync and PutAsync.
+	TLS, HasGateway, IsAsync bool
+	// GroupCount, if positive, is the number of groups, and lets each server use every core.
+	GroupCount int
 }
 
 // TargetOptions selects how clients reach a Deployment.
@@ -66,11 +68,12 @@ func Start(ctx context.Context, starter Starter, options Options) (*Deployment, 
 	return deployment, nil
 }
 
-// Close kills the servers and removes their files.
+// Close kills the servers and removes their files. It is idempotent.
 func (d *Deployment) Close() {
 	for _, cleanup := range slices.Backward(d.cleanups) {
 		cleanup()
 	}
+	d.cleanups = nil
 }
 
 // ReadCPUSeconds returns the user and system time of all running servers.

@@ -13,15 +13,21 @@ import (
 
 // StartQuoreg is a Starter for one group with default settings, and one Go client or one gateway.
 func StartQuoreg(ctx context.Context, d *Deployment, options Options) (err error) {
-	// The servers divide the cores as "quoreg nodes" does.
-	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", (runtime.GOMAXPROCS(0)+localcluster.NodesPerGroup-1)/localcluster.NodesPerGroup)}
-	if d.Cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: options.Program, TLS: options.TLS, Environment: environment}); err != nil {
+	clusterOptions := localcluster.Options{Binary: options.Program, TLS: options.TLS, GroupCount: options.GroupCount}
+	if options.GroupCount == 0 { // The servers divide the cores as "quoreg nodes" does.
+		threadCount := (runtime.GOMAXPROCS(0) + replicaCount - 1) / replicaCount
+		clusterOptions.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}
+	}
+	d.Cluster, err = localcluster.Start(ctx, clusterOptions)
+	if err != nil {
 		return err
 	}
 	d.cleanups = append(d.cleanups, d.Cluster.Close)
 	d.ListPIDs = func() (pids []int) {
 		for _, server := range slices.Concat(d.Cluster.Nodes, d.Cluster.Gateways) {
-			pids = append(pids, server.PID())
+			if server.IsRunning() {
+				pids = append(pids, server.PID())
+			}
 		}
 		return pids
 	}
@@ -33,7 +39,13 @@ func StartQuoreg(ctx context.Context, d *Deployment, options Options) (err error
 		return err
 	}
 	clients, err := target.DialClients(ctx, d.GetClientConfig(), 1)
-	d.GetTarget, d.cleanups = func(TargetOptions) target.Target { return clients }, append(d.cleanups, clients.Close)
+	d.cleanups = append(d.cleanups, clients.Close)
+	d.GetTarget = func(TargetOptions) target.Target {
+		if options.IsAsync {
+			return target.AsyncClients{Clients: clients}
+		}
+		return clients
+	}
 	return err
 }
 

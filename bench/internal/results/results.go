@@ -34,6 +34,7 @@ type Tuning struct {
 	WriterCount  int           `json:"writer_count"`
 	BatchSize    int           `json:"batch_size,omitempty"`
 	BatchDelay   time.Duration `json:"batch_delay_ns,omitempty"`
+	WakeDelay    time.Duration `json:"wake_delay_ns,omitempty"`
 	PipelineGets bool          `json:"pipeline_gets,omitempty"`
 	OmitsWait    bool          `json:"omits_wait,omitempty"` // Valkey only
 	HasGroups    bool          `json:"has_groups,omitempty"`

@@ -12,14 +12,17 @@ var comparisons = []struct {
 	metricName, system, peer string
 	targetRatio              Value
 }{
-	{MetricRate, "quoreg-batch", "valkey-pipelined", 4},
+	{MetricRate, "quoreg-batch", "valkey-pipelined", 6},
 	{MetricPeakRate, "quoreg-batch", "valkey-pipelined", 2},
 	{MetricPeakRate, "quoreg-batch", "etcd-batch", 25},
+	{MetricRate, "gateway-pipelined", "valkey-pipelined", 5},
+	{MetricRate, "quoreg-async", "valkey-pipelined", 4},
 	{MetricRate, "quoreg-single", "valkey-pipelined", 2},
-	{MetricRate, "gateway-pipelined", "valkey-pipelined", 2},
-	{MetricRate, "gateway-single", "valkey-single", 1},
-	{MetricRate, "quoreg-batch-tls", "quoreg-batch", 0.85},
-	{MetricRate, "gateway-pipelined-tls", "gateway-pipelined", 0.85},
+	{MetricRate, "gateway-single", "valkey-single", 2},
+	{MetricRate, "quoreg-batch-timestamps", "quoreg-batch", 0.9},
+	{MetricRate, "gateway-pipelined-timestamps", "gateway-pipelined", 0.9},
+	{MetricRate, "quoreg-batch-tls", "quoreg-batch", 0.9},
+	{MetricRate, "gateway-pipelined-tls", "gateway-pipelined", 0.9},
 }
 
 // WriteSummary writes one table per scenario and record count, and then the failures. A repeated measurement appears

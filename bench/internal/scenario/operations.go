@@ -1,18 +1,24 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"strings"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
-const concurrentCallerCount = 256
+const (
+	concurrentCallerCount  = 256
+	maxConcurrentCallCount = 200_000
+)
 
 // accessPath is one of the client, the gateway and the command line.
 type accessPath struct {
@@ -30,7 +36,7 @@ func (e *experiment) measureClientOperations(ctx context.Context) error {
 	}
 	defer client.Close()
 	return e.measureOperations(accessPath{
-		sequentialCount: 300, concurrentCount: e.job.RecordCount / 10,
+		sequentialCount: 300, concurrentCount: min(e.job.RecordCount/10, maxConcurrentCallCount),
 		runOperation: func(operation, name string) error {
 			switch operation {
 			case "create":
@@ -61,7 +67,7 @@ func (e *experiment) measureGatewayOperations(ctx context.Context) error {
 	defer client.Close()
 	commands := map[string]string{"create": "QUOREG.CREATE", "lookup": "QUOREG.LOOKUP", "delete": "DEL"}
 	return e.measureOperations(accessPath{
-		sequentialCount: 300, concurrentCount: e.job.RecordCount / 10,
+		sequentialCount: 300, concurrentCount: min(e.job.RecordCount/10, maxConcurrentCallCount),
 		runOperation: func(operation, name string) error { return client.Do(ctx, commands[operation], name).Err() },
 		countNames: func() (count int, err error) {
 			iterator := client.Scan(ctx, 0, "", 1000).Iterator()
@@ -81,10 +87,44 @@ func (e *experiment) measureCommandOperations(ctx context.Context) error {
 			return err
 		},
 		countNames: func() (int, error) {
-			output, err := e.deployment.Cluster.RunCommand(ctx, "scan")
-			return strings.Count(output.Stdout, "\n"), err
+			var lineCount lineCounter
+			command := e.deployment.Cluster.NewCommand(ctx, "scan")
+			command.Stdout, command.Stderr = &lineCount, os.Stderr
+			err := command.Run()
+			return int(lineCount), err
 		},
 	})
+}
+
+// lineCounter is an io.Writer that counts line feeds.
+type lineCounter int
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	*c += lineCounter(bytes.Count(data, []byte("\n")))
+	return len(data), nil
+}
+
+// measureBackup restores a backup into a new deployment, from which the generator then reads every record back.
+func (e *experiment) measureBackup(ctx context.Context) error {
+	directory, err := process.NewTemporaryDirectory("quoreg-bench-backup-")
+	if err != nil {
+		return err
+	}
+	defer directory.Remove()
+	timeCommand := func(command string) error {
+		startTime := time.Now()
+		_, err := e.deployment.Cluster.RunCommand(ctx, command, filepath.Join(directory.Path, "backup"))
+		e.result.AddMetric(command+"_s", time.Since(startTime).Seconds())
+		return err
+	}
+	if err := timeCommand("backup"); err != nil {
+		return err
+	}
+	e.deployment.Close()
+	if err := e.startDeployment(ctx); err != nil {
+		return err
+	}
+	return timeCommand("restore")
 }
 
 // measureOperations creates, looks up and deletes additional names, and then scans the remaining records.

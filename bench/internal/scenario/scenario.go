@@ -22,6 +22,8 @@ type Scenario struct {
 	NeedsRate bool
 	// NeedsNamespace means that the process must run in a new network namespace.
 	NeedsNamespace bool
+	// ScalingGroupCount, if positive, is the number of groups of a scenario that needs MinScalingCoreCount cores.
+	ScalingGroupCount int
 
 	configureDataset func(dataset *loadgen.Dataset, rate float64)
 	measure          func(e *experiment, ctx context.Context) error
@@ -35,22 +37,67 @@ var (
 // Scenarios holds every scenario by name.
 var Scenarios = map[string]Scenario{
 	"throughput": {measure: (*experiment).measureThroughput, DefaultSystems: []string{
-		"quoreg-batch", "valkey-pipelined", "etcd-batch", "quoreg-batch-tls", "quoreg-single", "gateway-pipelined",
-		"gateway-pipelined-tls", "gateway-single", "valkey-single",
+		"quoreg-batch", "valkey-pipelined", "etcd-batch", "quoreg-batch-tls", "quoreg-batch-timestamps", "quoreg-async",
+		"quoreg-single", "gateway-pipelined", "gateway-pipelined-tls", "gateway-pipelined-timestamps", "gateway-single",
+		"valkey-single",
 	}},
-	"idle":               {measure: (*experiment).measureIdleLatency, DefaultSystems: []string{"quoreg-single", "gateway-single", "valkey-single", "etcd-single"}},
-	"client-operations":  {measure: (*experiment).measureClientOperations, DefaultSystems: []string{"quoreg-single"}, IsQuoregOnly: true},
-	"gateway-operations": {measure: (*experiment).measureGatewayOperations, DefaultSystems: []string{"quoreg-single"}, IsQuoregOnly: true},
-	"cli-operations":     {measure: (*experiment).measureCommandOperations, DefaultSystems: []string{"quoreg-single"}, IsQuoregOnly: true},
+	"idle": {
+		measure:        (*experiment).measureIdleLatency,
+		DefaultSystems: []string{"quoreg-single", "gateway-single", "valkey-single", "etcd-single"},
+	},
+	"client-operations":  newQuoregScenario((*experiment).measureClientOperations),
+	"gateway-operations": newQuoregScenario((*experiment).measureGatewayOperations),
+	"cli-operations":     newQuoregScenario((*experiment).measureCommandOperations),
+	"backup":             newQuoregScenario((*experiment).measureBackup),
 	"pause":              {measure: (*experiment).measureFollowerPause, DefaultSystems: batchSystems, NeedsRate: true},
 	"pause-leader":       {measure: (*experiment).measureLeaderPause, DefaultSystems: batchSystems, NeedsRate: true},
-	"kill":               {measure: (*experiment).measureKill, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
-	"wipe":               {measure: (*experiment).measureWipe, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
-	"partition":          {measure: (*experiment).measurePartition, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true, NeedsNamespace: true},
-	"hot":                {measure: (*experiment).measureHotRecord, DefaultSystems: quoregSystems, NeedsRate: true, configureDataset: addHotRecord},
-	"large":              {measure: (*experiment).measureLargeValues, DefaultSystems: quoregSystems, NeedsRate: true, configureDataset: addLargeValues},
-	"overload":           {measure: (*experiment).measureOverload, DefaultSystems: quoregSystems, NeedsRate: true},
-	"node":               {measure: (*experiment).measureNode, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
+
+	"kill": {measure: (*experiment).measureKill, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
+	"wipe": {measure: (*experiment).measureWipe, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
+	"node": {measure: (*experiment).measureNode, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
+	"partition": {
+		measure: (*experiment).measurePartition, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true,
+		NeedsNamespace: true,
+	},
+	"overload": {measure: (*experiment).measureOverload, DefaultSystems: quoregSystems, NeedsRate: true},
+	"hot": {
+		measure: (*experiment).measureHotRecord, DefaultSystems: quoregSystems, NeedsRate: true,
+		configureDataset: addHotRecord,
+	},
+	"large": {
+		measure: (*experiment).measureLargeValues, DefaultSystems: quoregSystems, NeedsRate: true,
+		configureDataset: addLargeValues,
+	},
+	"client-scaling": {
+		measure: (*experiment).measureClientScaling, DefaultSystems: quoregSystems, IsQuoregOnly: true,
+		ScalingGroupCount: scalingGroupCount,
+	},
+	"gateway-scaling": {
+		measure: (*experiment).measureGatewayScaling, DefaultSystems: []string{"gateway-pipelined"}, IsQuoregOnly: true,
+		ScalingGroupCount: scalingGroupCount,
+	},
+	"node-scaling": {
+		measure: (*experiment).measureNodeScaling, DefaultSystems: quoregSystems, IsQuoregOnly: true,
+		ScalingGroupCount: 1,
+	},
+}
+
+func newQuoregScenario(measure func(e *experiment, ctx context.Context) error) Scenario {
+	return Scenario{measure: measure, DefaultSystems: []string{"quoreg-single"}, IsQuoregOnly: true}
+}
+
+// Workload holds the variations of the main job.
+type Workload struct {
+	NameBytes  int  `name:"name-size" placeholder:"BYTES" help:"Length of a name (default: 14)."`
+	ValueBytes int  `name:"value-size" default:"100" help:"Length of a value in bytes."`
+	HasBursts  bool `name:"bursts" help:"Send twice the mean rate for 100 ms of every 500 ms."`
+}
+
+// BuildDataset returns the records of the workload.
+func (w Workload) BuildDataset(recordCount int) loadgen.Dataset {
+	dataset := loadgen.NewDataset(recordCount)
+	dataset.NameBytes, dataset.ValueBytes = w.NameBytes, w.ValueBytes
+	return dataset
 }
 
 // Durations are the lengths of the parts of scenarios.
@@ -63,14 +110,18 @@ type Durations struct {
 type Job struct {
 	results.Key
 	ProgramPath string
-	Durations   Durations
-	Rate        float64
-	Tuning      results.Tuning // The zero value selects the system's default.
+	// Cores is the CPU list to which the process is confined.
+	Cores     string
+	Workload  Workload
+	Durations Durations
+	Rate      float64
+	Tuning    results.Tuning // The zero value selects the system's default.
 }
 
 // experiment is the state of a running job.
 type experiment struct {
 	job         Job
+	scenario    Scenario
 	system      System
 	deployment  *deployment.Deployment
 	memberIndex int // the etcd member that clients use
@@ -82,19 +133,25 @@ type experiment struct {
 func Run(ctx context.Context, job Job) results.Result {
 	loadgen.ConfigureGarbageCollector()
 	system, _ := FindSystem(job.System)
-	e := &experiment{job: job, system: system, result: results.Result{Key: job.Key, Tuning: cmp.Or(job.Tuning, system.tunings[0])}}
-	if err := e.runScenario(ctx, Scenarios[job.Scenario]); err != nil {
+	e := &experiment{
+		job: job, scenario: Scenarios[job.Scenario], system: system,
+		result: results.Result{Key: job.Key, Tuning: cmp.Or(job.Tuning, system.tunings[0])},
+	}
+	if err := e.runScenario(ctx); err != nil {
 		e.result.Error = err.Error()
 	}
 	return e.result
 }
 
-func (e *experiment) runScenario(ctx context.Context, scenario Scenario) (err error) {
-	dataset := loadgen.NewDataset(e.job.RecordCount)
+func (e *experiment) runScenario(ctx context.Context) (err error) {
+	scenario := e.scenario
+	dataset := e.job.Workload.BuildDataset(e.job.RecordCount)
+	dataset.HasTimestamps = e.system.hasTimestamps
 	if scenario.configureDataset != nil {
 		scenario.configureDataset(&dataset, e.job.Rate)
 	}
-	if e.generator, err = loadgen.New(dataset); err != nil {
+	e.generator, err = loadgen.New(dataset)
+	if err != nil {
 		return err
 	}
 	if scenario.NeedsNamespace {
@@ -102,11 +159,10 @@ func (e *experiment) runScenario(ctx context.Context, scenario Scenario) (err er
 			return err
 		}
 	}
-	options := deployment.Options{Program: e.job.ProgramPath, TLS: e.system.hasTLS, HasGateway: e.system.hasGateway}
-	if e.deployment, err = deployment.Start(ctx, starters[e.system.Program], options); err != nil {
+	if err := e.startDeployment(ctx); err != nil {
 		return err
 	}
-	defer e.deployment.Close()
+	defer func() { e.deployment.Close() }() // A scenario may replace the deployment.
 	if err := e.generator.Preload(ctx, e.getTarget(results.Tuning{})); err != nil {
 		return err
 	}
@@ -123,12 +179,27 @@ func (e *experiment) runScenario(ctx context.Context, scenario Scenario) (err er
 	return verdict.Err()
 }
 
+func (e *experiment) startDeployment(ctx context.Context) error {
+	started, err := deployment.Start(ctx, starters[e.system.Program], deployment.Options{
+		Program: e.job.ProgramPath, TLS: e.system.hasTLS, HasGateway: e.system.hasGateway, IsAsync: e.system.isAsync,
+		GroupCount: e.scenario.ScalingGroupCount,
+	})
+	if err == nil {
+		e.deployment = started
+	}
+	return err
+}
+
 // startLoad starts the main job with tuning. Each of changes may modify the load first.
 func (e *experiment) startLoad(ctx context.Context, tuning results.Tuning, rate float64, duration time.Duration, changes ...func(*loadgen.Load)) (*loadgen.Run, error) {
 	load := loadgen.NewLoad(rate)
 	load.Duration, load.Warmup = duration, e.getWarmup()
 	load.Reads.SessionCount, load.Reads.BatchSize, load.Reads.BatchDelay = tuning.ReaderCount, tuning.BatchSize, tuning.BatchDelay
 	load.Writes = loadgen.Shape{SessionCount: tuning.WriterCount, BatchSize: tuning.BatchSize, BatchDelay: tuning.BatchDelay}
+	load.Reads.WakeDelay, load.Writes.WakeDelay = tuning.WakeDelay, tuning.WakeDelay
+	if e.job.Workload.HasBursts {
+		load.GetRateFactor = loadgen.GetBurstFactor
+	}
 	if !tuning.HasGroups {
 		load.Reads.GroupSize = 0
 	}

@@ -19,8 +19,8 @@ var starters = map[string]deployment.Starter{Quoreg: deployment.StartQuoreg, Val
 
 // System is a store and a way to use it.
 type System struct {
-	Program            string
-	hasGateway, hasTLS bool
+	Program                                    string
+	hasGateway, hasTLS, hasTimestamps, isAsync bool
 	// tunings are the candidates of the throughput search. The first is the default of the other scenarios.
 	tunings []results.Tuning
 }
@@ -39,7 +39,12 @@ var (
 	}
 )
 
-// Systems holds every system but the TLS variants.
+// scalingTunings keep enough requests in flight for several cores.
+var scalingTunings = []results.Tuning{
+	{ReaderCount: 32, WriterCount: 32, BatchSize: 1024}, {ReaderCount: 96, WriterCount: 96, BatchSize: 512},
+}
+
+// Systems holds every system but the variants of FindSystem.
 var Systems = map[string]System{
 	"quoreg-batch": {Program: Quoreg, tunings: []results.Tuning{
 		{ReaderCount: 8, WriterCount: 8, BatchSize: 4096, BatchDelay: 2 * time.Millisecond},
@@ -47,7 +52,13 @@ var Systems = map[string]System{
 		{ReaderCount: 2, WriterCount: 4, BatchSize: 8192, BatchDelay: 3 * time.Millisecond},
 	}},
 	"quoreg-single": {Program: Quoreg, tunings: []results.Tuning{
-		{ReaderCount: 1024, WriterCount: 1024}, {ReaderCount: 4096, WriterCount: 4096}, {ReaderCount: 256, WriterCount: 512},
+		{ReaderCount: 2048, WriterCount: 2048, WakeDelay: 2 * time.Millisecond},
+		{ReaderCount: 1024, WriterCount: 1024}, {ReaderCount: 4096, WriterCount: 4096},
+		{ReaderCount: 256, WriterCount: 512},
+	}},
+	"quoreg-async": {Program: Quoreg, isAsync: true, tunings: []results.Tuning{
+		{ReaderCount: 32, WriterCount: 32, BatchSize: 1024, BatchDelay: time.Millisecond},
+		{ReaderCount: 8, WriterCount: 8, BatchSize: 4096, BatchDelay: 2 * time.Millisecond},
 	}},
 	"quoreg-mixed":      {Program: Quoreg, tunings: []results.Tuning{{ReaderCount: 1024, WriterCount: 4096, HasGroups: true}}},
 	"gateway-pipelined": {Program: Quoreg, hasGateway: true, tunings: pipelinedTunings},
@@ -62,10 +73,12 @@ var Systems = map[string]System{
 	"etcd-single": {Program: Etcd, tunings: unpipelinedTunings[:1]},
 }
 
-// FindSystem returns an element of Systems. The suffix "-tls" enables TLS on every connection of quoreg.
+// FindSystem returns an element of Systems. For quoreg, the suffix "-timestamps" selects timestamped writes, and a
+// final "-tls" enables TLS on every connection.
 func FindSystem(name string) (system System, exists bool) {
 	baseName, hasTLS := strings.CutSuffix(name, "-tls")
+	baseName, hasTimestamps := strings.CutSuffix(baseName, "-timestamps")
 	system, exists = Systems[baseName]
-	system.hasTLS = hasTLS
-	return system, exists && (!hasTLS || system.Program == Quoreg)
+	system.hasTLS, system.hasTimestamps = hasTLS, hasTimestamps
+	return system, exists && (baseName == name || system.Program == Quoreg) && (!hasTimestamps || !system.isAsync)
 }

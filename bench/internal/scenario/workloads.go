@@ -10,6 +10,7 @@ import (
 
 	"github.com/korimo/quoreg/bench/internal/deployment"
 	"github.com/korimo/quoreg/internal/testing/loadgen"
+	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 )
 
 func addHotRecord(dataset *loadgen.Dataset, _ float64) { dataset.HotRecordCount = 1 }
@@ -21,7 +22,16 @@ func (e *experiment) measureHotRecord(ctx context.Context) error {
 		return err
 	}
 	e.addP99Metrics("base", baseline.GetClass("ordinary"))
-	return e.measureClasses(ctx, "hot")
+	if err := e.measureClasses(ctx, "hot"); err != nil {
+		return err
+	}
+	getWriteP99 := func(total *report.Window) float64 {
+		return float64(total.GetClass(report.ClassOrdinary).Writes.GetQuantile(0.99))
+	}
+	if baseline.CountErrors() == 0 {
+		e.result.AddMetric("w99_ratio", getWriteP99(&e.result.Report.Total)/getWriteP99(baseline))
+	}
+	return nil
 }
 
 // addLargeValues gives 1% of the records 16 KiB, and 1 MiB to as many as are written in one second, or to one.

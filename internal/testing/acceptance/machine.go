@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/certificates"
+	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 	"github.com/korimo/quoreg/internal/testing/localcluster"
@@ -31,18 +32,20 @@ type machine struct {
 	firstGatewayPort int
 
 	directory, logDirectory, certificateDirectory string
-	group                                         *process.Group
-	supervisors                                   []*supervisor
-	gateways                                      []*localcluster.Server
-	throttle                                      *diskThrottle
-	cleanups                                      []func()
+	// credentials are those of a client, or nil without TLS.
+	credentials *security.Credentials
+	group       *process.Group
+	supervisors []*supervisor
+	gateways    []*localcluster.Server
+	throttle    *diskThrottle
+	cleanups    []func()
 
 	// startTime is the start of the measurement.
 	startTime time.Time
-	// readySeconds has the measured ReadySeconds of each of schedule.faults.
-	readySeconds []float64
-	tasks        sync.WaitGroup
-	mutex        sync.Mutex
+	// faults is a copy of schedule.faults that receives their measurements.
+	faults []report.Fault
+	tasks  sync.WaitGroup
+	mutex  sync.Mutex
 	// failures describes the tasks that failed, which make the test incomplete.
 	failures []string
 }
@@ -106,13 +109,26 @@ func (m *machine) prepareFiles() (err error) {
 		}
 		m.cleanups = append(m.cleanups, m.throttle.remove)
 	}
-	m.certificateDirectory = m.config.Fleet.CertificateDirectory
-	if !m.config.UsesTLS || m.certificateDirectory != "" {
+	return m.prepareCertificates()
+}
+
+func (m *machine) prepareCertificates() (err error) {
+	if !m.config.UsesTLS {
 		return nil
 	}
-	m.certificateDirectory = filepath.Join(m.directory, "certs")
-	requests := certificates.NewStandardRequests(nil, time.Now().AddDate(0, 1, 0))
-	return certificates.Generate(m.certificateDirectory, requests...)
+	m.certificateDirectory = m.config.Fleet.CertificateDirectory
+	if m.certificateDirectory == "" {
+		m.certificateDirectory = filepath.Join(m.directory, "certs")
+		requests := certificates.NewStandardRequests(nil, time.Now().AddDate(0, 1, 0))
+		if err := certificates.Generate(m.certificateDirectory, requests...); err != nil {
+			return err
+		}
+	}
+	m.credentials, err = security.Load(m.getTLSFiles("client"))
+	if err != nil {
+		return fmt.Errorf("--certs: %w", err)
+	}
+	return nil
 }
 
 // measureNodes is measureWorker for a machine without a generator, which has no answer to check.
@@ -142,9 +158,9 @@ func (m *machine) runSchedule(ctx context.Context) []report.Window {
 	if period, exists := m.schedule.findPhase(m.config.ProfilePhase); exists {
 		m.startTask("save profiles", func() error { return m.saveProfiles(ctx, period) })
 	}
-	m.readySeconds = make([]float64, len(m.schedule.faults))
+	m.faults = slices.Clone(m.schedule.faults)
 	for index, kind := range m.schedule.kinds {
-		m.startTask("fault "+kind.name, func() error { return m.runFault(ctx, kind, &m.readySeconds[index]) })
+		m.startTask("fault "+kind.name, func() error { return m.runFault(ctx, kind, &m.faults[index]) })
 	}
 	m.tasks.Wait()
 	return seconds
@@ -160,7 +176,7 @@ func (m *machine) startTask(name string, task func() error) {
 	})
 }
 
-func (m *machine) runFault(ctx context.Context, kind faultKind, readySeconds *float64) error {
+func (m *machine) runFault(ctx context.Context, kind faultKind, fault *report.Fault) error {
 	period, _ := m.schedule.findPhase(kind.name)
 	if err := sleepUntil(ctx, m.startTime.Add(period.Start)); err != nil {
 		return err
@@ -171,10 +187,15 @@ func (m *machine) runFault(ctx context.Context, kind faultKind, readySeconds *fl
 	}
 	endTime := m.startTime.Add(period.End)
 	readyDuration, err := kind.inject(m, ctx, endTime)
-	*readySeconds = readyDuration.Seconds()
-	if err == nil && kind.procedureFactor > 0 && time.Now().After(endTime) {
-		return fmt.Errorf("it took %.1f s, but only %v of it were measured; raise --fault-duration", *readySeconds,
-			period.End-period.Start)
+	fault.ReadySeconds = readyDuration.Seconds()
+	switch {
+	case err != nil:
+	case fault.IsProcedure && time.Now().After(endTime):
+		err = fmt.Errorf("it took %.1f s, but its phase has %d s; raise --fault-duration", fault.ReadySeconds,
+			fault.DurationSeconds)
+	case kind.restartsZones && !m.config.IsOtherBinary && fault.ReadySeconds < report.AfterFaultSeconds-1:
+		// After a longer recovery, the next fault could stop the members while they are asked.
+		fault.TransferRatio, err = m.measureTransferRatio()
 	}
 	return err
 }
@@ -190,10 +211,7 @@ func (m *machine) finishReport(result *report.Report) {
 	for _, second := range result.Seconds {
 		result.Total.RoundTrips.Add(&second.RoundTrips)
 	}
-	result.SteadySeconds, result.Faults = m.schedule.steadySeconds, m.schedule.faults
-	for index := range result.Faults {
-		result.Faults[index].ReadySeconds = m.readySeconds[index]
-	}
+	result.SteadySeconds, result.Faults = m.schedule.steadySeconds, m.faults
 	result.DeriveFaultPhases()
 }
 

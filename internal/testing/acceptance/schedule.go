@@ -27,13 +27,14 @@ type faultKind struct {
 	// procedureFactor, if positive, marks a procedure, which gets that many times Config.FaultDuration.
 	procedureFactor int
 	isOverload      bool
+	restartsZones   bool
 }
 
 // faultKinds ends with the growth, so that every other fault applies to all groups.
 var faultKinds = []faultKind{
 	{name: "pause", inject: (*machine).pauseZones},
-	{name: "kill", inject: (*machine).killZones},
-	{name: "empty", inject: (*machine).killAndEraseZones},
+	{name: "kill", inject: (*machine).killZones, restartsZones: true},
+	{name: "empty", inject: (*machine).killAndEraseZones, restartsZones: true},
 	{name: faultCutOff, inject: (*machine).cutOffZone},
 	{name: faultSlowDisk, inject: (*machine).slowDownDisk},
 	{name: "wipe", inject: (*machine).wipeNode, procedureFactor: 1},

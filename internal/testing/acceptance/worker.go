@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/testing/loadgen"
 	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 	"github.com/korimo/quoreg/internal/testing/loadgen/target"
@@ -46,21 +45,15 @@ func (m *machine) measureWorker(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer listener.Close()
-	var credentials *security.Credentials
-	if m.config.UsesTLS {
-		if credentials, err = security.Load(m.getTLSFiles("client")); err != nil {
-			return nil, fmt.Errorf("--certs: %w", err)
-		}
-	}
 	connect := m.startGateways
 	if m.config.ClientCount > 0 {
 		connect = m.dialClients
 	}
-	store, writeTargets, err := connect(ctx, credentials)
+	store, writeTargets, err := connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	generator, err := m.newGenerator(ctx, credentials)
+	generator, err := m.newGenerator(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +77,7 @@ func (m *machine) measureWorker(ctx context.Context) (*report.Report, error) {
 }
 
 // startGateways returns a target for this machine's gateways, and one for each gateway of all machines.
-func (m *machine) startGateways(
-	ctx context.Context, credentials *security.Credentials,
-) (store target.Target, writeTargets []target.Target, err error) {
+func (m *machine) startGateways(ctx context.Context) (store target.Target, writeTargets []target.Target, err error) {
 	local := m.getGateways(m.listWorkerHosts()[m.getWorkerIndex()])
 	for index := range local.count {
 		arguments := append([]string{"gateway"}, m.config.GatewayFlags...)
@@ -99,7 +90,7 @@ func (m *machine) startGateways(
 	if err := localcluster.WaitUntilReady(ctx, m.gateways...); err != nil {
 		return nil, nil, err
 	}
-	gateways := target.RESP{TLS: credentials.GatewayClientConfig(), Timeout: replyTimeout}
+	gateways := target.RESP{TLS: m.credentials.GatewayClientConfig(), Timeout: replyTimeout}
 	if gateways.TLS != nil {
 		gateways.TLS.ServerName = "localhost" // Every gateway certificate of "quoreg certs" has this name.
 	}
@@ -113,17 +104,15 @@ func (m *machine) startGateways(
 	return gateways, writeTargets, nil
 }
 
-func (m *machine) buildClientConfig(credentials *security.Credentials) quoreg.Config {
-	return quoreg.Config{Seeds: m.listSeeds(), TLS: credentials.ClientConfig()}
+func (m *machine) buildClientConfig() quoreg.Config {
+	return quoreg.Config{Seeds: m.listSeeds(), TLS: m.credentials.ClientConfig()}
 }
 
 // dialClients returns a target for this machine's Go clients, and one for each of them.
-func (m *machine) dialClients(
-	ctx context.Context, credentials *security.Credentials,
-) (store target.Target, writeTargets []target.Target, err error) {
+func (m *machine) dialClients(ctx context.Context) (store target.Target, writeTargets []target.Target, err error) {
 	var clients target.Clients
 	err = retryUntilSuccess(ctx, func() (err error) { // Another machine may still be forming the cluster.
-		clients, err = target.DialClients(ctx, m.buildClientConfig(credentials), m.config.ClientCount)
+		clients, err = target.DialClients(ctx, m.buildClientConfig(), m.config.ClientCount)
 		return err
 	})
 	m.cleanups = append(m.cleanups, clients.Close)
@@ -140,7 +129,7 @@ func (m *machine) dialClients(
 }
 
 // newGenerator marks the group of the node of wipeNode as affected. The first worker's hot record is in that group too.
-func (m *machine) newGenerator(ctx context.Context, credentials *security.Credentials) (*loadgen.Generator, error) {
+func (m *machine) newGenerator(ctx context.Context) (*loadgen.Generator, error) {
 	dataset := m.config.Dataset
 	dataset.GeneratorIndex, dataset.GeneratorCount = m.getWorkerIndex(), len(m.listWorkerHosts())
 	if m.hasFault(faultHotRecord) && dataset.GeneratorIndex == 0 {
@@ -151,7 +140,7 @@ func (m *machine) newGenerator(ctx context.Context, credentials *security.Creden
 		return nil, err
 	}
 	wipedAddress := m.hosts[faultyZone].members.getAddress(0)
-	isAffected, err := target.BuildGroupFilter(ctx, m.buildClientConfig(credentials), []string{wipedAddress})
+	isAffected, err := target.BuildGroupFilter(ctx, m.buildClientConfig(), []string{wipedAddress})
 	switch {
 	case err == nil:
 		generator.MarkAffected(isAffected)

@@ -28,6 +28,8 @@ type Fault struct {
 	IsProcedure bool `json:"is_procedure,omitempty"`
 	// ReadySeconds is the duration of a procedure, or the time from a restart until the last restarted member served.
 	ReadySeconds float64 `json:"ready_seconds,omitempty"`
+	// TransferRatio is the highest ratio of the bytes that a restarted member received to those of its records.
+	TransferRatio float64 `json:"transfer_ratio,omitempty"`
 }
 
 // GetEndSeconds returns the planned end of the window after the fault.
@@ -160,9 +162,20 @@ func (s Series) formatMedianAndP99() string {
 	return formatNumbers(s.GetQuantile(0.5), s.GetQuantile(0.99))
 }
 
+func (f Fault) formatRecovery() string {
+	switch {
+	case f.TransferRatio > 0:
+		return formatNumbers(f.ReadySeconds, f.TransferRatio)
+	case f.ReadySeconds > 0:
+		return formatNumbers(f.ReadySeconds)
+	}
+	return "-"
+}
+
 const faultTableLegend = "READ and WRITE are p50/p99 in ms. AFF is the highest p99 of the affected group and the hot " +
 	"record. RATIO compares p99 with the steady p99. CORES are nodes/relays/gateways/generators/stolen. " +
-	"UP is the seconds until restarted members served, or until the procedure ended."
+	"UP is the seconds until restarted members served or the procedure ended, and then the bytes that a member " +
+	"received per byte of its records."
 
 // buildFaultTable returns a header and a row for each of the phases of DeriveFaultPhases.
 func (r *Report) buildFaultTable() [][]string {
@@ -171,8 +184,8 @@ func (r *Report) buildFaultTable() [][]string {
 		name, ready := escapeName(phase.Name), "-"
 		if strings.HasPrefix(name, afterPhasePrefix) {
 			name = " after"
-		} else if index > 0 && r.Faults[index/2].ReadySeconds > 0 {
-			ready = formatNumbers(r.Faults[index/2].ReadySeconds)
+		} else if index > 0 {
+			ready = r.Faults[index/2].formatRecovery()
 		}
 		getRate := func(amount float64) float64 { return divide(amount, phase.DurationSeconds) }
 		usage := phase.Usage

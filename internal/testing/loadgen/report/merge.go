@@ -36,6 +36,7 @@ func Merge(reports []*Report) (*Report, error) {
 		}
 		for index, fault := range part.Faults {
 			merged.Faults[index].ReadySeconds = max(merged.Faults[index].ReadySeconds, fault.ReadySeconds)
+			merged.Faults[index].TransferRatio = max(merged.Faults[index].TransferRatio, fault.TransferRatio)
 		}
 	}
 	if merged.IsAcceptanceTest() {
@@ -75,7 +76,7 @@ func (r *Report) hasScheduleOf(other *Report) bool {
 		return a.Name == b.Name && (r.IsAcceptanceTest() || a.StartSeconds == b.StartSeconds)
 	}
 	isSameFault := func(a, b Fault) bool {
-		a.ReadySeconds = b.ReadySeconds
+		a.ReadySeconds, a.TransferRatio = b.ReadySeconds, b.TransferRatio
 		return a == b
 	}
 	return r.SteadySeconds == other.SteadySeconds && slices.EqualFunc(r.Phases, other.Phases, isSamePhase) &&
