@@ -15,6 +15,8 @@ const (
 	exitUnavailable    = 3
 	exitNotFound       = 4
 	exitUnknownOutcome = 5
+	exitSuperseded     = 6
+	exitExpired        = 7
 )
 
 // usageError is a mistake in the flags or arguments.
@@ -37,6 +39,10 @@ func getExitCode(err error) int {
 		return exitUnavailable
 	case errors.Is(err, register.ErrNotFound):
 		return exitNotFound
+	case errors.Is(err, register.ErrSuperseded):
+		return exitSuperseded
+	case errors.Is(err, register.ErrExpired):
+		return exitExpired
 	}
 	return exitFailure
 }

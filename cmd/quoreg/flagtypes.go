@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
@@ -75,6 +77,25 @@ func (c *byteCount) UnmarshalText(text []byte) error {
 		return fmt.Errorf("invalid size %q: expected a number of bytes, such as 1048576, 512MiB or 1.5GB", text)
 	}
 	*c = byteCount(count)
+	return nil
+}
+
+// timestamp is a time in RFC 3339 or in Unix microseconds.
+type timestamp time.Time
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *timestamp) UnmarshalText(text []byte) error {
+	// RFC 3339 also allows lower case, and a space in place of the T.
+	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(string(text))), " ", "T", 1)
+	if microseconds, err := strconv.ParseInt(normalized, 10, 64); err == nil {
+		*t = timestamp(time.UnixMicro(microseconds))
+		return nil
+	}
+	parsed, err := time.Parse(time.RFC3339, normalized)
+	if err != nil {
+		return fmt.Errorf("invalid time %q: expected RFC 3339, such as 2026-01-01T12:00:00.5Z, or Unix microseconds", text)
+	}
+	*t = timestamp(parsed)
 	return nil
 }
 

@@ -2,14 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
 )
 
 // loadFlags is embedded by the restore and import commands.
 type loadFlags struct {
-	Prefix    rawArgument `placeholder:"PREFIX" help:"Take only the names that begin with this."`
-	Overwrite bool        `help:"Write with ordinary puts, which replace newer values and bring deleted names back."`
+	Prefix         rawArgument `placeholder:"PREFIX" help:"Take only the names that begin with this."`
+	Overwrite      bool        `help:"Write with ordinary puts, which replace newer values and bring deleted names back."`
+	AllowReclaimed bool        `help:"Also write to shards that have reclaimed their tombstones, where a deleted name can come back."`
 	bulkFlags
 }
 
@@ -23,9 +25,19 @@ func (f loadFlags) loadRecords(
 	}
 	defer destination.Close()
 	options := bulk.LoadOptions{Overwrite: f.Overwrite, OnConflict: onConflict}
-	return runWithProgressBar(label, func(onProgress func(float64)) (bulk.LoadResult, error) {
-		return bulk.Load(ctx, destination, source, options, onProgress)
-	})
+	var result bulk.LoadResult
+	if !f.Overwrite && !f.AllowReclaimed {
+		source, err = source.RefuseReclaimed(ctx, destination.Cluster(), f.Timeout)
+	}
+	if err == nil {
+		result, err = runWithProgressBar(label, func(onProgress func(float64)) (bulk.LoadResult, error) {
+			return bulk.Load(ctx, destination, source, options, onProgress)
+		})
+	}
+	if errors.Is(err, bulk.ErrReclaimed) {
+		err = newUsageError("%w; accept that with --allow-reclaimed or --overwrite", err)
+	}
+	return result, err
 }
 
 // verifyRecords reads all of source, and returns the number of its records.

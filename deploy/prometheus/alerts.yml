@@ -69,6 +69,20 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 of gateway {{ $labels.instance }} is over 20 ms."}
 
+      - alert: QuoregSlowMember
+        expr: avg by (group, member) (avg_over_time(quoreg_member_slow[2m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Member {{ $labels.member }} of group {{ $labels.group }} is slow or unreachable."}
+
+      - alert: QuoregSlowGroup
+        expr: >-
+          histogram_quantile(0.99, sum by (group, le) (rate(quoreg_group_read_duration_seconds_bucket[5m]))) > 0.02
+          or histogram_quantile(0.99, sum by (group, le) (rate(quoreg_group_write_duration_seconds_bucket[5m]))) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of group {{ $labels.group }} is over 20 ms."}
+
       - alert: QuoregConnectionsRefused
         expr: rate(quoreg_gateway_refused_connections_total[5m]) > 0
         labels: {severity: warning}

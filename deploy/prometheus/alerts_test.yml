@@ -166,3 +166,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The TLS files of a are invalid."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'quoreg_member_slow{instance="a", group="g", member="m"}', values: '1+0x30'}
+      - {series: 'quoreg_member_slow{instance="b", group="g", member="m"}', values: '1+0x30'}
+      - {series: 'quoreg_member_slow{instance="a", group="g", member="n"}', values: '1+0x30'}
+      - {series: 'quoreg_member_slow{instance="b", group="g", member="n"}', values: '0+0x30'}
+      - {series: 'quoreg_group_write_duration_seconds_bucket{group="g", le="0.033"}', values: '0+90x30'}
+      - {series: 'quoreg_group_write_duration_seconds_bucket{group="g", le="+Inf"}', values: '0+100x30'}
+      - {series: 'quoreg_group_write_duration_seconds_bucket{group="h", le="0.016"}', values: '0+100x30'}
+      - {series: 'quoreg_group_write_duration_seconds_bucket{group="h", le="+Inf"}', values: '0+100x30'}
+    alert_rule_test:
+      - alertname: QuoregSlowMember
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, group: g, member: m}
+            exp_annotations: {summary: "Member m of group g is slow or unreachable."}
+      - alertname: QuoregSlowGroup
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, group: g}
+            exp_annotations: {summary: "The p99 of group g is over 20 ms."}

@@ -13,7 +13,11 @@ func describeMetric(name, help string, labels prometheus.Labels) *prometheus.Des
 }
 
 func (s scrape) addCounter(name, help string, value float64) {
-	s <- prometheus.MustNewConstMetric(describeMetric(name, help, nil), prometheus.CounterValue, value)
+	s.addLabeledCounter(name, help, nil, value)
+}
+
+func (s scrape) addLabeledCounter(name, help string, labels prometheus.Labels, value float64) {
+	s <- prometheus.MustNewConstMetric(describeMetric(name, help, labels), prometheus.CounterValue, value)
 }
 
 func (s scrape) addGauge(name, help string, value float64) { s.addLabeledGauge(name, help, nil, value) }

@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
@@ -27,8 +29,8 @@ func (s scrape) addGatewayStats(stats gateway.Stats) {
 }
 
 func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
-	s.addHistogram("coordinator_read_duration_seconds", "Latency of successful reads.", &stats.ReadLatency)
-	s.addHistogram("coordinator_write_duration_seconds", "Latency of successful writes.", &stats.WriteLatency)
+	s.addHistogram("coordinator_read_duration_seconds", "Latency of successful reads.", nil, &stats.ReadLatency)
+	s.addHistogram("coordinator_write_duration_seconds", "Latency of successful writes.", nil, &stats.WriteLatency)
 	s.addCounter("coordinator_reads_total", "Successful reads.", float64(stats.ReadCount))
 	s.addCounter("coordinator_one_round_reads_total", "Reads that finished in one round trip.", float64(stats.OneRoundReadCount))
 	s.addCounter("coordinator_write_backs_total", "Reads that had to store their result.", float64(stats.WriteBackCount))
@@ -40,9 +42,26 @@ func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
 	s.addCounter("coordinator_frames_total", "Query and store frames sent to nodes.", float64(stats.FrameCount))
 	s.addCounter("coordinator_hedges_total", "Overdue batches sent to further members.", float64(stats.HedgeCount))
 	s.addCounter("coordinator_queue_drops_total", "Frames dropped at a full queue or a failed connection.", float64(stats.QueueDropCount))
+	for index := range stats.Groups {
+		s.addGroupStats(&stats.Groups[index])
+	}
 }
 
-func (s scrape) addHistogram(name, help string, histogram *coordinator.LatencyHistogram) {
+func (s scrape) addGroupStats(group *coordinator.GroupStats) {
+	labels := prometheus.Labels{"group": group.Group}
+	s.addHistogram("group_read_duration_seconds", "Latency of a group's successful reads.", labels, &group.ReadLatency)
+	s.addHistogram("group_write_duration_seconds", "Latency of a group's successful writes.", labels, &group.WriteLatency)
+	for memberIndex, member := range group.Members {
+		// The index keeps the series distinct while two members have one address during a change of addresses.
+		labels := prometheus.Labels{"group": group.Group, "index": strconv.Itoa(memberIndex), "member": member.Address}
+		s.addLabeledGauge("member_round_trip_seconds", "Average time to answer a query.", labels, member.RoundTrip.Seconds())
+		s.addLabeledGauge("member_slow", "1 while the member is slow or fails.", labels, convertBool(member.IsSlow))
+		s.addLabeledCounter("member_hedges_total", "Requests not answered in time.", labels, float64(member.HedgeCount))
+		s.addLabeledCounter("member_errors_total", "Failed and refused requests.", labels, float64(member.ErrorCount))
+	}
+}
+
+func (s scrape) addHistogram(name, help string, labels prometheus.Labels, histogram *coordinator.LatencyHistogram) {
 	buckets := map[float64]uint64{}
 	var cumulativeCount uint64
 	for index, count := range histogram.Counts {
@@ -51,5 +70,6 @@ func (s scrape) addHistogram(name, help string, histogram *coordinator.LatencyHi
 			buckets[histogram.GetUpperBound(index).Seconds()] = cumulativeCount
 		}
 	}
-	s <- prometheus.MustNewConstHistogram(describeMetric(name, help, nil), cumulativeCount, histogram.SumSeconds, buckets)
+	description := describeMetric(name, help, labels)
+	s <- prometheus.MustNewConstHistogram(description, cumulativeCount, histogram.SumSeconds, buckets)
 }

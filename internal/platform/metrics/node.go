@@ -27,6 +27,8 @@ func NewNodeSource(getStatus func() wire.NodeStatus) Source {
 		}
 		s.addGauge("node_records", "Names that exist.", float64(status.RecordCount))
 		s.addGauge("node_tombstones", "Deleted names.", float64(status.TombstoneCount))
+		s.addGauge("node_record_bytes", "Size of the records and tombstones.", float64(status.RecordBytes))
+		s.addCounter("node_recovery_received_bytes_total", "Bytes received in recovery.", float64(status.RecoveryReceivedBytes))
 		s.addGauge("node_memory_bytes", "Size of the register table.", float64(status.MemoryBytes))
 		s.addGauge("node_memory_free_bytes", "Remainder of --max-memory-bytes.", float64(status.FreeMemoryBytes))
 		s.addGauge("node_disk_bytes", "Size of the segment files.", float64(status.DiskBytes))
