@@ -113,6 +113,24 @@ func TestF4BufferedRepliesDoNotCompleteLaterRead(t *testing.T) {
 	})
 }
 
+func TestF4DelayedRepliesDoNotCompleteLaterRead(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		reader, writer := s.connectClient(), s.connectClient()
+		s.runOperation(reader, coordinator.KindPut, testName)
+		s.RunFor(settleDuration)
+		replies := s.holdPackets(func(packet *network.Packet) bool { return packet.Destination == reader.Address })
+		earlierRead := reader.startOperation(coordinator.KindGet, testName)
+		s.RunFor(settleDuration)
+
+		put := s.runOperation(writer, coordinator.KindPut, testName)
+		laterRead := reader.startOperation(coordinator.KindGet, testName)
+		s.RunFor(settleDuration)
+		replies.Release()
+		s.expectValue(laterRead, put)
+		s.expectResult(nil, earlierRead)
+	})
+}
+
 func TestF5PartialStoreHasUnknownOutcome(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		a, b, c, _, _ := s.getMembers()

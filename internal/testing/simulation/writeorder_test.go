@@ -37,6 +37,7 @@ func (s *schedule) abandonWrite(writer *client, write *operation) {
 	if a.node.Status().StoreCount == storeCount {
 		s.t.Fatalf("%v did not reach %s", write, a.address)
 	}
+	s.RunFor(time.Millisecond) // The history check can then tell the clock of the next write from that of this one.
 }
 
 func TestF26AbandonedWritesNeverFollowAnAcknowledgedOne(t *testing.T) {
