@@ -101,7 +101,7 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 	l, operation := q.loop, t.operation
 	var result abd.QueryResult
-	b.round.Select(int(t.entryIndex), &result)
+	b.round.Select(int(t.entryIndex), operation, &result)
 	if !t.reserveResult(result.ValueLength()) {
 		return operation.Fail(ErrResultLimit)
 	}

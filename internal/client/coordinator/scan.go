@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -53,46 +54,55 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 	page, pageBytes := ScanPage{NextCursor: request.Cursor}, 0
 	listing := wire.TransferRequest{Prefix: []byte(request.Prefix), OmitValues: request.OmitValues}
 	listing.MaxBytes = min(max(request.MinEntryCount, 1), register.MaxNamesPerRequest) * typicalRecordBytes
-	for chunkCount := 0; chunkCount < maxPageChunkCount; {
-		current := c.client.Directory()
-		shard := current.GetShard(page.NextCursor)
-		listing.Hashes = register.HashRange{First: page.NextCursor, Last: current.GetHashRange(shard, current.GetLastShardOfRun(shard)).Last}
-		chunk, err := transfer.ReadChunk(ctx, c.client, current.GetPlacement(shard), listing, c.config.Timeout)
-		if errors.Is(err, cluster.ErrObsolete) {
-			continue
-		} else if err != nil {
-			return ScanPage{}, err
-		}
-		entries, err := c.resolveEntries(ctx, chunk.Entries, request.OmitValues)
+	for range maxPageChunkCount {
+		listing.Hashes = register.HashRange{First: page.NextCursor, Last: math.MaxUint64}
+		chunk, err := c.ReadChunk(ctx, listing)
 		if err != nil {
 			return ScanPage{}, err
 		}
-		for _, resolved := range entries {
-			pageBytes += typicalRecordBytes + len(resolved.Name) + len(resolved.Value)
+		for _, entry := range chunk.Entries {
+			if record := entry.Record; !record.IsTombstone() {
+				page.Entries = append(page.Entries, Entry{Name: string(record.Name()), Value: bytes.Clone(record.Value())})
+				pageBytes += typicalRecordBytes + len(record.Name()) + len(record.Value())
+			}
 		}
-		page.Entries, page.NextCursor = append(page.Entries, entries...), chunk.LastHash+1
+		page.NextCursor = chunk.LastHash + 1
 		if page.NextCursor == 0 || len(page.Entries) >= max(request.MinEntryCount, 1) || pageBytes >= maxPageBytes {
 			break
 		}
-		chunkCount++
 		listing.MaxBytes *= 4
 	}
 	return page, nil
 }
 
-// resolveEntries returns the listed names that exist. It reads again each one on which the listings disagreed.
-func (c *Coordinator) resolveEntries(ctx context.Context, listed []transfer.Entry, omitValues bool) ([]Entry, error) {
-	entries, kind := make([]Entry, 0, len(listed)), KindGet
-	if omitValues {
-		kind = KindExists
+// ReadChunk returns the values and tombstones at the start of request.Hashes, each read linearizably (R5, R27).
+func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferRequest) (transfer.Chunk, error) {
+	for {
+		current := c.client.Directory()
+		shard := current.GetShard(request.Hashes.First)
+		request.Hashes.Last = min(request.Hashes.Last, current.GetHashRange(shard, current.GetLastShardOfRun(shard)).Last)
+		chunk, err := transfer.ReadChunk(ctx, c.client, current.GetPlacement(shard), request, c.config.Timeout)
+		if errors.Is(err, cluster.ErrObsolete) {
+			continue
+		}
+		if err == nil {
+			chunk.Entries, err = c.confirmEntries(ctx, chunk.Entries, request.OmitValues)
+		}
+		return chunk, err
 	}
+}
+
+// confirmEntries replaces each entry that is not confirmed with the result of a Get.
+func (c *Coordinator) confirmEntries(
+	ctx context.Context, entries []transfer.Entry, omitValues bool,
+) ([]transfer.Entry, error) {
 	signal := c.config.Runtime.NewSignal()
-	call := Call{Done: signal.Notify}
-	for _, candidate := range listed {
-		if name := string(candidate.Record.Name()); !candidate.IsConfirmed {
-			call.Operations = append(call.Operations, Operation{Kind: kind, Name: name})
-		} else if !candidate.Record.IsTombstone() {
-			entries = append(entries, Entry{Name: name, Value: bytes.Clone(candidate.Record.Value())})
+	call, confirmed := Call{Done: signal.Notify}, entries[:0]
+	for _, entry := range entries {
+		if entry.IsConfirmed {
+			confirmed = append(confirmed, entry)
+		} else {
+			call.Operations = append(call.Operations, Operation{Kind: KindGet, Name: string(entry.Record.Name())})
 		}
 	}
 	c.Submit(&call)
@@ -105,9 +115,12 @@ func (c *Coordinator) resolveEntries(ctx context.Context, listed []transfer.Entr
 		if operation.Err != nil {
 			return nil, errors.Join(operation.Err, ctx.Err())
 		}
-		if operation.Found {
-			entries = append(entries, Entry{Name: operation.Name, Value: operation.Value})
+		if omitValues {
+			operation.Value = nil
+		}
+		if record := operation.EncodeResult(); !record.Tag().IsZero() {
+			confirmed = append(confirmed, transfer.Entry{Record: record, Hash: operation.Hash(), IsConfirmed: true})
 		}
 	}
-	return entries, nil
+	return confirmed, nil
 }

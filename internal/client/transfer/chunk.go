@@ -16,11 +16,11 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// Entry is the highest version of one name in a Chunk. It may be a tombstone.
+// Entry is the merge of the records of one name in a Chunk (R25). It may be a tombstone.
 type Entry struct {
 	Record register.Record
 	Hash   uint64
-	// IsConfirmed reports that a quorum of every group replied with this version, so a read needs no write-back (R4).
+	// IsConfirmed reports that a read may return Record without a write-back (R4, R27).
 	IsConfirmed bool
 }
 
@@ -58,7 +58,8 @@ func ReadChunk(
 			payloads = append(payloads, reply.Payload)
 		}
 	}
-	chunk.Entries = payloads.mergeEntries(register.HashRange{First: request.Hashes.First, Last: chunk.LastHash})
+	covered := register.HashRange{First: request.Hashes.First, Last: chunk.LastHash}
+	chunk.Entries = payloads.mergeEntries(covered, placement.Fence)
 	return chunk, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -33,7 +34,7 @@ func (p replyPayloads) compareCopies(a, b recordCopy) int {
 }
 
 // mergeEntries returns one Entry for each name within hashes, in ascending order of hash.
-func (p replyPayloads) mergeEntries(hashes register.HashRange) []Entry {
+func (p replyPayloads) mergeEntries(hashes register.HashRange, fence uint64) []Entry {
 	var copies []recordCopy
 	for replyIndex, payload := range p {
 		offset := 0
@@ -55,7 +56,8 @@ func (p replyPayloads) mergeEntries(hashes register.HashRange) []Entry {
 		for ; len(copies) > 0 && p.compareCopies(first, copies[0]) == 0; copies = copies[1:] {
 			records[copies[0].replyIndex] = p.getRecord(copies[0])
 		}
-		entries = append(entries, selectEntry(first.hash, records))
+		merged, isConfirmed := abd.SelectRecord(records, fence)
+		entries = append(entries, Entry{Record: merged, Hash: first.hash, IsConfirmed: isConfirmed})
 	}
 	return entries
 }
@@ -85,24 +87,4 @@ func (p replyPayloads) sortCopies(copies []recordCopy, hashes register.HashRange
 		start = end
 	}
 	return sorted
-}
-
-// selectEntry applies R4 and R10 to the records of one name, by reply index. A member that lacks the name has nil.
-func selectEntry(hash uint64, records []register.Record) Entry {
-	var selection quorum.Selection
-	for start := 0; start < len(records); start += quorum.Size {
-		var tags [quorum.Size]register.Tag
-		for index, record := range records[start : start+quorum.Size] {
-			if record != nil {
-				tags[index] = record.Tag()
-			}
-		}
-		if start == 0 {
-			selection = quorum.Select(tags[:])
-		} else {
-			selection = selection.Merge(quorum.Select(tags[:]))
-		}
-	}
-	isSelected := func(record register.Record) bool { return record != nil && record.Tag() == selection.Tag }
-	return Entry{Record: records[slices.IndexFunc(records, isSelected)], Hash: hash, IsConfirmed: selection.IsConfirmed}
 }

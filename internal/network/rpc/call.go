@@ -24,6 +24,8 @@ type Reply[M wire.Message] struct {
 	Message M
 	Payload []byte
 	Stamp   quorum.Stamp
+	// Clock is the node's time in Unix microseconds.
+	Clock uint64
 }
 
 // Call sends one request and waits for its reply. A refusal is returned as an error that matches its wire.Status.
@@ -38,7 +40,7 @@ func Call[Request, Response wire.Message](
 	if err != nil {
 		return reply, err
 	}
-	reply.Stamp = header.Stamp
+	reply.Stamp, reply.Clock = header.Stamp, header.Clock
 	reply.Message, reply.Payload, err = wire.ParseControl[Response](body)
 	return reply, err
 }

@@ -45,7 +45,7 @@ func AppendRange(records []byte, source *table.Table, request wire.TransferReque
 		switch {
 		case !bytes.HasPrefix(record.Name(), request.Prefix):
 		case request.OmitValues:
-			records = register.AppendRecord(records, record.Name(), record.Tag(), record.Flags(), nil)
+			records = register.AppendMarkedRecord(records, record.Name(), record.Version(), record.Flags(), nil)
 		default:
 			records = append(records, record...)
 		}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -106,7 +105,7 @@ type state struct {
 	hash      uint64
 	placement *directory.Placement
 	// selection is the result of the query so far. In PhaseStore its Tag is being stored, and never changes (R3).
-	selection quorum.Selection
+	selection Selection
 	// valueHash identifies the input value of a PutAt or Restore.
 	valueHash [2]uint64
 	// selectedValue is the value of the selected version if Value holds an input, which belongs to the caller.
@@ -149,11 +148,24 @@ func (o *Operation) validate() error {
 }
 
 // SetPlacement repeats the operation's phase, with the same tag, if current is not the placement that it has used (R9).
+// A stale record is sent only under the placement of its query (R26).
 func (o *Operation) SetPlacement(current *directory.Placement) Action {
 	if o.placement != nil && o.placement.Fingerprint == current.Fingerprint {
 		return ActionNone
 	}
 	o.placement, o.groupIndex = current, 0
+	switch {
+	case o.phase != PhaseStore || o.selection.Mark >= current.Fence:
+		return ActionSend
+	case o.isSent:
+		return o.Fail(errStaleWrite)
+	}
+	return o.restartQuery()
+}
+
+// restartQuery abandons a store phase in which the operation's own version has not been sent.
+func (o *Operation) restartQuery() Action {
+	o.phase, o.groupIndex, o.isWrite = PhaseQuery, 0, false
 	return ActionSend
 }
 
@@ -168,6 +180,9 @@ func (o *Operation) Fail(cause error) Action {
 
 // Hash returns the hash of the name.
 func (o *Operation) Hash() uint64 { return o.hash }
+
+// EncodeResult returns the record that a Get has read, or that a write stores. Its tag is zero if there is none.
+func (o *Operation) EncodeResult() register.Record { return o.appendRecord(nil, o.selection.Mark) }
 
 // Phase returns the type of the next request.
 func (o *Operation) Phase() Phase { return o.phase }

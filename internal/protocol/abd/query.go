@@ -78,7 +78,7 @@ func (o *Operation) needsValue(result *QueryResult) bool {
 	if !result.answer.Has(wire.AnswerExists) || o.overwrites(result.Tag, true) {
 		return false
 	}
-	mayWriteBack := !result.IsConfirmed || len(o.placement.Groups) > 1
+	mayWriteBack := result.needsWriteBack(true, o.placement.Fence) || len(o.placement.Groups) > 1
 	return o.Kind == KindGet || o.Kind == KindRestore || mayWriteBack
 }
 
@@ -92,7 +92,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 	if o.groupIndex == 0 {
 		o.selection, o.lacksSpace = result.Selection, false
 	} else {
-		o.selection = o.selection.Merge(result.Selection)
+		o.selection = o.selection.merge(result.Selection, o.placement.Fence)
 	}
 	if o.selection.Tag != result.Tag {
 		return
@@ -126,10 +126,13 @@ func (o *Operation) finishQuery(round *Round) Action {
 	return ActionAdmitWrite
 }
 
-// completeAsGet returns the selected version, after a write-back unless a quorum is known to hold it (R4).
+// completeAsGet returns the selected version, after a write-back unless a quorum is known to hold it (R4, R27).
 func (o *Operation) completeAsGet() Action {
-	if o.selection.IsConfirmed {
+	if !o.selection.needsWriteBack(o.exists, o.placement.Fence) {
 		return o.finishRead()
+	}
+	if o.exists {
+		o.raiseMarkToFloor()
 	}
 	return o.startStore()
 }

@@ -19,6 +19,8 @@ type entry struct {
 	// representative is encoded for all operations: the store with the highest tag, or a query that needs the value.
 	representative *Operation
 	operationCount int
+	// mark is the highest mark of the stores, which is what a replica would keep of them (R25).
+	mark uint64
 }
 
 // Reset starts a request of phase for at most maxOperationCount operations.
@@ -47,9 +49,10 @@ func (b *RequestBuilder) Add(operation *Operation) (entryIndex int) {
 			shared.representative = operation
 		}
 		shared.operationCount++
+		shared.mark = max(shared.mark, operation.selection.Mark)
 		return entryIndex
 	}
-	b.entries = append(b.entries, entry{representative: operation, operationCount: 1})
+	b.entries = append(b.entries, entry{representative: operation, operationCount: 1, mark: operation.selection.Mark})
 	b.slots[slot] = uint16(len(b.entries))
 	return len(b.entries) - 1
 }
@@ -68,7 +71,7 @@ func (b *RequestBuilder) AppendBody(body []byte) []byte {
 		return b.entries[index].representative.placement.Fingerprint
 	})
 	for _, shared := range b.entries {
-		body = shared.representative.appendRecord(body)
+		body = shared.representative.appendRecord(body, shared.mark)
 	}
 	return body
 }
@@ -93,10 +96,11 @@ func (o *Operation) asksForValue() bool {
 	return o.Kind == KindGet || o.Kind == KindRestore
 }
 
-func (o *Operation) appendRecord(body []byte) []byte {
+func (o *Operation) appendRecord(body []byte, mark uint64) []byte {
 	var flags register.Flags
 	if !o.exists {
 		flags = register.FlagTombstone
 	}
-	return register.AppendRecord(body, o.Name, o.selection.Tag, flags, o.getStoredValue())
+	version := register.Version{Tag: o.selection.Tag, Mark: mark}
+	return register.AppendMarkedRecord(body, o.Name, version, flags, o.getStoredValue())
 }

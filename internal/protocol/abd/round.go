@@ -33,7 +33,7 @@ type reply struct {
 
 // QueryResult is what the counted replies to one query say about one name.
 type QueryResult struct {
-	quorum.Selection
+	Selection
 	// answer has the selected tag, and the value if any such answer does. It is nil without a quorum of equal placements.
 	answer wire.Answer
 	round  *Round
@@ -103,17 +103,18 @@ func (r *Round) IsAcknowledged(entryIndex int) bool {
 	return acknowledged.IsQuorum()
 }
 
-// Select applies R9 and R4 to the counted answers for one entry of a query, and overwrites result.
-func (r *Round) Select(entryIndex int, result *QueryResult) {
+// Select applies R9, R4 and R27 to the counted answers for one entry of a query, and overwrites result. operation is
+// any of those that share the entry.
+func (r *Round) Select(entryIndex int, operation *Operation, result *QueryResult) {
 	var answers [quorum.MemberCount]wire.Answer
 	var matching quorum.Set
-	tags := make([]register.Tag, 0, quorum.MemberCount)
+	versions := make([]register.Version, 0, quorum.MemberCount)
 	for memberIndex := range r.Counted().All() {
 		source := &r.replies[memberIndex]
 		answers[memberIndex] = source.body[source.offsets[entryIndex]:source.offsets[entryIndex+1]]
 		if !answers[memberIndex].Has(wire.AnswerMismatch) {
 			matching |= quorum.SetOf(memberIndex)
-			tags = append(tags, answers[memberIndex].Tag())
+			versions = append(versions, answers[memberIndex].Version())
 		}
 	}
 	r.mismatched |= r.Counted() &^ matching
@@ -121,7 +122,7 @@ func (r *Round) Select(entryIndex int, result *QueryResult) {
 	if !matching.IsQuorum() {
 		return
 	}
-	result.Selection = quorum.Select(tags)
+	result.Selection = selectVersion(versions, operation.placement.Fence)
 	var selected wire.Answer
 	for memberIndex := range matching.All() {
 		switch answer := answers[memberIndex]; {

@@ -25,6 +25,9 @@ const (
 	minWriteSequence = 2
 )
 
+var errStaleWrite = fmt.Errorf("%w: tombstone reclamation raised the fence above the write while it was being stored",
+	register.ErrUnavailable)
+
 // Writer is the source of the unique tags of Puts and Deletes (R2).
 type Writer struct {
 	id, lastSequence uint64
@@ -41,18 +44,24 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 	switch o.Kind {
 	case KindCreate:
 		o.selection.Tag = o.selection.Tag.Successor()
+		o.raiseMarkToFloor()
 	case KindRestore:
-		o.selection.Tag = register.Tag{Sequence: restoreSequence, WriterID: o.valueHash[1]}
+		o.selection.Tag = register.Tag{Counter: o.placement.Fence, Sequence: restoreSequence, WriterID: o.valueHash[1]}
+		o.raiseMarkToFloor()
 	case KindPutAt:
-		o.selection.Tag = o.getTimestampedTag()
+		o.selection.Tag, o.selection.Mark = o.getTimestampedTag(), o.Timestamp
 	default:
 		writer.lastSequence = max(writer.lastSequence+1, o.Timestamp, minWriteSequence)
-		counter := max(o.selection.HighestCounter+1, round.capClock(o.Timestamp))
+		counter := max(o.selection.HighestCounter+1, round.capClock(o.Timestamp), o.placement.Floor+1)
 		o.selection.Tag = register.Tag{Counter: counter, Sequence: writer.lastSequence, WriterID: writer.id}
+		o.selection.Mark = counter
 	}
 	o.exists, o.isWrite = o.Kind != KindDelete, true
 	return o.startStore()
 }
+
+// raiseMarkToFloor gives a value the floor of its query (R25).
+func (o *Operation) raiseMarkToFloor() { o.selection.Mark = max(o.selection.Mark, o.placement.Floor) }
 
 func (o *Operation) startStore() Action {
 	o.phase, o.groupIndex = PhaseStore, 0
@@ -83,6 +92,8 @@ func (o *Operation) HandleStoreResult(isAcknowledged, isFinal bool) Action {
 		return ActionSend
 	case o.isWrite:
 		return ActionReturn
+	case o.selection.Tag.Counter < o.placement.Fence:
+		return o.restartQuery() // Only a query can confirm a counter below the fence (R27).
 	}
 	return o.finishRead()
 }
@@ -99,8 +110,12 @@ func hashValue(value []byte) [2]uint64 {
 	return [2]uint64{max(sequence, minWriteSequence), writerID &^ 1}
 }
 
-// checkTimestamp refuses a PutAt that would supersede the writes of the next minute and more.
+// checkTimestamp refuses a PutAt that has expired (R23), or would supersede the writes of the next minute and more.
 func (o *Operation) checkTimestamp(round *Round) error {
+	if fence := o.placement.Fence; o.Timestamp < fence {
+		return fmt.Errorf("%w: timestamp %d is before %d, up to which deletions may have been reclaimed",
+			register.ErrExpired, o.Timestamp, fence)
+	}
 	if clock := round.capClock(round.wallClock); o.Timestamp > clock+maxTimestampLead {
 		return newTimestampError(o.Timestamp, fmt.Sprintf("more than a minute ahead of the current time %d", clock))
 	}

@@ -132,3 +132,13 @@ func (d *Directory) computePlacement(shard int) *Placement {
 func (d *Directory) SharesPlacements(earlier *Directory) bool {
 	return &d.fingerprints[0] == &earlier.fingerprints[0]
 }
+
+// ListOwnedShards returns the shards whose owner is group, in ascending order.
+func (d *Directory) ListOwnedShards(group GroupID) (shards []int) {
+	for shard, placement := range d.placements {
+		if placement.Owner.Group == group {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}

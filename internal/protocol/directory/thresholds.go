@@ -63,30 +63,3 @@ func (d *Directory) GetSweep(hash uint64) uint64 { return d.placements[d.GetShar
 
 // GetHighestSweep returns the highest sweep of any shard. It is 0 if no shard has been swept.
 func (d *Directory) GetHighestSweep() uint64 { return d.highestSweep }
-
-// ListSweepRegisters returns the registers that determine the sweeps of the shards that overlap hashes. A chunk of
-// recovery or repair carries them (R28).
-func (d *Directory) ListSweepRegisters(hashes register.HashRange) (registers []Register) {
-	if d.highestSweep == 0 {
-		return nil
-	}
-	for _, bucket := range d.buckets[groupBucketCount:] {
-		for _, entry := range bucket {
-			if entry.Key.Kind == KindSweep && d.determinesSweep(entry, hashes) {
-				registers = append(registers, entry)
-			}
-		}
-	}
-	return registers
-}
-
-// determinesSweep reports whether a shard that overlaps hashes has the sweep that entry gives it.
-func (d *Directory) determinesSweep(entry Register, hashes register.HashRange) bool {
-	lastShard := min(entry.Key.getLastShard(), d.GetShard(hashes.Last))
-	for shard := max(entry.Key.Index, d.GetShard(hashes.First)); shard <= lastShard; shard++ {
-		if d.placements[shard].Sweep == entry.Tag.Counter {
-			return true
-		}
-	}
-	return false
-}

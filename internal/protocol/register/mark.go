@@ -79,5 +79,13 @@ func MergeRecords(first, second Record) (merged Record, isCombined bool) {
 	if first.Tag() != version.Tag {
 		first = second
 	}
-	return AppendMarkedRecord(nil, first.Name(), version, first.Flags(), first.Value()), true
+	return first.WithMark(version.Mark), true
+}
+
+// WithMark returns r if its mark is at least mark, and otherwise a copy that has mark.
+func (r Record) WithMark(mark uint64) Record {
+	if r.Mark() >= mark {
+		return r
+	}
+	return AppendMarkedRecord(nil, r.Name(), Version{Tag: r.Tag(), Mark: mark}, r.Flags(), r.Value())
 }

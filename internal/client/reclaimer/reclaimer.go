@@ -1,0 +1,99 @@
+// Package reclaimer runs the cycles of package reclamation on a cluster, for nodes and for the reclaim command.
+package reclaimer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/reclamation"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Safety depends on none of these limits.
+const (
+	// DefaultAge is the age up to which tombstones are kept, and so the age up to which a PutAt cannot expire.
+	DefaultAge = 10 * time.Minute
+	// ShortestAge replaces DefaultAge when space is short.
+	ShortestAge = 10 * time.Second
+	// defaultFenceDelay exceeds the default timeout of an operation.
+	defaultFenceDelay = coordinator.DefaultTimeout * 5 / 4
+	// chunkBytes is about 1,400 tombstones. Listing or merging them delays a node's requests by less than 1 ms.
+	chunkBytes = 64 << 10
+)
+
+// Options select the tombstones to reclaim.
+type Options struct {
+	// Group owns Shards, which are sorted.
+	Group  directory.GroupID
+	Shards []int
+	// MinAge is the time by which the new thresholds stay behind the clocks of three members of Group.
+	MinAge time.Duration
+	// FenceDelay, if not zero, overrides the time between raising the floor and the fence. A Create that lasts longer
+	// may end with an unknown outcome (R26).
+	FenceDelay time.Duration
+	// Timeout bounds each wait for a quorum.
+	Timeout time.Duration
+	// OnScan, if set, gets the number of shards that either of the two scans has just completed.
+	OnScan func(shardCount int)
+}
+
+// Run reclaims tombstones (R29). It may be interrupted at any time.
+func Run(ctx context.Context, client *coordinator.Coordinator, options Options) (reclamation.Result, error) {
+	r := &reclaimer{Options: options, ctx: ctx, coordinator: client, Client: client.Cluster()}
+	clock, err := r.fetchConfirmedClock()
+	if err != nil {
+		return reclamation.Result{}, err
+	}
+	return reclamation.Run(r, options.Shards, clock-min(uint64(options.MinAge.Microseconds()), clock))
+}
+
+// reclaimer implements reclamation.Cluster for one call of Run.
+type reclaimer struct {
+	Options
+	*cluster.Client
+	ctx         context.Context
+	coordinator *coordinator.Coordinator
+}
+
+// ReadChunk implements reclamation.Cluster.
+func (r *reclaimer) ReadChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error) {
+	request := wire.TransferRequest{Hashes: hashes, OmitValues: true, MaxBytes: chunkBytes}
+	chunk, err := r.coordinator.ReadChunk(r.ctx, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	records = make([]register.Record, len(chunk.Entries))
+	for index, entry := range chunk.Entries {
+		records[index] = entry.Record
+	}
+	if r.OnScan != nil {
+		r.OnScan(r.Directory().GetShard(chunk.LastHash) - r.Directory().GetShard(hashes.First))
+	}
+	platform.Sleep(r.Pool.Runtime, transfer.ComputePause(chunk.StoreLatency))
+	return records, chunk.LastHash, nil
+}
+
+// StoreThresholds implements reclamation.Cluster.
+func (r *reclaimer) StoreThresholds(registers []directory.Register, groups []directory.GroupID) error {
+	if err := r.MergeDirectory(registers); err != nil {
+		return err
+	}
+	for _, group := range groups {
+		// A group that has been removed is in no placement.
+		if err := r.SyncQuorum(r.ctx, group, r.Timeout); err != nil && !errors.Is(err, cluster.ErrObsolete) {
+			return err
+		}
+	}
+	if registers[0].Key.Kind == directory.KindFloor {
+		platform.Sleep(r.Pool.Runtime, cmp.Or(r.FenceDelay, defaultFenceDelay))
+	}
+	return r.ctx.Err()
+}

@@ -1,0 +1,203 @@
+// Package reclamation is the cycle that removes tombstones (R29). It reads no clock, and performs its I/O through a
+// Cluster, so that tests can interleave its steps with other operations.
+package reclamation
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	// maxRememberedCount ends the first scan at the next shard boundary. At about 20 bytes per tombstone, it bounds the
+	// memory of a cycle to about 20 MB.
+	maxRememberedCount = 900_000
+	// maxAddedRunCount bounds the runs of shards that a cycle creates by skipping the shards without tombstones. Each
+	// run has its own placement, and costs every later scan one round trip.
+	maxAddedRunCount = 16
+)
+
+// Cluster performs the I/O of a cycle.
+type Cluster interface {
+	// Directory returns a directory that is no older than any that the other methods have used or stored.
+	Directory() *directory.Directory
+	// ReadChunk reads, by R27, every name with a hash from hashes.First to lastHash. The records have no values.
+	ReadChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error)
+	// StoreThresholds stores registers of one kind at a quorum of each of groups.
+	StoreThresholds(registers []directory.Register, groups []directory.GroupID) error
+}
+
+// Result describes one or more cycles.
+type Result struct {
+	// CycleCount counts the cycles that raised a sweep, and SweptShardCount their shards.
+	CycleCount      int `json:"cycle_count"`
+	SweptShardCount int `json:"swept_shard_count"`
+	// ReclaimedCount counts the tombstones that became void.
+	ReclaimedCount int64 `json:"reclaimed_tombstone_count"`
+	// RecentCount counts the tombstones that remain because their marks are not below the threshold.
+	RecentCount int64 `json:"recent_tombstone_count"`
+	// DeferredCount counts the tombstones that remain because of a concurrent cycle or a delayed Delete.
+	DeferredCount int64 `json:"deferred_tombstone_count"`
+}
+
+// Add adds the counts of other to r.
+func (r *Result) Add(other Result) {
+	r.CycleCount += other.CycleCount
+	r.SweptShardCount += other.SweptShardCount
+	r.ReclaimedCount += other.ReclaimedCount
+	r.RecentCount += other.RecentCount
+	r.DeferredCount += other.DeferredCount
+}
+
+// Run reclaims the tombstones of shards whose marks are below threshold, which is F in R29. shards is sorted. It runs
+// one cycle for every maxRememberedCount tombstones, and changes nothing if there is no such tombstone.
+func Run(cluster Cluster, shards []int, threshold uint64) (total Result, err error) {
+	for len(shards) > 0 && err == nil {
+		c := cycle{cluster: cluster, threshold: threshold, remembered: map[uint64]struct{}{}, counts: map[int]int64{}}
+		shards, err = c.run(shards)
+		total.Add(c.result)
+	}
+	return total, err
+}
+
+type cycle struct {
+	cluster   Cluster
+	threshold uint64
+	// remembered holds a hash of the name, tag and mark of each tombstone below threshold that the first scan returned.
+	remembered map[uint64]struct{}
+	// counts holds the number of those tombstones by shard.
+	counts map[int]int64
+	result Result
+}
+
+// run performs the steps of R29 on a prefix of shards, and returns the other shards.
+func (c *cycle) run(shards []int) (remaining []int, err error) {
+	scannedCount, err := c.rememberTombstones(shards)
+	if err != nil {
+		return nil, err
+	}
+	shards, remaining = c.selectShards(shards[:scannedCount]), shards[scannedCount:]
+	if err := c.raiseThreshold(directory.KindFloor, shards); err != nil {
+		return nil, err
+	}
+	if err := c.raiseThreshold(directory.KindFence, shards); err != nil {
+		return nil, err
+	}
+	if shards, err = c.markValues(shards); err != nil {
+		return nil, err
+	}
+	if err := c.raiseThreshold(directory.KindSweep, shards); err != nil {
+		return nil, err
+	}
+	for _, shard := range shards {
+		c.result.ReclaimedCount += c.counts[shard]
+	}
+	c.result.CycleCount, c.result.SweptShardCount = min(len(shards), 1), len(shards)
+	c.result.DeferredCount = int64(len(c.remembered)) - c.result.ReclaimedCount
+	return remaining, nil
+}
+
+// rememberTombstones is the first scan. It returns the number of shards that it covered.
+func (c *cycle) rememberTombstones(shards []int) (scannedCount int, err error) {
+	isFull := func() bool { return len(c.remembered) >= maxRememberedCount }
+	return c.scanTombstones(shards, isFull, func(shard int, tombstone register.Record) {
+		if tombstone.Mark() >= c.threshold {
+			c.result.RecentCount++
+			return
+		}
+		c.remembered[hashTombstone(tombstone)] = struct{}{}
+		c.counts[shard]++
+	})
+}
+
+// selectShards returns the scanned shards whose thresholds the cycle raises.
+func (c *cycle) selectShards(scanned []int) []int {
+	current := c.cluster.Directory()
+	// The threshold must be above every floor of the first scan, and the current floors are at least as high as those.
+	eligible := slices.DeleteFunc(slices.Clone(scanned), func(shard int) bool {
+		return current.GetPlacement(shard).Floor >= c.threshold
+	})
+	needed := slices.DeleteFunc(slices.Clone(eligible), func(shard int) bool { return c.counts[shard] == 0 })
+	if len(splitIntoRuns(needed)) > len(splitIntoRuns(eligible))+maxAddedRunCount {
+		return eligible
+	}
+	return needed
+}
+
+// markValues is the second scan. It returns the shards that may be swept.
+func (c *cycle) markValues(shards []int) ([]int, error) {
+	isStopped := make(map[int]bool)
+	_, err := c.scanTombstones(shards, func() bool { return false }, func(shard int, tombstone register.Record) {
+		if _, isRemembered := c.remembered[hashTombstone(tombstone)]; !isRemembered && tombstone.Mark() < c.threshold {
+			isStopped[shard] = true
+		}
+	})
+	return slices.DeleteFunc(shards, func(shard int) bool { return isStopped[shard] }), err
+}
+
+// hashTombstone covers the name, the tag and the mark.
+func hashTombstone(tombstone register.Record) uint64 { return xxhash.Sum64(tombstone) }
+
+// scanTombstones reads shards and visits their tombstones. Once shouldEnd returns true, it only completes the current
+// shard. It returns the number of shards that it covered.
+func (c *cycle) scanTombstones(
+	shards []int, shouldEnd func() bool, visit func(shard int, tombstone register.Record),
+) (scannedCount int, err error) {
+	layout := c.cluster.Directory()
+	for _, run := range splitIntoRuns(shards) {
+		hashes := layout.GetHashRange(run.firstShard, run.lastShard)
+		for isComplete := false; !isComplete; {
+			records, lastHash, err := c.cluster.ReadChunk(hashes)
+			if err != nil {
+				return 0, err
+			}
+			for _, record := range records {
+				if record.IsTombstone() {
+					visit(layout.GetShard(register.HashName(record.Name())), record)
+				}
+			}
+			if shouldEnd() {
+				hashes = layout.GetHashRange(run.firstShard, layout.GetShard(lastHash))
+			}
+			hashes.First, isComplete = lastHash+1, lastHash == hashes.Last
+		}
+		scannedCount += layout.GetShard(hashes.Last) - run.firstShard + 1
+		if shouldEnd() {
+			break
+		}
+	}
+	return scannedCount, nil
+}
+
+// raiseThreshold raises one threshold of shards to c.threshold, at every group of their placements.
+func (c *cycle) raiseThreshold(kind directory.Kind, shards []int) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	var registers []directory.Register
+	for _, run := range splitIntoRuns(shards) {
+		registers = append(registers, directory.NewThresholdRegisters(kind, run.firstShard, run.lastShard, c.threshold)...)
+	}
+	var groups []directory.GroupID
+	for _, shard := range shards {
+		groups = append(groups, c.cluster.Directory().GetPlacement(shard).Groups...)
+	}
+	slices.Sort(groups)
+	return c.cluster.StoreThresholds(registers, slices.Compact(groups))
+}
+
+// shardRun is the consecutive shards from firstShard to lastShard inclusive.
+type shardRun struct{ firstShard, lastShard int }
+
+func splitIntoRuns(shards []int) (runs []shardRun) {
+	for _, shard := range shards {
+		if len(runs) == 0 || runs[len(runs)-1].lastShard+1 != shard {
+			runs = append(runs, shardRun{firstShard: shard})
+		}
+		runs[len(runs)-1].lastShard = shard
+	}
+	return runs
+}
