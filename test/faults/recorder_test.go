@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -110,6 +111,19 @@ func (r *recorder) runPut(ctx context.Context, client *quoreg.Client, name strin
 	call.record(history.KindPut, name, valueID, err)
 }
 
+// runPutAt makes two attempts of one write, whose timestamp is up to maxReportAge old.
+func (r *recorder) runPutAt(ctx context.Context, client *quoreg.Client, name string) {
+	const maxReportAge = 50 * time.Millisecond
+	valueID, timestamp := r.lastValueID.Add(1), time.Now().Add(-rand.N(maxReportAge))
+	for range 2 {
+		value, call := encodeValue(name, valueID), r.beginCall(ctx)
+		call.timestamp = uint64(timestamp.UnixMicro())
+		err := client.PutAt(ctx, name, timestamp, value)
+		clear(value)
+		call.record(history.KindPutAt, name, valueID, err)
+	}
+}
+
 func (r *recorder) runPutMany(ctx context.Context, client *quoreg.Client, names []string) {
 	entries, valueIDs := make([]quoreg.Entry, len(names)), make([]uint64, len(names))
 	for index, name := range names {
@@ -144,10 +158,12 @@ type recordedCall struct {
 	*recorder
 	ctx   context.Context
 	start time.Duration
+	// timestamp is the version of a PutAt.
+	timestamp uint64
 }
 
 func (r *recorder) beginCall(ctx context.Context) recordedCall {
-	return recordedCall{r, ctx, time.Since(r.startedAt)}
+	return recordedCall{recorder: r, ctx: ctx, start: time.Since(r.startedAt)}
 }
 
 func (c recordedCall) recordGet(name string, value []byte, err error) {
@@ -161,6 +177,7 @@ func (c recordedCall) record(kind history.Kind, name string, valueID uint64, err
 	operation := history.Operation{
 		Kind: kind, Name: name, Found: isRead && err == nil, IsFoundUnreported: !isRead, Outcome: history.ClassifyError(err),
 		Start: int64(c.start), End: int64(time.Since(c.startedAt)),
+		Timestamp: c.timestamp, IsSuperseded: kind == history.KindPutAt && errors.Is(err, quoreg.ErrSuperseded),
 	}
 	if valueID != 0 {
 		operation.Value = strconv.FormatUint(valueID, 10)
@@ -168,7 +185,7 @@ func (c recordedCall) record(kind history.Kind, name string, valueID uint64, err
 	c.history.Record(operation)
 	isUnknown, isUnavailable := errors.Is(err, quoreg.ErrUnknownOutcome), errors.Is(err, quoreg.ErrUnavailable)
 	switch {
-	case err == nil || (isRead && errors.Is(err, quoreg.ErrNotFound)):
+	case err == nil || operation.IsSuperseded || (isRead && errors.Is(err, quoreg.ErrNotFound)):
 	case !errors.Is(err, c.ctx.Err()) || isUnknown == isUnavailable || (isRead && isUnknown):
 		c.t.Errorf("%v(%q) = %v with ctx.Err() = %v", kind, name, err, c.ctx.Err())
 	case isUnknown:

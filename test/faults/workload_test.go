@@ -106,7 +106,7 @@ func (w *workload) runRandomCall(client *quoreg.Client, selectName func() string
 		}
 		return slices.Compact(slices.Sorted(slices.Values(names)))
 	}
-	switch rand.N(10) {
+	switch rand.N(11) {
 	case 0, 1, 2:
 		w.runGet(ctx, client, selectName())
 	case 3, 4:
@@ -121,6 +121,8 @@ func (w *workload) runRandomCall(client *quoreg.Client, selectName func() string
 		w.runGetMany(ctx, client, selectNames())
 	case 9:
 		w.runPutMany(ctx, client, selectNames())
+	case 10:
+		w.runPutAt(ctx, client, selectName())
 	}
 }
 
