@@ -18,6 +18,13 @@ type repairState struct {
 	// differingPeers is the quorum.Set of the peers whose heartbeats have shown another table since their last turn.
 	differingPeers atomic.Uint32
 	sampler        replication.Sampler
+	// lastStoreCount and previousStoreCount are Node.storeCount at the last two heartbeat intervals.
+	lastStoreCount, previousStoreCount atomic.Uint64
+}
+
+// recordStoreCount is called once per heartbeat interval.
+func (s *repairState) recordStoreCount(storeCount uint64) {
+	s.previousStoreCount.Store(s.lastStoreCount.Swap(storeCount))
 }
 
 func (n *Node) getTableDigest() uint64 {
@@ -65,12 +72,13 @@ func (n *Node) repairFrom(memberIndex int) (hasStores bool, err error) {
 		}
 		reply, err = rpc.Call(endpoint, wire.Transfer, request, payload)
 		hasPeerStores.Store(reply.Message.StoreLatency > 0)
-		if pause := transfer.ComputePause(max(reply.Message.StoreLatency, n.storeLatency.getMean(runtime.Now()))); pause > 0 {
+		storeLatency := max(reply.Message.StoreLatency, n.storeLatency.getMean(runtime.Now()))
+		if pause := transfer.ComputePause(storeLatency); pause > 0 {
 			platform.Sleep(runtime, pause)
 		}
 		return reply, err
 	}
-	hasStores = n.storeLatency.getMean(runtime.Now()) > 0
+	hasStores = n.storeCount.Load() != n.repair.previousStoreCount.Load()
 	if hasStores {
 		if isBehind, err := n.repair.sampler.MergeSample(n.replica, peer); err != nil || !isBehind {
 			return true, err
