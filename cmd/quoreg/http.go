@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 
+	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform/metrics"
 )
 
@@ -28,5 +29,5 @@ func (f httpFlags) startHTTP(config metrics.Config, logger *slog.Logger) (stop f
 	}
 	config.Version, config.EnablePprof = getVersion(), f.Pprof
 	logger.Info("serving HTTP", "address", listener.Addr().String(), "pprof", f.Pprof)
-	return metrics.Serve(listener, config, logger), nil
+	return metrics.Serve(transport.ReserveDescriptors(listener, httpDescriptorReserve), config, logger), nil
 }

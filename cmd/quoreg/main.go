@@ -16,7 +16,6 @@ import (
 	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/platform/logging"
 	"github.com/korimo/quoreg/internal/platform/process"
-	"github.com/korimo/quoreg/internal/storage"
 )
 
 // commandLine lists the commands. The Run method of a command may take a context.Context, which SIGINT and SIGTERM
@@ -78,7 +77,6 @@ func newParser(commands *commandLine) *kong.Kong {
 			"default_seeds":                 defaultSeeds,
 			"default_node_address":          defaultNodeAddress,
 			"default_gateway_address":       defaultGatewayAddress,
-			"default_commit_interval":       storage.DefaultCommitInterval.String(),
 			"default_recovery_grace_period": recovery.DefaultGracePeriod.String(),
 		})
 }

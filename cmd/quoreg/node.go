@@ -19,12 +19,20 @@ import (
 	"github.com/korimo/quoreg/internal/node/nodeserver"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/metrics"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
-// minMemoryBytes rejects a number of megabytes or gigabytes whose unit was omitted.
-const minMemoryBytes = 256 << 10
+const (
+	// minMemoryBytes rejects a number of megabytes or gigabytes whose unit was omitted.
+	minMemoryBytes = 256 << 10
+	// Accepted connections leave httpDescriptorReserve descriptors for 8 files, 3 eventfds and the connections to peers.
+	// Those of the node port leave 8 more, so that the monitoring endpoints still answer.
+	httpDescriptorReserve = 24
+	nodeDescriptorReserve = httpDescriptorReserve + 8
+)
+
+// getPhysicalMemoryBytes returns the memory limit of the cgroup, or else the memory of the machine.
+var getPhysicalMemoryBytes = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
 // nodeFlags is shared by the node and nodes commands.
 type nodeFlags struct {
@@ -36,7 +44,7 @@ type nodeFlags struct {
 	Host                string        `help:"Physical machine. At most 2 members of a group share one (default: the host name)."`
 	MaxMemoryBytes      byteCount     `placeholder:"SIZE" help:"Limit on the records in memory (default: half of the cgroup's limit, or of the machine's memory)."`
 	MaxDiskBytes        byteCount     `placeholder:"SIZE" help:"Limit on the segment files (default: the free space of the volume)."`
-	CommitInterval      time.Duration `default:"${default_commit_interval}" help:"Least time between two syncs under load. A longer one saves CPU time and adds write latency."`
+	CommitInterval      time.Duration `placeholder:"DURATION" help:"Least time between two syncs under load (default: derived from the duration of syncs). A longer one saves CPU time and adds write latency."`
 	RecoveryGracePeriod time.Duration `default:"${default_recovery_grace_period}" help:"How long recovery waits for members that do not answer when fewer than 3 serve."`
 	Insecure            bool          `help:"Allow a non-loopback address without TLS. Anyone who reaches it has the role admin."`
 	tlsFlags
@@ -63,7 +71,7 @@ func (f *nodeFlags) normalize() (*security.Credentials, error) {
 		return nil, newUsageError("--recovery-grace-period=%v: expected a positive duration", f.RecoveryGracePeriod)
 	}
 	if f.MaxMemoryBytes == 0 {
-		availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		availableBytes, err := getPhysicalMemoryBytes()
 		if err != nil {
 			return nil, fmt.Errorf("determine the default of --max-memory-bytes: %w", err)
 		}
@@ -105,12 +113,15 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	listenHost, _, _ := hostport.Parse(string(c.Listen))
 	address := cmp.Or(string(c.Advertise), hostport.Format(listenHost, listener.Addr().(*net.TCPAddr).Port))
 	logger = logger.With("node", address)
+	physicalMemoryBytes, _ := getPhysicalMemoryBytes() // 0 means unknown.
+	listener = transport.ReserveDescriptors(listener, nodeDescriptorReserve)
 	server, err := nodeserver.Start(listener, credentials, node.Config{
 		Storage: storage.Options{
-			Directory:      c.DataDir,
-			MaxMemoryBytes: int64(c.MaxMemoryBytes),
-			MaxDiskBytes:   int64(c.MaxDiskBytes),
-			CommitInterval: c.CommitInterval,
+			Directory:           c.DataDir,
+			MaxMemoryBytes:      int64(c.MaxMemoryBytes),
+			MaxDiskBytes:        int64(c.MaxDiskBytes),
+			PhysicalMemoryBytes: int64(physicalMemoryBytes),
+			CommitInterval:      c.CommitInterval,
 		},
 		Relay: node.RelayConfig{Network: transport.UnixDialer{}, Address: c.RelaySocket, Port: c.RelayPort},
 
@@ -128,12 +139,8 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	stopHTTP, err := c.startHTTP(metrics.Config{
 		Source:      metrics.NewNodeSource(server.Node.Status),
 		Credentials: credentials,
-		CheckReady: func() error {
-			if state := server.Node.Status().State; state != wire.StateServing {
-				return fmt.Errorf("node is %s", state)
-			}
-			return context.Cause(ctx)
-		},
+		CheckReady:  func() error { return cmp.Or(server.Node.CheckReady(), context.Cause(ctx)) },
+		CheckLive:   server.Node.CheckLive,
 	}, logger)
 	if err != nil {
 		return cmp.Or(err, server.Shutdown())

@@ -57,6 +57,8 @@ type Node struct {
 	peers    [quorum.MemberCount]peerState
 	repair   repairState
 	hotNames hotNameSampler
+	// finishedStores holds the stores of the current commit whose replies are queued. It belongs to the commit task.
+	finishedStores []*pendingStore
 
 	discovery             discoveryState
 	storeLatency          latencyMeter
@@ -82,6 +84,7 @@ func Open(config Config) (*Node, error) {
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout = peerIdleTimeout
 	n.link = n.newRelayLink()
+	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.handleStateChange,
@@ -108,7 +111,10 @@ func (n *Node) handleStateChange() {
 // Drain makes the node refuse further queries and stores, and waits for the accepted ones to be answered.
 func (n *Node) Drain() {
 	n.isDraining.Store(true)
-	_ = n.replica.Commit(nil, nil) // It fails only if storage has, and then nothing is left to answer.
+	n.replica.Store.StopRetries()
+	// These empty commits follow the bulk and the other requests. If they fail, nothing is left to answer.
+	_ = n.replica.CommitFromPeer(nil)
+	_ = n.replica.Commit(nil, nil)
 }
 
 // Close stops the node and releases its data directory.
@@ -117,6 +123,7 @@ func (n *Node) Close() error {
 		return nil
 	}
 	n.isDraining.Store(true)
+	n.replica.Store.StopRetries()
 	n.closeSignal.Notify()
 	n.joins.Wake()
 	n.pool.Close()
@@ -159,7 +166,7 @@ func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
 	if status.State == wire.StateServing {
 		status.ServingMemberCount++
 	}
-	if err := store.Err(); err != nil {
+	if err := n.getFailure(); err != nil {
 		status.Failure = err.Error()
 	}
 	return status

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
@@ -95,6 +96,9 @@ func (n *Node) checkServing(current *replica.Snapshot) error {
 	return nil
 }
 
+// headerBufferPool saves an allocation per reply: an argument of an interface method cannot be on the stack.
+var headerBufferPool = sync.Pool{New: func() any { return new([wire.ReplyHeaderBytes]byte) }}
+
 // reply sends body. basis is the snapshot under which the node accepted the request: the reply carries that
 // incarnation, and the view as it is now (R15).
 func (r request) reply(basis *replica.Snapshot, status wire.Status, body []byte) {
@@ -109,9 +113,11 @@ func (r request) reply(basis *replica.Snapshot, status wire.Status, body []byte)
 	if r.node.replica.Store.IsNearLimit() {
 		header.Flags |= wire.FlagNearLimit
 	}
-	if !r.conn.Send(header.Append(make([]byte, 0, wire.ReplyHeaderBytes)), body) {
+	buffer, _ := headerBufferPool.Get().(*[wire.ReplyHeaderBytes]byte)
+	if !r.conn.Send(header.Append(buffer[:0]), body) {
 		r.node.queueDropCount.Add(1)
 	}
+	headerBufferPool.Put(buffer)
 }
 
 func (r request) refuse(err error) {

@@ -2,107 +2,111 @@ package node
 
 import (
 	"bytes"
-	"fmt"
+	"sync"
+	"time"
 
+	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
+// pendingStore is a store frame that awaits its commit.
+type pendingStore struct {
+	request
+	// snapshot is the state under which the node admitted the frame at arrivalTime.
+	snapshot    *replica.Snapshot
+	arrivalTime time.Duration
+	recordCount int
+	mismatches  []byte
+	// callback is the method value of finish. It is allocated once, and reused with the pendingStore.
+	callback func(error)
+}
+
+var pendingStorePool sync.Pool
+
+func acquirePendingStore() *pendingStore {
+	pending, isReused := pendingStorePool.Get().(*pendingStore)
+	if !isReused {
+		pending = new(pendingStore)
+		pending.callback = pending.finish
+	}
+	return pending
+}
+
 // handleStore acknowledges each record whose placement matches from admission to commit (R9).
 func (n *Node) handleStore(r request, body []byte) error {
-	basis, receivedAt := n.Snapshot(), n.config.Runtime.Now()
-	if err := n.checkServing(basis); err != nil {
-		n.applyLiveStore(basis, body)
+	snapshot := n.Snapshot()
+	if err := n.checkServing(snapshot); err != nil {
+		n.applyLiveStore(snapshot, body)
 		return err
 	}
 	store, err := wire.ParseStore(body)
 	if err != nil {
 		return err
 	}
-	recordCount, mismatches := store.RecordCount, findMismatches(store, basis.Directory)
 	n.storeFrameCount.Add(1)
-	n.storeCount.Add(uint64(recordCount))
-	return n.replica.Store.Commit(store.Records, r.deferReply(func() error {
-		n.replica.RecordAcknowledgement()
-		n.storeLatency.record(receivedAt, n.config.Runtime.Now())
-		reply := mismatches
-		if !n.replica.Directory().SharesPlacements(basis.Directory) {
-			// Placements change rarely and a repeated store needs no sync, so the unaffected records are not singled out.
-			reply = bytes.Repeat([]byte{1}, recordCount)
-		}
-		if r.reply(basis, wire.StatusOK, reply); reply != nil {
-			n.replica.DropForeignShards()
-		}
-		return nil
-	}))
+	n.storeCount.Add(uint64(store.RecordCount))
+	records, mismatches := selectMatchingRecords(store, snapshot.Directory)
+	pending := acquirePendingStore()
+	pending.request, pending.snapshot, pending.arrivalTime = r, snapshot, n.config.Runtime.Now()
+	pending.recordCount, pending.mismatches = store.RecordCount, mismatches
+	switch {
+	case r.header.Flags&wire.FlagBulk != 0:
+		return n.replica.Store.CommitBulk(records, pending.callback)
+	case r.header.Flags&wire.FlagDeferred != 0:
+		return n.replica.Store.CommitDeferred(records, pending.callback)
+	}
+	return n.replica.Store.Commit(records, pending.callback)
 }
 
-// findMismatches returns the body of the reply to store under the placements of current.
-func findMismatches(store wire.Store, current *directory.Directory) (mismatches []byte) {
-	index := 0
+// selectMatchingRecords returns the records of store whose placement is that of current, and the body of the reply.
+// The other records are not stored, because they may depend on a sweep that this node has not applied (R28).
+func selectMatchingRecords(store wire.Store, current *directory.Directory) (records, mismatches []byte) {
+	records = store.Records
+	index, offset := 0, 0
 	for record := range register.Records(store.Records) {
 		if current.GetFingerprint(register.HashName(record.Name())) != store.GetFingerprint(index) {
 			if mismatches == nil {
-				mismatches = make([]byte, store.RecordCount)
+				records, mismatches = bytes.Clone(records[:offset]), make([]byte, store.RecordCount)
 			}
 			mismatches[index] = 1
+		} else if mismatches != nil {
+			records = append(records, record...)
 		}
 		index++
+		offset += len(record)
 	}
-	return mismatches
+	return records, mismatches
 }
 
-// handleMove stores one chunk of a move (R11, R12).
-func (n *Node) handleMove(call controlCall[wire.MoveRequest, wire.Empty]) error {
-	if _, err := wire.ValidateUserRecords(call.payload); err != nil {
-		return err
+// finish queues the reply. It runs on the commit task, which then calls flushStoreReplies.
+func (p *pendingStore) finish(err error) {
+	n := p.node
+	n.finishedStores = append(n.finishedStores, p)
+	if err != nil {
+		p.refuse(err)
+		return
 	}
-	check := func() error {
-		current := n.Snapshot()
-		if state := current.Group.State; state != directory.GroupActive {
-			return wire.StatusDraining.Refuse(fmt.Sprintf("group %v is %v", current.Group.ID, state))
+	n.replica.RecordAcknowledgement()
+	if !n.replica.Directory().SharesPlacements(p.snapshot.Directory) {
+		// Placements change rarely and a repeated store needs no sync, so the unaffected records are not singled out.
+		p.mismatches = bytes.Repeat([]byte{1}, p.recordCount)
+		n.replica.DropForeignShards()
+	}
+	p.reply(p.snapshot, wire.StatusOK, p.mismatches)
+}
+
+// flushStoreReplies transmits the replies of one commit, with one write per socket.
+func (n *Node) flushStoreReplies() {
+	now := n.config.Runtime.Now()
+	for _, finished := range n.finishedStores {
+		finished.conn.Flush()
+		if finished.header.Flags&(wire.FlagBulk|wire.FlagDeferred) == 0 {
+			n.storeLatency.record(finished.arrivalTime, now)
 		}
-		return checkPlacement(current.Directory, call.message.Hashes, call.message.Fingerprint)
+		*finished = pendingStore{callback: finished.callback}
+		pendingStorePool.Put(finished)
 	}
-	if err := n.checkServing(call.basis); err != nil {
-		return err
-	}
-	if err := check(); err != nil {
-		return err
-	}
-	if n.replica.Store.IsNearLimit() && !call.message.UsesReserve && n.addsNames(call.payload) {
-		return wire.StatusNoSpace.Refuse("it is near its memory or disk limit")
-	}
-	return n.replica.Store.Commit(call.payload, call.deferReply(func() error {
-		if err := check(); err != nil {
-			n.replica.DropForeignShards()
-			return err
-		}
-		n.replica.RecordAcknowledgement()
-		return call.respond(wire.Empty{}, nil)
-	}))
-}
-
-func (n *Node) addsNames(records []byte) (isAdding bool) {
-	n.replica.Store.Table().VisitChanges(records, func(stored, _ register.Record) bool {
-		isAdding = stored == nil
-		return !isAdding
-	})
-	return isAdding
-}
-
-// checkPlacement applies R9 to a range of hashes.
-func checkPlacement(current *directory.Directory, hashes register.HashRange, fingerprint uint64) error {
-	if err := validateHashRange(hashes); err != nil || current.HasFingerprint(hashes, fingerprint) {
-		return err
-	}
-	return wire.StatusPlacementMismatch.Refuse(fmt.Sprintf("shards %d to %d", current.GetShard(hashes.First), current.GetShard(hashes.Last)))
-}
-
-func validateHashRange(hashes register.HashRange) error {
-	if hashes.First > hashes.Last {
-		return fmt.Errorf("%w: hash range %+v is empty", wire.ErrMalformed, hashes)
-	}
-	return nil
+	n.finishedStores = n.finishedStores[:0]
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -83,14 +82,7 @@ func (n *Node) applyLiveStore(current *replica.Snapshot, body []byte) {
 	if err != nil {
 		return
 	}
-	// A record of another placement may depend on a sweep that this node has not applied (R28).
-	matching, index := make([]byte, 0, len(store.Records)), 0
-	for record := range register.Records(store.Records) {
-		if current.Directory.GetFingerprint(register.HashName(record.Name())) == store.GetFingerprint(index) {
-			matching = append(matching, record...)
-		}
-		index++
-	}
+	matching, _ := selectMatchingRecords(store, current.Directory)
 	_ = n.replica.Store.Commit(matching, func(error) {
 		if !n.replica.Directory().SharesPlacements(current.Directory) {
 			n.replica.DropForeignShards()

@@ -20,7 +20,7 @@ type diskBenchmark struct {
 }
 
 func newDiskBenchmark(b *testing.B, recordCount uint64) *diskBenchmark {
-	options := Options{FileSystem: vfs.OS{}, Directory: b.TempDir(), CommitInterval: DefaultCommitInterval}
+	options := Options{FileSystem: vfs.OS{}, Directory: b.TempDir()}
 	d := &diskBenchmark{harness: newHarness(b, 1), recordCount: recordCount}
 	d.options = options
 	d.restartStore()

@@ -8,159 +8,208 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// maxUnusedFraction bounds the unused end of a full segment to 1/8 of it. A batch that does not fit in a larger
-// remainder extends the file instead.
-const maxUnusedFraction = 8
-
-// committer is the task that writes batches. Other tasks use only its signal.
+// committer is the task that writes batches, one at a time. Other tasks use only its signal.
 type committer struct {
 	store     *Store
 	signal    platform.Signal
 	compactor compactor
+	applier   applier
+	pacer     diskPacer
 	// active is the segment of the last batch, or nil before the first.
 	active *segment
-	// nextStartTime is the earliest start of the next commit.
-	nextStartTime time.Duration
-	// usage is a copy of Store.usage from the start of the current commit.
-	usage usage
+	// nextBulkTime is the earliest start of the next bulk batch.
+	nextBulkTime time.Duration
+	// isBulkTurn makes bulk batches alternate with the others while both are due.
+	isBulkTurn bool
+	// usage and isRemovingDamage are copies of the fields of Store from the start of the current commit.
+	usage            usage
+	isRemovingDamage bool
 }
 
 // run commits batches until the store is closed and the queue is empty.
 func (c *committer) run() {
-	for {
-		next, isRemovingDamage := c.waitForBatch()
-		if next == nil {
-			return
-		}
-		c.commitBatch(next, isRemovingDamage)
+	for next := c.waitForBatch(); next != nil; next = c.waitForBatch() {
+		c.commitBatch(next)
 	}
+	c.applier.waitUntilIdle()
 }
 
-// waitForBatch returns the next batch when it is due, or nil after Close. While RemoveDamage has segments to compact,
-// an empty batch stands in for an empty queue.
-func (c *committer) waitForBatch() (next *batch, isRemovingDamage bool) {
-	store, queue := c.store, &c.store.queue
+// waitForBatch returns the next batch when it is due, or nil after Close.
+func (c *committer) waitForBatch() *commitBatch {
+	store := c.store
 	for {
-		timeout := c.nextStartTime - store.runtime.Now()
+		now := store.runtime.Now()
 		store.mutex.Lock()
-		isClosed, batchCount := store.isClosed, len(queue.batches)
-		isRemovingDamage = store.isRemovingDamage && c.compactor.hasUntrustedSegment() && store.checkWritable() == nil
-		switch {
-		case batchCount > 1 || (batchCount == 1 && (timeout <= 0 || isClosed)):
-			next = queue.popBatch()
-		case timeout > 0:
-		case isRemovingDamage:
-			next = queue.allocateBatch()
-		default:
-			timeout = platform.NoTimeout
+		c.usage, c.isRemovingDamage = store.usage, store.isRemovingDamage
+		isClosed := store.isClosed
+		if isClosed {
+			now = platform.NoTimeout - 1 // Every queued batch is due.
 		}
-		queue.isCommitterIdle, c.usage = timeout == platform.NoTimeout, store.usage
+		next, dueTime := c.takeDueBatch(now)
+		store.queue.isCommitterWaiting = next == nil
 		store.mutex.Unlock()
-		if next != nil || isClosed {
-			return next, isRemovingDamage
+		switch {
+		case next != nil || isClosed:
+			return next
+		case dueTime == platform.NoTimeout:
+			c.signal.Wait(platform.NoTimeout)
+		default:
+			c.signal.Wait(dueTime - now)
 		}
-		c.signal.Wait(timeout)
 	}
 }
 
-func (c *committer) commitBatch(current *batch, isRemovingDamage bool) {
-	store, startTime := c.store, c.store.runtime.Now()
-	needsWrite := store.Err() == nil && (isRemovingDamage || c.changesTable(current.records()))
-	if needsWrite {
-		err := c.reclaimSpace()
+// takeDueBatch returns a batch that is due at now, or else the time at which one will be. An empty bulk batch stands
+// for compaction that no request carries. The caller holds the mutex of the store.
+func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime time.Duration) {
+	queue := &c.store.queue
+	dueTime, bulkDueTime := queue.getDueTime(), platform.NoTimeout
+	if len(queue.bulkBatches) > 0 || c.hasBackgroundWork() {
+		bulkDueTime = c.nextBulkTime
+	}
+	switch {
+	case dueTime <= now && (bulkDueTime > now || !c.isBulkTurn):
+		c.isBulkTurn = true
+		return popBatch(&queue.batches), 0
+	case bulkDueTime > now:
+		return nil, min(dueTime, bulkDueTime)
+	case len(queue.bulkBatches) > 0:
+		next = popBatch(&queue.bulkBatches)
+	default:
+		next = queue.allocateBatch()
+	}
+	c.isBulkTurn, next.isBulk = false, true
+	return next, 0
+}
+
+// hasBackgroundWork reports whether a batch without requests would free space. The caller holds the mutex of the store.
+func (c *committer) hasBackgroundWork() bool {
+	canCloseSegment := c.isActiveOversized() && len(c.store.prepared) > 0
+	hasWork := canCloseSegment || c.compactor.isBehind() || c.compactor.hasCleanup(&c.usage, c.isRemovingDamage)
+	return hasWork && c.store.checkWritable() == nil
+}
+
+func (c *committer) isActiveOversized() bool {
+	return c.active != nil && c.usage.isOversized(c.active.preparedBytes)
+}
+
+func (c *committer) commitBatch(current *commitBatch) {
+	store := c.store
+	written := writtenBatch{commitBatch: current}
+	isBackground := len(current.callbacks) == 0 && len(current.records()) == 0
+	if store.Err() == nil && (isBackground || c.needsSync(current.records())) {
+		err := c.payCompactionDebt()
 		if err == nil {
-			err = c.persistBatch(current, isRemovingDamage)
+			written, err = c.persistBatch(current)
 		}
 		store.recordFailure(err)
 	}
-
-	store.mutex.Lock()
-	if needsWrite && (len(current.callbacks) > 1 || len(store.queue.batches) > 0) {
-		c.nextStartTime = startTime + store.options.CommitInterval
+	if !isBackground && c.active != nil {
+		c.compactor.lastCleanupGeneration = c.active.generation + preparedSegmentCount
 	}
-	store.queue.growthBytes -= current.growthBytes
-	store.refreshUsage()
-	store.mutex.Unlock()
-
-	for _, done := range current.callbacks {
-		done(store.Err())
-	}
-
-	store.mutex.Lock()
-	store.queue.releaseBatch(current)
-	store.refreshUsage() // A callback may have dropped a range.
-	store.mutex.Unlock()
+	c.applier.applyBatch(written, c.scheduleNextBatch(written))
 }
 
-// changesTable reports whether any of records is above its durable tag. If none is, no sync is needed (R1).
-func (c *committer) changesTable(records []byte) (isChanged bool) {
+// scheduleNextBatch applies the commit rule after written, and reports whether another batch is due already. A request
+// that had a batch to itself, with none behind it, is no sign of load, so the next one starts at once.
+func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
+	if written.endTime == 0 {
+		return false
+	}
+	var interval time.Duration
+	if written.isBulk {
+		c.nextBulkTime = written.endTime + c.pacer.computeBulkPause(written.syncDuration, len(written.buffer))
+	} else {
+		interval = c.pacer.computeCommitInterval(written.syncDuration, len(written.buffer))
+	}
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	queue := &c.store.queue
+	if interval > 0 && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
+		queue.earliestStartTime = written.endTime - written.syncDuration + interval
+		queue.latestStartTime = queue.earliestStartTime
+		if queue.earliestStartTime > written.endTime {
+			queue.latestStartTime += min(interval/2, maxTimerSlack)
+		}
+	}
+	return queue.getDueTime() <= written.endTime || (len(queue.bulkBatches) > 0 && c.nextBulkTime <= written.endTime)
+}
+
+// needsSync reports whether records change the table. If they do not, their state is durable already (R1).
+func (c *committer) needsSync(records []byte) (isChanged bool) {
 	c.store.table.VisitChanges(records, func(_, _ register.Record) bool {
 		isChanged = true
 		return false
 	})
-	return isChanged
+	// A callback of the previous batch may be about to drop the stored records.
+	return isChanged || (c.applier.waitUntilIdle() && c.needsSync(records))
 }
 
-// reclaimSpace delays the requests while the full segments exceed their share of the disk limit. It compacts each
-// segment at most once, so it ends even if every record is live.
-func (c *committer) reclaimSpace() error {
-	lastSequence := c.store.CommitSequence()
-	for c.compactor.fullBytes > c.usage.stallThresholdBytes() && c.compactor.full[0].lastSequence <= lastSequence {
+// payCompactionDebt delays the requests while compaction is too far behind them.
+func (c *committer) payCompactionDebt() error {
+	for c.compactor.stallsRequests(&c.usage) {
 		c.store.mutex.Lock()
 		empty := c.store.queue.allocateBatch()
 		c.store.mutex.Unlock()
-		if err := c.persistBatch(empty, true); err != nil {
+		written, err := c.persistBatch(empty)
+		if err != nil {
 			return err
 		}
+		c.applier.applyBatch(written, false)
 	}
 	return nil
 }
 
-// persistBatch adds one step of compaction to a batch, makes it durable and merges its requests into the table.
-func (c *committer) persistBatch(current *batch, isCompactionUrgent bool) error {
-	store, requestBytes := c.store, len(current.records())
-	if err := c.selectSegment(len(current.buffer)); err != nil {
-		return err
+// persistBatch adds a step of compaction to a batch and makes it durable.
+func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
+	store, written := c.store, writtenBatch{commitBatch: current}
+	if store.table.MayCombine(current.records()) { // The log holds the merged tag and mark (R28).
+		c.applier.waitUntilIdle()
+		store.table.VisitCombined(current.records(), func(record register.Record) { current.appendRecords(record) })
 	}
-	c.compactor.copyLiveRecords(store.table, current, c.active.tableGeneration, c.usage, isCompactionUrgent)
+	requestBytes := len(current.records())
+	if err := c.selectSegment(len(current.buffer)); err != nil {
+		return written, err
+	}
+	c.compactor.addDebt(requestBytes, &c.usage, c.isRemovingDamage)
+	maxCopyBytes := min(c.active.preparedBytes-c.active.appendOffset-int64(len(current.buffer)), bulkSliceBytes)
+	c.compactor.copyLiveRecords(store.table, current, c.active.tableGeneration, int(maxCopyBytes))
 	if len(current.records()) > 0 {
 		// If the copies move the batch to the next segment, they keep the older generation and are only copied early.
 		if err := c.selectSegment(len(current.buffer)); err != nil {
-			return err
+			return written, err
 		}
 		requested := current.records()[:requestBytes]
 		startTime := store.runtime.Now()
 		if err := c.writeBatch(current); err != nil {
-			return err
+			return written, err
 		}
-		syncDuration := store.runtime.Now() - startTime
-		recordCount := store.table.Merge(requested, c.active.tableGeneration)
-		store.mutex.Lock()
-		store.metrics.recordCommit(recordCount, syncDuration)
-		store.mutex.Unlock()
+		written.endTime = store.runtime.Now()
+		written.syncDuration = written.endTime - startTime
+		written.requested, written.generation = requested, c.active.tableGeneration
 	}
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {
 		store.updateState(func() { store.compacted = append(store.compacted, compacted...) })
 		// Otherwise the next rotation wakes the maintainer, and one manifest update serves both.
-		if isCompactionUrgent || compacted[0].isUntrusted {
+		if requestBytes == 0 || compacted[0].isUntrusted || c.usage.isOversized(compacted[0].fileBytes) {
 			store.maintainer.signal.Notify()
 		}
 	}
-	return nil
+	return written, nil
 }
 
-func (c *committer) writeBatch(current *batch) error {
+func (c *committer) writeBatch(current *commitBatch) error {
 	active, sequence := c.active, c.store.CommitSequence()+1
 	encoded := active.encodeBatch(current.buffer, sequence)
 	write := vfs.File.WriteDurably
 	if active.appendOffset+int64(len(encoded)) > active.fileBytes {
 		write = vfs.WriteAndSync
 	}
-	if err := write(active.file, encoded, active.appendOffset); err != nil {
+	err := c.store.retryDuringShortage(func() error { return write(active.file, encoded, active.appendOffset) })
+	if err != nil {
 		return err
 	}
 	active.appendOffset += int64(len(encoded))
-	active.lastSequence = sequence
 	if active.appendOffset > active.fileBytes {
 		c.store.updateState(func() { active.fileBytes = active.appendOffset })
 	}
@@ -168,17 +217,33 @@ func (c *committer) writeBatch(current *batch) error {
 	return nil
 }
 
+// belongsInActiveSegment reports whether a batch of batchBytes fits in the active segment or may extend it.
+func (c *committer) belongsInActiveSegment(batchBytes int) (bool, error) {
+	if c.active == nil || c.isActiveOversized() {
+		return false, nil
+	}
+	remainingBytes := c.active.preparedBytes - c.active.appendOffset
+	switch {
+	case remainingBytes >= int64(batchBytes) || c.active.appendOffset == segmentHeaderBytes:
+		return true, nil
+	case remainingBytes < c.active.preparedBytes/maxUnusedFraction:
+		return false, nil
+	}
+	return c.store.directory.hasFreeSpace(int64(batchBytes))
+}
+
 // selectSegment rotates to the next prepared segment unless a batch of batchBytes belongs in the active one.
 func (c *committer) selectSegment(batchBytes int) error {
 	store := c.store
+	if belongs, err := c.belongsInActiveSegment(batchBytes); belongs || err != nil {
+		return err
+	}
 	if c.active != nil {
-		remainingBytes := c.active.preparedBytes - c.active.appendOffset
-		if remainingBytes >= min(int64(vfs.RoundUpToBlock(batchBytes)), c.active.preparedBytes/maxUnusedFraction) {
-			return nil
-		}
+		c.applier.waitUntilIdle() // A sweep must see every record of a full segment.
 		if err := c.active.closeFile(); err != nil {
 			return err
 		}
+		c.active.lastSequence = store.CommitSequence()
 		c.compactor.addSegment(c.active)
 	}
 	store.waitUntil(func() bool {

@@ -6,13 +6,6 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-const (
-	// compactionSpeedFactor is the ratio of the segment bytes that a step compacts to the bytes of its batch.
-	compactionSpeedFactor = 4
-	// maxPassFraction bounds a pass of several segments to 1/16 of the full segments, and so the space for its copies.
-	maxPassFraction = 16
-)
-
 // compactor empties the oldest segments in passes. A pass sweeps the table for the records that those segments hold
 // and adds them to the batches being committed anyway. It reads no segment, does no work per overwritten record, and
 // cannot restore a dropped record. It belongs to the committer.
@@ -24,6 +17,11 @@ type compactor struct {
 	passSegmentCount int
 	passBytes        int64
 	sweep            table.Sweep
+	// debtBytes is the size of the segment data that should have been compacted by now.
+	debtBytes int64
+	// lastCleanupGeneration is the newest segment that existed at the last request. Cleanup stops after it, so an idle
+	// store copies each record at most once.
+	lastCleanupGeneration uint64
 }
 
 func (c *compactor) addSegment(full *segment) {
@@ -31,7 +29,49 @@ func (c *compactor) addSegment(full *segment) {
 	c.fullBytes += full.fileBytes
 }
 
-func (c *compactor) hasUntrustedSegment() bool { return len(c.full) > 0 && c.full[0].isUntrusted }
+// hasCleanup reports whether compaction has to run even without requests: to remove damage, or because deletes or
+// dropped shards have left much more garbage than writes do.
+func (c *compactor) hasCleanup(usage *usage, isRemovingDamage bool) bool {
+	if len(c.full) == 0 {
+		return false
+	}
+	hasGarbage := c.fullBytes > usage.amplifiedBytes()+maxLagSegmentCount*usage.segmentBytes
+	return (isRemovingDamage && c.full[0].isUntrusted) || (hasGarbage && c.full[0].generation <= c.lastCleanupGeneration)
+}
+
+// isBehind reports whether the debt is too large to leave to the next request.
+func (c *compactor) isBehind() bool { return c.debtBytes > compactionSpeedFactor*bulkSliceBytes }
+
+// stallsRequests reports whether the debt must be paid before the next request is written.
+func (c *compactor) stallsRequests(usage *usage) bool {
+	maxDebtBytes := max(maxLagSegmentCount*usage.segmentBytes, compactionSpeedFactor*maxBatchBytes)
+	return c.debtBytes > maxDebtBytes || (c.debtBytes > 0 && c.fullBytes > usage.computeThreshold(stallPercent))
+}
+
+// addDebt accounts for a batch with requestBytes of requests, and starts a pass if one is due.
+func (c *compactor) addDebt(requestBytes int, usage *usage, isRemovingDamage bool) {
+	hasCleanup := c.hasCleanup(usage, isRemovingDamage)
+	if c.passSegmentCount == 0 {
+		excessBytes := c.fullBytes
+		if !hasCleanup {
+			excessBytes -= usage.compactionThresholdBytes()
+		}
+		if len(c.full) == 0 || excessBytes < 0 {
+			c.debtBytes = 0
+			return
+		}
+		c.startPass(min(excessBytes, c.fullBytes/maxPassFraction))
+	}
+	paddedBytes := int64(vfs.RoundUpToBlock(requestBytes))
+	if c.fullBytes > usage.computeThreshold(stallPercent) {
+		c.debtBytes += stallSpeedFactor * paddedBytes
+	} else {
+		c.debtBytes += compactionSpeedFactor * paddedBytes
+	}
+	if hasCleanup && requestBytes == 0 {
+		c.debtBytes = max(c.debtBytes, compactionSpeedFactor*bulkSliceBytes)
+	}
+}
 
 // startPass selects the oldest segment, and the following ones that fit in maxBytes.
 func (c *compactor) startPass(maxBytes int64) {
@@ -46,28 +86,21 @@ func (c *compactor) startPass(maxBytes int64) {
 	c.sweep = table.Sweep{Through: c.full[c.passSegmentCount-1].tableGeneration}
 }
 
-// copyLiveRecords performs one step of compaction, if any is due, for a batch that goes to a segment of at least
-// generation. The step is in proportion to the batch unless isUrgent is set.
-func (c *compactor) copyLiveRecords(source *table.Table, current *batch, generation table.Generation, usage usage, isUrgent bool) {
-	if c.passSegmentCount == 0 {
-		excessBytes := c.fullBytes
-		if !isUrgent {
-			excessBytes -= usage.compactionThresholdBytes()
-		}
-		if len(c.full) == 0 || excessBytes < 0 {
-			return
-		}
-		c.startPass(min(excessBytes, c.fullBytes/maxPassFraction))
+// copyLiveRecords advances the current pass until the debt is paid or it has added about maxBytes to current, which
+// goes to a segment of at least generation.
+func (c *compactor) copyLiveRecords(
+	source *table.Table, current *commitBatch, generation table.Generation, maxBytes int,
+) {
+	// The last copy exceeds the limit of a sweep, so half a block is left for it.
+	maxLength := len(current.buffer) + maxBytes - vfs.BlockBytes/2
+	partitionBytes := c.passBytes/table.PartitionCount + 1
+	appendRecord := func(record register.Record) { current.appendRecords(record) }
+	for c.passSegmentCount > 0 && !c.sweep.IsComplete() && c.debtBytes > 0 && len(current.buffer) < maxLength {
+		remainingBytes := maxLength - len(current.buffer)
+		partitionCount := min(c.debtBytes, int64(remainingBytes))/partitionBytes + 1
+		source.AdvanceSweep(&c.sweep, generation, int(partitionCount), remainingBytes, appendRecord)
+		c.debtBytes -= partitionCount * partitionBytes
 	}
-	maxBytes, maxPartitionCount := usage.batchLimitBytes(), table.PartitionCount+1
-	if !isUrgent {
-		stepBytes := compactionSpeedFactor * vfs.RoundUpToBlock(len(current.buffer))
-		maxBytes = min(maxBytes, stepBytes)
-		maxPartitionCount = int(table.PartitionCount*int64(stepBytes)/max(c.passBytes, 1)) + 1
-	}
-	source.AdvanceSweep(&c.sweep, generation, maxPartitionCount, maxBytes, func(record register.Record) {
-		current.appendRecords(record)
-	})
 }
 
 // takeCompactedSegments ends the pass if its sweep is complete, and returns its segments. The caller has made every

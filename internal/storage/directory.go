@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
@@ -12,30 +15,93 @@ import (
 const (
 	manifestFileName = "manifest"
 	metadataFileName = "metadata"
+	reserveFileName  = "reserve"
 	temporarySuffix  = ".tmp"
 	maxEnvelopeBytes = 64 << 20
 )
+
+var getZeroBuffer = sync.OnceValue(func() []byte { return vfs.NewAlignedBuffer(bulkSliceBytes) })
 
 // dataDirectory accesses the files of one store by name.
 type dataDirectory struct {
 	fileSystem vfs.FileSystem
 	path       string
+	// hasReserve is set while the reserve file that this process wrote exists.
+	hasReserve atomic.Bool
 }
 
-func (d dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
+func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
 
-func (d dataDirectory) sync() error { return d.fileSystem.SyncDirectory(d.path) }
+func (d *dataDirectory) sync() error { return d.fileSystem.SyncDirectory(d.path) }
 
 // removeFile removes a file if it exists.
-func (d dataDirectory) removeFile(name string) error {
+func (d *dataDirectory) removeFile(name string) error {
 	if err := d.fileSystem.Remove(d.joinPath(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
+func (d *dataDirectory) openFile(name string) (vfs.File, error) {
+	return d.fileSystem.Open(d.joinPath(name))
+}
+
+// hasFreeSpace reports whether the volume has byteCount bytes for segments, besides the space for small files.
+func (d *dataDirectory) hasFreeSpace(byteCount int64) (bool, error) {
+	freeBytes, err := d.fileSystem.FreeBytes(d.path)
+	return freeBytes >= byteCount+reserveFileBytes, err
+}
+
+// createZeroFile creates a file of byteCount zeros through write, and syncs it. It leaves no file after a shortage.
+func (d *dataDirectory) createZeroFile(
+	name string, byteCount int64, write func(file vfs.File, zeros []byte, offset int64) (int, error),
+) error {
+	file, err := d.fileSystem.Create(d.joinPath(name))
+	if errors.Is(err, fs.ErrExist) {
+		if err := d.removeFile(name); err != nil {
+			return err
+		}
+		file, err = d.fileSystem.Create(d.joinPath(name))
+	}
+	if err != nil {
+		return err
+	}
+	for offset := int64(0); offset < byteCount && err == nil; offset += bulkSliceBytes {
+		_, err = write(file, getZeroBuffer()[:min(bulkSliceBytes, byteCount-offset)], offset)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if isShortage(err) {
+		err = cmp.Or(d.removeFile(name), err)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// restoreReserve creates the file whose space replaceFile uses when another program has filled the volume.
+func (d *dataDirectory) restoreReserve(byteCount int64) error {
+	if d.hasReserve.Load() {
+		return nil
+	}
+	err := d.createZeroFile(reserveFileName, byteCount, vfs.File.WriteAt)
+	d.hasReserve.Store(err == nil)
+	return err
+}
+
 // replaceFile sets the content of a file atomically and durably.
-func (d dataDirectory) replaceFile(name string, content []byte) error {
+func (d *dataDirectory) replaceFile(name string, content []byte) error {
+	err := d.writeAndRename(name, content)
+	if !isVolumeFull(err) {
+		return err
+	}
+	d.hasReserve.Store(false)
+	if err := d.removeFile(reserveFileName); err != nil {
+		return err
+	}
+	return d.writeAndRename(name, content)
+}
+
+func (d *dataDirectory) writeAndRename(name string, content []byte) error {
 	if err := d.removeFile(name + temporarySuffix); err != nil {
 		return err
 	}
@@ -55,13 +121,13 @@ func (d dataDirectory) replaceFile(name string, content []byte) error {
 
 // fileReader reads durable file content into one reused buffer.
 type fileReader struct {
-	directory dataDirectory
+	directory *dataDirectory
 	buffer    []byte
 }
 
 // readFile syncs a file (R21) and returns up to maxBytes from its start. The content is valid until the next call.
 func (r *fileReader) readFile(name string, maxBytes int64) (content []byte, info vfs.FileInfo, err error) {
-	file, err := r.directory.fileSystem.Open(r.directory.joinPath(name))
+	file, err := r.directory.openFile(name)
 	if err != nil {
 		return nil, info, err
 	}

@@ -1,106 +1,118 @@
 package storage
 
 import (
-	"cmp"
-	"fmt"
+	"time"
 
-	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/storage/table"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// Shares of the disk limit. The space above stallPercent holds the active, prepared and recyclable segments and the
-// copies of one compaction pass. Between compactionPercent and stallPercent, compaction at compactionSpeedFactor can
-// copy all live data.
+// Limits of the commit queue.
 const (
+	// MaxCommitBytes is the limit on the records of one request.
+	MaxCommitBytes = 8 << 20
+	// maxQueueBytes bounds the requests that are queued or being committed. Bulk requests leave 4 MiB to the others.
+	maxQueueBytes     = 32 << 20
+	maxBulkQueueBytes = 28 << 20
+	// requestOverheadBytes is charged to each request, so that empty requests are bounded too.
+	requestOverheadBytes = 64
+	// maxBatchBytes bounds the requests that share a batch.
+	maxBatchBytes = 2 << 20
+	// maxFreeBatchCount lets one batch fill, one be written and one be merged, without allocation.
+	maxFreeBatchCount = 3
+	// maxBacklogCapacityBytes bounds the buffers of the queued and free batches up to which a backlog keeps more.
+	maxBacklogCapacityBytes = maxQueueBytes * 5 / 4
+)
+
+// Limits of pacing.
+const (
+	// efficientBatchBytes is the size at which a batch no longer waits for further requests. Its 1,800 small records
+	// take about 700 µs of CPU time, against 90 µs for the sync.
+	efficientBatchBytes = 256 << 10
+	// intervalsPerQueueingDelay makes N nodes that share a disk keep about N/intervalsPerQueueingDelay syncs queued.
+	intervalsPerQueueingDelay = 10
+	// maxCommitInterval plus maxTimerSlack plus one sync stays within 10 ms, which is half of a write's latency target.
+	maxCommitInterval = 6 * time.Millisecond
+	// maxTimerSlack exceeds the 2 ms between two flushes of a coordinator or relay under load.
+	maxTimerSlack = 2500 * time.Microsecond
+	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
+	deferredCommitDelay = 40 * time.Millisecond
+	// baselineWindowLength is the number of writes after which an old minimum of their duration starts to expire.
+	baselineWindowLength = 4096
+
+	// bulkSliceBytes bounds one write of bulk requests, of compaction or of zeros. A commit waits behind at most one
+	// such write of its own node, which takes 1 ms at nominalBytesPerSecond.
+	bulkSliceBytes        = 256 << 10
+	nominalBytesPerSecond = 256 << 20
+	// A bulk writer pauses for pausesPerQueueingDelay times the queueing delay of its last write. maxBulkPause leaves
+	// it about 12 MiB/s.
+	pausesPerQueueingDelay = 4
+	maxBulkPause           = 20 * time.Millisecond
+)
+
+// Limits of space.
+const (
+	// MinDiskBytes is the lowest Options.MaxDiskBytes other than 0.
+	MinDiskBytes   = 256 << 10
+	unlimitedBytes = 1 << 53
+
+	// softLimitPercent is the share of a limit at which IsNearLimit is set. The remainder is for the writes that
+	// coordinators have already admitted.
+	softLimitPercent = 90
+	// liveDataPercent, compactionPercent and stallPercent are shares of the disk limit. The space above stallPercent
+	// holds the active, prepared and recyclable segments and the copies of one compaction pass. Between
+	// compactionPercent and stallPercent, compaction at compactionSpeedFactor can copy all live data.
 	liveDataPercent   = 45
 	compactionPercent = 60
 	stallPercent      = 75
-	// minSegmentCount is the least number of segments that fit in the disk limit.
-	minSegmentCount = 64
+	// The store refuses growth when the table takes capacityPercent of the physical memory, or the records take
+	// capacityPercent of what the volume can hold besides spareSegmentCount segments. Compaction needs the remainder.
+	capacityPercent = 80
+	// spareSegmentCount covers the active, prepared and recyclable segments at 1.5 times the size of a new one.
+	spareSegmentCount = (1 + preparedSegmentCount + maxRecyclableCount) * 3 / 2
+	// reserveFileBytes is the space that a full volume still has for replacing the manifest and the metadata. The
+	// metadata of a cluster of 1,000 nodes has about 50 KiB. A store with small segments reserves half of one.
+	reserveFileBytes = 64 << 10
+
+	// shortageRetryDelay is the time between two attempts of a file operation that lacks a resource.
+	shortageRetryDelay = 50 * time.Millisecond
+	// volumePollInterval is the period at which a store that is near a limit measures the free space of the volume.
+	volumePollInterval = time.Second
+	// spaceWarningInterval is the least time between two log records about space limits.
+	spaceWarningInterval = time.Minute
 )
 
+// Limits of segments and compaction.
 const (
-	// softLimitPercent is the share of a hard limit at which IsNearLimit is set. The remainder is reserved for
-	// write-backs, repair and writes that coordinators have already admitted.
-	softLimitPercent = 90
-	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction starts.
-	spaceAmplificationPercent = 250
+	defaultMinSegmentBytes = 1 << 20
+	defaultMaxSegmentBytes = 16 << 20
+	smallestSegmentBytes   = 4 * vfs.BlockBytes
+	// minSegmentCount is the least number of segments that fit in the disk limit.
+	minSegmentCount = 64
 	// The live data fills targetLiveSegmentCount segments, and at most maxLiveSegmentCount whatever MaxSegmentBytes is.
 	// The latter keeps the segment count far below the range of table.Generation.
 	targetLiveSegmentCount = 4
 	maxLiveSegmentCount    = 256
-	unlimitedBytes         = 1 << 53
+	// maxUnusedFraction bounds the unused end of a full segment to 1/8 of it. A batch that does not fit in a larger
+	// remainder extends the file instead.
+	maxUnusedFraction = 8
+	// preparedSegmentCount is the number of empty segments kept ahead of the committer.
+	preparedSegmentCount = 2
+	// maxRecyclableCount bounds the compacted files kept for reuse. The committer can fill, and so compact, this many
+	// segments during one update of the manifest.
+	maxRecyclableCount = preparedSegmentCount + 1
+
+	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction
+	// starts.
+	spaceAmplificationPercent = 250
+	// Each byte of requests pays for compacting compactionSpeedFactor bytes of segments, or stallSpeedFactor bytes above
+	// stallPercent. At the latter, the files grow by 3% of the live data while compaction copies all of it.
+	compactionSpeedFactor = 4
+	stallSpeedFactor      = 32
+	// maxLagSegmentCount is the number of segments by which compaction may fall behind. Beyond it, compaction runs
+	// without requests, and requests wait for the work that they owe.
+	maxLagSegmentCount = 4
+	// maxPassFraction bounds a pass of several segments to 1/16 of the full segments, and so the space for its copies.
+	maxPassFraction = 16
+	// oversizeFactor is the ratio to the size of a new segment above which a segment is closed before it is full.
+	oversizeFactor = 3
 )
-
-// usage holds the inputs of the space limits and the values derived from them.
-type usage struct {
-	table           table.Stats
-	diskBytes       int64
-	volumeFreeBytes int64
-
-	memoryLimitBytes int64
-	// diskLimitBytes is the lower of MaxDiskBytes and the size that the volume allows.
-	diskLimitBytes int64
-	// segmentBytes is the size of the next new segment.
-	segmentBytes int64
-}
-
-func (u *usage) liveDataLimitBytes() int64 { return u.diskLimitBytes * liveDataPercent / 100 }
-
-func (u *usage) stallThresholdBytes() int64 { return u.diskLimitBytes * stallPercent / 100 }
-
-func (u *usage) compactionThresholdBytes() int64 {
-	return min(u.table.RecordBytes*spaceAmplificationPercent, u.diskLimitBytes*compactionPercent) / 100
-}
-
-func (u *usage) batchLimitBytes() int { return int(min(u.segmentBytes, maxBatchBytes)) }
-
-// IsNearLimit reports whether the table or its records have reached softLimitPercent of the memory or disk limit.
-func (s *Store) IsNearLimit() bool { return s.isNearLimit.Load() }
-
-// refreshUsage recomputes usage and IsNearLimit from the table. The caller holds mutex.
-func (s *Store) refreshUsage() {
-	u, options := &s.usage, &s.options
-	u.table = s.table.Stats()
-	u.memoryLimitBytes = min(cmp.Or(options.MaxMemoryBytes, unlimitedBytes), unlimitedBytes)
-	u.diskLimitBytes = min(cmp.Or(options.MaxDiskBytes, unlimitedBytes), u.diskBytes+min(u.volumeFreeBytes, unlimitedBytes))
-
-	liveBytes := u.table.RecordBytes
-	size := max(liveBytes/targetLiveSegmentCount, options.MinSegmentBytes)
-	size = min(size, options.MaxSegmentBytes, u.diskLimitBytes/minSegmentCount)
-	u.segmentBytes = vfs.RoundUpToBlock(max(size, liveBytes/maxLiveSegmentCount, smallestSegmentBytes))
-
-	isNearLimit := 100*u.table.MemoryBytes >= softLimitPercent*u.memoryLimitBytes ||
-		100*liveBytes >= softLimitPercent*u.liveDataLimitBytes()
-	if isNearLimit != s.isNearLimit.Load() {
-		s.isNearLimit.Store(isNearLimit)
-		s.maintainer.signal.Notify()
-	}
-}
-
-// admitGrowth returns an upper bound on the bytes that records add, or ErrNoSpace if they exceed a hard limit. System
-// records and tombstones are always admitted. The caller holds mutex.
-func (s *Store) admitGrowth(records []byte) (growthBytes int64, err error) {
-	if int64(len(records)) <= s.computeAvailableBytes() {
-		return int64(len(records)), nil
-	}
-	s.refreshUsage()
-	s.table.VisitChanges(records, func(stored, record register.Record) bool {
-		if !record.IsSystem() && (stored != nil || !record.IsTombstone()) {
-			growthBytes += int64(len(record) - len(stored))
-		}
-		return true
-	})
-	if u := &s.usage; growthBytes > max(s.computeAvailableBytes(), 0) {
-		return 0, fmt.Errorf("%w: commit adds %d bytes; the table uses %d of %d bytes of memory, and its records %d of %d bytes of disk",
-			register.ErrNoSpace, growthBytes, u.table.MemoryBytes, u.memoryLimitBytes, u.table.RecordBytes, u.liveDataLimitBytes())
-	}
-	return max(growthBytes, 0), nil
-}
-
-// computeAvailableBytes returns the growth that the hard limits allow after the queued requests. The caller holds mutex.
-func (s *Store) computeAvailableBytes() int64 {
-	u := &s.usage
-	return min(u.memoryLimitBytes-u.table.MemoryBytes, u.liveDataLimitBytes()-u.table.RecordBytes) - s.queue.growthBytes
-}

@@ -3,7 +3,7 @@ package storage
 import (
 	"errors"
 	"slices"
-	"sync"
+	"syscall"
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
@@ -11,34 +11,25 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-const (
-	// preparedSegmentCount is the number of empty segments kept ahead of the committer.
-	preparedSegmentCount = 2
-	// maxRecyclableCount bounds the compacted files kept for reuse. The committer can fill, and so compact, this many
-	// segments during one update.
-	maxRecyclableCount = preparedSegmentCount + 1
-	// zeroFillBytes is the size of one write to a new segment. A commit may wait behind one in the device queue.
-	zeroFillBytes = 256 << 10
-	// volumePollInterval is the period at which a store that is near a limit measures the free space of the volume.
-	volumePollInterval = time.Second
-)
-
-var getZeroBuffer = sync.OnceValue(func() []byte { return vfs.NewAlignedBuffer(zeroFillBytes) })
-
 // maintainer is the task that creates, recycles and removes segment files and writes the manifest. Other tasks use
 // only its signal.
 type maintainer struct {
 	store  *Store
 	signal platform.Signal
+	pacer  diskPacer
 	// listed and compactedSequence are the content of the next manifest.
 	listed            []*segment
 	compactedSequence uint64
+	// added and released are the differences between listed and the durable manifest.
+	added    *segment
+	released []*segment
 	// recyclable and obsoleteFileNames hold files that the durable manifest does not list.
 	recyclable        []*segment
 	obsoleteFileNames []string
 
 	lastGeneration      uint64
 	lastTableGeneration table.Generation
+	nextWarningTime     time.Duration
 }
 
 // run maintains the files until the committer has ended or the store has failed.
@@ -46,60 +37,99 @@ func (m *maintainer) run() {
 	store := m.store
 	for store.Err() == nil {
 		store.mutex.Lock()
-		compacted, missingCount := store.compacted, preparedSegmentCount-len(store.prepared)
-		segmentBytes, isLastTask := store.usage.segmentBytes, store.runningTaskCount == 1
-		store.compacted = nil
+		hasWork := len(store.compacted) > 0 || len(store.prepared) < preparedSegmentCount
+		isLastTask := store.runningTaskCount == 1
 		store.mutex.Unlock()
 
 		switch {
 		case isLastTask:
-			// The final commit sequence in the manifest makes damage to the last batch detectable.
-			store.recordFailure(m.updateSegments(compacted, false, segmentBytes))
+			// The final commit sequence in the manifest makes damage to the last batch detectable. Without it, the
+			// directory is as after a crash.
+			if err := m.updateSegments(); !isShortage(err) {
+				store.recordFailure(err)
+			}
 			return
-		case missingCount > 0 || len(compacted) > 0:
-			store.recordFailure(m.updateSegments(compacted, missingCount > 0, segmentBytes))
+		case hasWork:
+			store.recordFailure(store.retryDuringShortage(m.updateSegments))
 		case store.IsNearLimit():
+			m.warnOfLimit()
 			m.signal.Wait(volumePollInterval)
-			store.recordFailure(m.measureDisk())
+			store.recordFailure(store.retryDuringShortage(m.measureDisk))
 		default:
 			m.signal.Wait(platform.NoTimeout)
 		}
 	}
 }
 
-// updateSegments writes a manifest without the compacted segments and, if needsSegment is set, with one new segment.
-// Only then does it pass the new segment to the committer and release the compacted files (R22).
-func (m *maintainer) updateSegments(compacted []*segment, needsSegment bool, segmentBytes int64) (err error) {
+func (m *maintainer) warnOfLimit() {
+	now := m.store.runtime.Now()
+	if now < m.nextWarningTime {
+		return
+	}
+	m.nextWarningTime = now + spaceWarningInterval
+	m.store.mutex.Lock()
+	current := m.store.usage
+	m.store.mutex.Unlock()
+	m.store.options.Logger.Warn("node is near or above a space limit; writes that add data fail once 3 members are",
+		"memory_bytes", current.table.MemoryBytes, "max_memory_bytes", current.memoryLimitBytes,
+		"required_disk_bytes", current.table.RecordBytes*100/liveDataPercent, "max_disk_bytes", current.diskLimitBytes)
+}
+
+// updateSegments writes a manifest without the compacted segments and, if one is missing, with a new segment. After a
+// shortage, the next call continues the work.
+func (m *maintainer) updateSegments() error {
+	store := m.store
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	var added *segment
+	if err := m.measureDisk(); err != nil {
+		return err
+	}
+	store.mutex.Lock()
+	compacted, segmentBytes := store.compacted, store.usage.segmentBytes
+	needsSegment := len(store.prepared) < preparedSegmentCount && store.runningTaskCount > 1 && m.added == nil
+	store.compacted = nil
+	store.mutex.Unlock()
+
+	if len(compacted) > 0 {
+		m.listed = slices.Delete(m.listed, 0, len(compacted))
+		m.released = append(m.released, compacted...)
+		m.compactedSequence = compacted[len(compacted)-1].lastSequence
+	}
 	if needsSegment {
-		if added, err = m.prepareSegment(segmentBytes); err != nil {
+		// If the volume is full, releasing segments provides the next one.
+		if err := m.prepareSegment(segmentBytes); err != nil && (!isVolumeFull(err) || len(m.released) == 0) {
 			return err
 		}
-	}
-	if len(compacted) > 0 {
-		m.listed, m.compactedSequence = slices.Delete(m.listed, 0, len(compacted)), compacted[len(compacted)-1].lastSequence
 	}
 	if err := m.writeManifest(); err != nil {
 		return err
 	}
-	if added != nil {
-		m.store.updateState(func() { m.store.prepared = append(m.store.prepared, added) })
+	return m.publishSegments(segmentBytes)
+}
+
+// publishSegments passes the added segment to the committer and frees the released files. The manifest that lists the
+// former and omits the latter is durable (R22).
+func (m *maintainer) publishSegments(segmentBytes int64) error {
+	store := m.store
+	if m.added != nil {
+		store.updateState(func() { store.prepared = append(store.prepared, m.added) })
+		store.committer.signal.Notify() // It may be waiting to close an oversized segment.
 	}
-	for _, released := range compacted {
-		hasSimilarSize := 3*released.fileBytes >= 2*segmentBytes && 2*released.fileBytes <= 3*segmentBytes
-		if hasSimilarSize && !released.isUntrusted && len(m.recyclable) < maxRecyclableCount {
-			m.recyclable = append(m.recyclable, released)
+	unused := slices.Concat(m.recyclable, m.released)
+	m.added, m.released, m.recyclable = nil, nil, nil
+	for _, file := range unused {
+		hasSimilarSize := 3*file.fileBytes >= 2*segmentBytes && 2*file.fileBytes <= 3*segmentBytes
+		if hasSimilarSize && !file.isUntrusted && len(m.recyclable) < maxRecyclableCount {
+			m.recyclable = append(m.recyclable, file)
 		} else {
-			m.obsoleteFileNames = append(m.obsoleteFileNames, released.fileName())
+			m.obsoleteFileNames = append(m.obsoleteFileNames, file.fileName())
 		}
 	}
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	m.store.updateState(func() { m.store.hasDamagedSegments = len(m.listed) > 0 && m.listed[0].isUntrusted })
+	store.updateState(func() { store.hasDamagedSegments = len(m.listed) > 0 && m.listed[0].isUntrusted })
 	return m.measureDisk()
 }
 
@@ -117,42 +147,72 @@ func (m *maintainer) listSegment(descriptor segmentDescriptor) *segment {
 	return added
 }
 
-// prepareSegment returns a durable, empty segment in a recycled file, or else in a new file of segmentBytes.
-func (m *maintainer) prepareSegment(segmentBytes int64) (added *segment, err error) {
-	directory, generation := m.store.directory, m.lastGeneration+1
-	descriptor := segmentDescriptor{generation, generation, m.store.runtime.Random(), segmentBytes}
-	if len(m.recyclable) > 0 {
-		descriptor.fileNumber = m.recyclable[0].fileNumber
-		descriptor.preparedBytes = m.recyclable[0].fileBytes &^ (vfs.BlockBytes - 1)
-		m.recyclable = slices.Delete(m.recyclable, 0, 1)
-	} else if err := m.createSegmentFile(descriptor); err != nil {
-		return nil, err
+// prepareSegment sets added to a durable, empty segment in a recycled file, or else in a new file of about
+// segmentBytes.
+func (m *maintainer) prepareSegment(segmentBytes int64) error {
+	runtime, generation := m.store.runtime, m.lastGeneration+1
+	if len(m.recyclable) == 0 {
+		if segmentBytes >= defaultMinSegmentBytes {
+			// Nodes under equal load would otherwise all rotate and compact at the same instant.
+			segmentBytes += vfs.RoundUpToBlock(int64(runtime.Random() % uint64(segmentBytes/4)))
+		}
+		created := &segment{segmentDescriptor: segmentDescriptor{fileNumber: generation}, fileBytes: segmentBytes}
+		if err := m.createSegmentFile(created); err != nil {
+			return err
+		}
+		m.recyclable = append(m.recyclable, created)
 	}
-	added = m.listSegment(descriptor)
-	if added.file, err = directory.fileSystem.Open(directory.joinPath(added.fileName())); err != nil {
-		return nil, err
-	}
-	info, err := added.file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	return added, vfs.WriteAndSync(added.file, segmentHeader{descriptor, info.Identity}.encode(), 0)
-}
-
-// createSegmentFile writes every block of a new file, so that the sync of a batch updates no file system metadata.
-func (m *maintainer) createSegmentFile(added segmentDescriptor) (err error) {
-	directory := m.store.directory
-	file, err := directory.fileSystem.Create(directory.joinPath(added.fileName()))
+	reused := m.recyclable[0]
+	preparedBytes := reused.fileBytes &^ (vfs.BlockBytes - 1)
+	descriptor := segmentDescriptor{reused.fileNumber, generation, runtime.Random(), preparedBytes}
+	file, err := m.store.directory.openFile(descriptor.fileName())
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	for offset := int64(0); offset < added.preparedBytes; offset += zeroFillBytes {
-		if _, err := file.WriteAt(getZeroBuffer()[:min(zeroFillBytes, added.preparedBytes-offset)], offset); err != nil {
-			return err
-		}
+	info, err := file.Stat()
+	if err == nil {
+		err = file.WriteDurably(segmentHeader{descriptor, info.Identity}.encode(), 0)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	m.recyclable = slices.Delete(m.recyclable, 0, 1)
+	m.added = m.listSegment(descriptor)
+	m.added.file = file
+	return nil
+}
+
+// createSegmentFile writes every block of a new file, so that the sync of a batch updates no file system metadata.
+func (m *maintainer) createSegmentFile(created *segment) error {
+	directory := m.store.directory
+	hasSpace, err := directory.hasFreeSpace(created.fileBytes)
+	if err == nil && !hasSpace {
+		err = vfs.WrapPathError("create", directory.joinPath(created.fileName()), syscall.ENOSPC)
+	}
+	if err == nil {
+		err = directory.restoreReserve(min(vfs.RoundUpToBlock(created.fileBytes/2), reserveFileBytes))
+	}
+	if err == nil {
+		err = directory.createZeroFile(created.fileName(), created.fileBytes, m.writeZeros)
+	}
+	if err != nil {
+		return err
 	}
 	return directory.sync()
+}
+
+// writeZeros is file.WriteAt followed by the pause of a bulk write, unless the committer has no prepared segment left.
+func (m *maintainer) writeZeros(file vfs.File, zeros []byte, offset int64) (int, error) {
+	store, startTime := m.store, m.store.runtime.Now()
+	byteCount, err := file.WriteAt(zeros, offset)
+	pause := m.pacer.computeBulkPause(store.runtime.Now()-startTime, len(zeros))
+	store.mutex.Lock()
+	isUrgent := len(store.prepared) == 0
+	store.mutex.Unlock()
+	if pause > 0 && !isUrgent {
+		m.signal.Wait(pause)
+	}
+	return byteCount, err
 }
 
 func (m *maintainer) writeManifest() error {
@@ -189,9 +249,10 @@ func (m *maintainer) measureDisk() error {
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.usage.diskBytes, store.usage.volumeFreeBytes = 0, volumeFreeBytes
-	for _, counted := range slices.Concat(m.listed, m.recyclable) {
+	store.usage.diskBytes, store.usage.largestFileBytes, store.usage.volumeFreeBytes = 0, 0, volumeFreeBytes
+	for _, counted := range slices.Concat(m.listed, m.released, m.recyclable) {
 		store.usage.diskBytes += counted.fileBytes
+		store.usage.largestFileBytes = max(store.usage.largestFileBytes, counted.fileBytes)
 	}
 	store.refreshUsage()
 	return nil

@@ -3,23 +3,11 @@ package storage
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
-)
-
-const (
-	// DefaultCommitInterval is the recommended Options.CommitInterval.
-	DefaultCommitInterval = 2 * time.Millisecond
-	// MaxCommitBytes is the limit on the records of one call of Store.Commit.
-	MaxCommitBytes = 8 << 20
-	// MinDiskBytes is the lowest Options.MaxDiskBytes other than 0.
-	MinDiskBytes = 256 << 10
-
-	defaultMinSegmentBytes = 1 << 20
-	defaultMaxSegmentBytes = 16 << 20
-	smallestSegmentBytes   = 4 * vfs.BlockBytes
 )
 
 // Options configure a Store.
@@ -27,13 +15,21 @@ type Options struct {
 	FileSystem vfs.FileSystem
 	// Directory is the data directory. Open creates it if necessary.
 	Directory string
-	// MaxMemoryBytes limits the memory of the table. 0 means unlimited.
+	// MaxMemoryBytes is the limit on the table for IsNearLimit. 0 means unlimited.
 	MaxMemoryBytes int64
-	// MaxDiskBytes limits the total size of the segment files. 0 means that only the volume limits it.
+	// MaxDiskBytes is the limit on the segment files for IsNearLimit and compaction. 0 means that only the volume
+	// limits them.
 	MaxDiskBytes int64
-	// CommitInterval is the least time between the starts of two commits while requests are concurrent. A longer
-	// interval saves CPU time and adds write latency. 0 starts each commit as soon as the previous one ends.
+	// PhysicalMemoryBytes is the memory of the cgroup or machine. 0 means unlimited.
+	PhysicalMemoryBytes int64
+	// CommitInterval, if positive, is the least time between the starts of two commits while requests are concurrent.
+	// By default the store derives it from the duration of its syncs (journal/commit-rule.md). Set it only to trade
+	// write latency against CPU time differently.
 	CommitInterval time.Duration
+	// AfterCallbacks, unless it is nil, is called on the commit task after the callbacks of each batch.
+	AfterCallbacks func()
+	// Logger, unless it is nil, receives warnings about limits and shortages.
+	Logger *slog.Logger
 	// MinSegmentBytes and MaxSegmentBytes bound the segment size, which is a quarter of the live data. They default to
 	// 1 MiB and 16 MiB. No segment is smaller than 16 KiB.
 	MinSegmentBytes, MaxSegmentBytes int64
@@ -43,6 +39,10 @@ type Options struct {
 func (o *Options) normalize() error {
 	o.MinSegmentBytes = cmp.Or(o.MinSegmentBytes, defaultMinSegmentBytes)
 	o.MaxSegmentBytes = cmp.Or(o.MaxSegmentBytes, defaultMaxSegmentBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.AfterCallbacks == nil {
+		o.AfterCallbacks = func() {}
+	}
 	switch {
 	case o.FileSystem == nil:
 		return fmt.Errorf("%w: FileSystem is nil", register.ErrInvalidArgument)

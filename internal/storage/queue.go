@@ -3,38 +3,37 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
+// priority determines when a request is written.
+type priority int
+
 const (
-	// maxQueueBytes bounds the requests that are queued or being committed.
-	maxQueueBytes = 32 << 20
-	// requestOverheadBytes is charged to each request, so that empty requests are bounded too.
-	requestOverheadBytes = 64
-	// maxBatchBytes bounds the requests that share a batch, and separately the records that compaction adds to it.
-	maxBatchBytes = 2 << 20
-	// maxEncodedBatchBytes exceeds the largest request plus the largest compaction step.
-	maxEncodedBatchBytes = 2 * MaxCommitBytes
-	// maxFreeBatchCount lets one batch fill while another is written, without allocation.
-	maxFreeBatchCount = 2
-	// maxBacklogCapacityBytes bounds the buffers of the queued and free batches up to which a backlog keeps more.
-	maxBacklogCapacityBytes = maxQueueBytes * 5 / 4
+	priorityNormal priority = iota
+	priorityDeferred
+	priorityBulk
 )
 
-// batch holds the requests that one write and one sync make durable.
-type batch struct {
+// commitBatch holds the requests that one write and one sync make durable.
+type commitBatch struct {
 	// buffer is aligned, and holds batchHeaderBytes followed by the records.
 	buffer    []byte
 	callbacks []func(error)
 	// chargedBytes and growthBytes are the shares of the batch in the totals of batchQueue.
 	chargedBytes, growthBytes int64
+	// dueTime is 0 unless every request of the batch has priorityDeferred.
+	dueTime time.Duration
+	isBulk  bool
 }
 
-func (b *batch) records() []byte { return b.buffer[batchHeaderBytes:] }
+func (b *commitBatch) records() []byte { return b.buffer[batchHeaderBytes:] }
 
-func (b *batch) appendRecords(records []byte) {
+func (b *commitBatch) appendRecords(records []byte) {
 	if length := len(b.buffer) + len(records); length > cap(b.buffer) {
 		b.buffer = append(vfs.NewAlignedBuffer(max(vfs.RoundUpToBlock(length), 2*cap(b.buffer)))[:0], b.buffer...)
 	}
@@ -43,93 +42,157 @@ func (b *batch) appendRecords(records []byte) {
 
 // batchQueue holds the batches that await the committer. Store.mutex guards it.
 type batchQueue struct {
-	batches     []*batch
-	freeBatches []*batch
+	batches, bulkBatches, freeBatches []*commitBatch
 	// chargedBytes counts toward maxQueueBytes.
 	chargedBytes int64
 	// growthBytes is an upper bound on the record bytes that the unfinished requests add to the table.
 	growthBytes int64
-	// isCommitterIdle is set while the committer waits without a timeout.
-	isCommitterIdle bool
+	// The first request after earliestStartTime starts the next commit, because the process is awake then anyway.
+	// Without one, a timer starts it at latestStartTime.
+	earliestStartTime, latestStartTime time.Duration
+	isCommitterWaiting                 bool
 }
 
-func (q *batchQueue) allocateBatch() *batch {
+// getDueTime returns the time at which the committer takes batches[0].
+func (q *batchQueue) getDueTime() time.Duration {
+	switch {
+	case len(q.batches) == 0:
+		return platform.NoTimeout
+	case len(q.batches) > 1 || len(q.batches[0].buffer) >= efficientBatchBytes:
+		return 0
+	}
+	return max(q.batches[0].dueTime, q.latestStartTime)
+}
+
+func (q *batchQueue) allocateBatch() *commitBatch {
 	if last := len(q.freeBatches) - 1; last >= 0 {
 		reused := q.freeBatches[last]
 		q.freeBatches = q.freeBatches[:last]
 		return reused
 	}
-	return &batch{buffer: vfs.NewAlignedBuffer(vfs.BlockBytes)[:batchHeaderBytes]}
+	return &commitBatch{buffer: vfs.NewAlignedBuffer(vfs.BlockBytes)[:batchHeaderBytes]}
 }
 
 // releaseBatch keeps the buffers of a backlog until it ends. As garbage, they would double the memory of a full queue.
-func (q *batchQueue) releaseBatch(finished *batch) {
+func (q *batchQueue) releaseBatch(finished *commitBatch) {
 	q.chargedBytes -= finished.chargedBytes
-	if cap(finished.buffer) <= 2*maxBatchBytes && sumCapacities(q.batches)+sumCapacities(q.freeBatches) < maxBacklogCapacityBytes {
+	capacityBytes := sumCapacities(q.batches) + sumCapacities(q.bulkBatches) + sumCapacities(q.freeBatches)
+	if cap(finished.buffer) <= 2*maxBatchBytes && capacityBytes < maxBacklogCapacityBytes {
 		clear(finished.callbacks)
-		*finished = batch{buffer: finished.buffer[:batchHeaderBytes], callbacks: finished.callbacks[:0]}
+		*finished = commitBatch{buffer: finished.buffer[:batchHeaderBytes], callbacks: finished.callbacks[:0]}
 		q.freeBatches = append(q.freeBatches, finished)
 	}
-	if len(q.batches) == 0 && len(q.freeBatches) > maxFreeBatchCount {
+	if len(q.batches)+len(q.bulkBatches) == 0 && len(q.freeBatches) > maxFreeBatchCount {
 		q.freeBatches = slices.Delete(q.freeBatches, maxFreeBatchCount, len(q.freeBatches))
 	}
 }
 
-func sumCapacities(batches []*batch) (totalBytes int) {
+func sumCapacities(batches []*commitBatch) (totalBytes int) {
 	for _, counted := range batches {
 		totalBytes += cap(counted.buffer)
 	}
 	return totalBytes
 }
 
-// selectBatch returns the last batch if byteCount more bytes keep it within limitBytes, and otherwise a new last batch.
-func (q *batchQueue) selectBatch(byteCount, limitBytes int) *batch {
-	if len(q.batches) == 0 || len(q.batches[len(q.batches)-1].buffer)+byteCount > limitBytes {
-		q.batches = append(q.batches, q.allocateBatch())
+// appendRecords adds records to the last of batches if that stays within limitBytes, and otherwise to a new last batch.
+// It returns that batch.
+func (q *batchQueue) appendRecords(batches *[]*commitBatch, records []byte, limitBytes int) *commitBatch {
+	if len(*batches) == 0 || len((*batches)[len(*batches)-1].buffer)+len(records) > limitBytes {
+		*batches = append(*batches, q.allocateBatch())
 	}
-	return q.batches[len(q.batches)-1]
+	last := (*batches)[len(*batches)-1]
+	last.appendRecords(records)
+	return last
 }
 
-func (q *batchQueue) popBatch() *batch {
-	first := q.batches[0]
-	q.batches = slices.Delete(q.batches, 0, 1)
+// appendBulkRecords divides records among bulk batches of up to limitBytes, and returns the last one.
+func (q *batchQueue) appendBulkRecords(records []byte, limitBytes int) *commitBatch {
+	for record := range register.Records(records) {
+		q.appendRecords(&q.bulkBatches, record, limitBytes)
+	}
+	return q.appendRecords(&q.bulkBatches, nil, MaxCommitBytes)
+}
+
+func popBatch(batches *[]*commitBatch) *commitBatch {
+	first := (*batches)[0]
+	*batches = slices.Delete(*batches, 0, 1)
 	return first
 }
 
 // Commit queues a copy of records, which register.ValidateRecords accepts, and never blocks. The records become durable
 // atomically. They are then merged into the table, and done is called on the commit task, in the order of the calls of
-// Commit and with no lock held. done may call Commit and Table.DropRange.
+// Commit and with no lock held. Callbacks and merges never overlap. done may call Commit and Table.DropRange.
 //
-// Commit returns ErrOverloaded if the queue is full, ErrNoSpace if user records add data beyond a hard limit, ErrClosed
-// or the sticky failure. After an error it does not call done.
+// Commit returns ErrOverloaded if the queue is full, ErrNoSpace if user records add more data than the volume or the
+// physical memory can hold, ErrClosed or the sticky failure. After an error it does not call done.
 func (s *Store) Commit(records []byte, done func(error)) error {
-	if len(records) > MaxCommitBytes {
-		return fmt.Errorf("%w: commit has %d bytes, the limit is %d", register.ErrInvalidArgument, len(records), MaxCommitBytes)
-	}
+	return s.enqueueRequest(records, priorityNormal, done)
+}
+
+// CommitDeferred is Commit for a request that no operation waits for. It joins the next batch of Commit, or waits up
+// to deferredCommitDelay for other deferred requests.
+func (s *Store) CommitDeferred(records []byte, done func(error)) error {
+	return s.enqueueRequest(records, priorityDeferred, done)
+}
+
+// CommitBulk is Commit for transfers and large values. The records are written in slices between the other commits, so
+// they do not become durable atomically, and done is ordered only among the calls of CommitBulk.
+func (s *Store) CommitBulk(records []byte, done func(error)) error {
+	return s.enqueueRequest(records, priorityBulk, done)
+}
+
+func (s *Store) enqueueRequest(records []byte, class priority, done func(error)) error {
+	now := s.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.checkWritable(); err != nil {
-		return err
-	}
 	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
-	if queue.chargedBytes+chargedBytes > maxQueueBytes {
-		return fmt.Errorf("%w: commit queue holds %d bytes, the limit is %d",
-			register.ErrOverloaded, queue.chargedBytes, maxQueueBytes)
-	}
-	growthBytes, err := s.admitGrowth(records)
+	growthBytes, err := s.admitRequest(records, class, chargedBytes)
 	if err != nil {
 		return err
 	}
-	selected := queue.selectBatch(len(records), s.usage.batchLimitBytes())
-	selected.appendRecords(records)
-	selected.callbacks = append(selected.callbacks, done)
-	selected.chargedBytes += chargedBytes
-	selected.growthBytes += growthBytes
+	previousDueTime := queue.getDueTime()
+	var last *commitBatch
+	if class == priorityBulk {
+		last = queue.appendBulkRecords(records, int(min(s.usage.segmentBytes, bulkSliceBytes)))
+	} else {
+		last = queue.appendRecords(&queue.batches, records, int(min(s.usage.segmentBytes, maxBatchBytes)))
+	}
+	if class == priorityNormal {
+		last.dueTime = 0
+	} else if class == priorityDeferred && len(last.callbacks) == 0 {
+		last.dueTime = now + deferredCommitDelay
+	}
+	last.callbacks = append(last.callbacks, done)
+	last.chargedBytes += chargedBytes
+	last.growthBytes += growthBytes
 	queue.chargedBytes += chargedBytes
 	queue.growthBytes += growthBytes
-	if queue.isCommitterIdle || len(queue.batches) > 1 {
-		queue.isCommitterIdle = false
+	if now >= queue.earliestStartTime {
+		queue.latestStartTime = 0
+	}
+	if queue.isCommitterWaiting && (class == priorityBulk || queue.getDueTime() < previousDueTime) {
+		queue.isCommitterWaiting = false
 		s.committer.signal.Notify()
 	}
 	return nil
+}
+
+// admitRequest returns the result of admitGrowth, or the reason for refusing a request. The caller holds mutex.
+func (s *Store) admitRequest(records []byte, class priority, chargedBytes int64) (growthBytes int64, err error) {
+	if len(records) > MaxCommitBytes {
+		return 0, fmt.Errorf("%w: commit has %d bytes, the limit is %d",
+			register.ErrInvalidArgument, len(records), MaxCommitBytes)
+	}
+	if err := s.checkWritable(); err != nil {
+		return 0, err
+	}
+	limitBytes := int64(maxQueueBytes)
+	if class == priorityBulk {
+		limitBytes = maxBulkQueueBytes
+	}
+	if s.queue.chargedBytes+chargedBytes > limitBytes {
+		return 0, fmt.Errorf("%w: commit queue holds %d bytes, the limit is %d",
+			register.ErrOverloaded, s.queue.chargedBytes, limitBytes)
+	}
+	return s.admitGrowth(records)
 }

@@ -160,7 +160,7 @@ func (r *replayer) findUnlistedSegments(listed []segmentDescriptor, fileNumbers 
 // valid header proves that every lower sequence was durable, and any gap is damage.
 func (r *replayer) replaySegment(replayed *segment) error {
 	name := replayed.fileName()
-	content, info, err := r.readFile(name, replayed.preparedBytes+maxEncodedBatchBytes)
+	content, info, err := r.readFile(name, unlimitedBytes)
 	var header segmentHeader
 	if err == nil {
 		header, err = decodeSegmentHeader(content)
@@ -173,7 +173,7 @@ func (r *replayer) replaySegment(replayed *segment) error {
 	case header.segmentDescriptor != replayed.segmentDescriptor:
 		r.reportDamage(name, fmt.Errorf("segment header (generation %d) differs from the manifest entry (generation %d)",
 			header.generation, replayed.generation))
-	case header.identity != info.Identity:
+	case !header.identity.IsSameFile(info.Identity):
 		r.reportDamage(name, fmt.Errorf("segment is a copy: identity is %+v, expected %+v", info.Identity, header.identity))
 	case info.Size < replayed.preparedBytes:
 		r.reportDamage(name, fmt.Errorf("segment is truncated to %d bytes, expected %d", info.Size, replayed.preparedBytes))
@@ -201,7 +201,8 @@ func (r *replayer) distributeSegments() (err error) {
 	store, listed := r.store, r.store.maintainer.listed
 	fullCount := 0
 	for index, replayed := range listed {
-		if replayed.isUntrusted = store.damage != nil; replayed.isUntrusted {
+		replayed.isUntrusted = store.damage != nil
+		if replayed.isUntrusted {
 			fullCount = index + 1
 		} else if replayed.appendOffset > segmentHeaderBytes {
 			fullCount = index
@@ -212,7 +213,8 @@ func (r *replayer) distributeSegments() (err error) {
 	}
 	store.prepared = slices.Clone(listed[fullCount:])
 	for _, writable := range store.prepared {
-		if writable.file, err = r.directory.fileSystem.Open(r.directory.joinPath(writable.fileName())); err != nil {
+		writable.file, err = r.directory.openFile(writable.fileName())
+		if err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,13 +13,14 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// A segment file is one header block followed by batches. The header is an envelope around the segmentDescriptor, the
-// inode number and the creation time. Each batch starts on a block boundary (R22), with fields of 8 bytes:
+// A segment file is one header block followed by batches. The header is an envelope around the segmentDescriptor and
+// the vfs.Identity of the file. Each batch starts on a block boundary (R22), with fields of 8 bytes:
 //
 //	salt | generation | sequence | records length | records checksum | header checksum | records | zeros
 const (
 	segmentNamePrefix   = "segment-"
 	descriptorBytes     = 32
+	identityBytes       = 24
 	segmentHeaderBytes  = vfs.BlockBytes
 	batchChecksumOffset = 40
 	batchHeaderBytes    = 48
@@ -64,7 +66,8 @@ type segmentHeader struct {
 }
 
 func (h segmentHeader) encode() []byte {
-	return encodeEnvelope(segmentMagic, appendUint64s(h.appendTo(nil), h.identity.Inode, uint64(h.identity.CreationTime)))
+	payload := appendUint64s(h.appendTo(nil), h.identity.Inode, uint64(h.identity.CreationTime), h.identity.Generation)
+	return encodeEnvelope(segmentMagic, payload)
 }
 
 // decodeSegmentHeader decodes the header at the start of the content of a segment file.
@@ -73,11 +76,18 @@ func decodeSegmentHeader(content []byte) (segmentHeader, error) {
 	if err != nil {
 		return segmentHeader{}, err
 	}
-	if len(payload) != descriptorBytes+16 {
+	if len(payload) == descriptorBytes+identityBytes-8 {
+		payload = appendUint64s(slices.Clip(payload), 0) // Format version 1 has no inode generation.
+	}
+	if len(payload) != descriptorBytes+identityBytes {
 		return segmentHeader{}, errCorrupt
 	}
 	encodedIdentity := payload[descriptorBytes:]
-	identity := vfs.Identity{Inode: decodeUint64(encodedIdentity, 0), CreationTime: int64(decodeUint64(encodedIdentity, 1))}
+	identity := vfs.Identity{
+		Inode:        decodeUint64(encodedIdentity, 0),
+		CreationTime: int64(decodeUint64(encodedIdentity, 1)),
+		Generation:   decodeUint64(encodedIdentity, 2),
+	}
 	return segmentHeader{decodeDescriptor(payload), identity}, nil
 }
 

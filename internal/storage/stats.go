@@ -12,9 +12,11 @@ const recentSyncCount = 1024
 type Stats struct {
 	// RecordCount counts the user names that exist, and TombstoneCount the deleted ones.
 	RecordCount, TombstoneCount int64
+	// ReclaimedTombstoneCount counts the tombstones that sweeps have removed since Open.
+	ReclaimedTombstoneCount int64
 	// MemoryBytes is the size of the table, and DiskBytes that of the segment files.
 	MemoryBytes, DiskBytes int64
-	// FreeMemoryBytes is the remainder of MaxMemoryBytes, or of 2^53 if memory is unlimited. FreeDiskBytes is the
+	// FreeMemoryBytes is the remainder of MaxMemoryBytes, or over 2^52 if it is unlimited. FreeDiskBytes is the
 	// remainder of MaxDiskBytes or of the volume, whichever is lower, at the last segment rotation.
 	FreeMemoryBytes, FreeDiskBytes int64
 	// CommitCount counts the batches synced since Open, and CommittedRecordCount the records of their requests.
@@ -46,15 +48,16 @@ func (s *Store) Stats() Stats {
 	s.mutex.Lock()
 	s.refreshUsage()
 	stats := Stats{
-		RecordCount:          s.usage.table.RecordCount,
-		TombstoneCount:       s.usage.table.TombstoneCount,
-		MemoryBytes:          s.usage.table.MemoryBytes,
-		DiskBytes:            s.usage.diskBytes,
-		FreeMemoryBytes:      max(0, s.usage.memoryLimitBytes-s.usage.table.MemoryBytes),
-		FreeDiskBytes:        max(0, s.usage.diskLimitBytes-s.usage.diskBytes),
-		CommitCount:          s.metrics.commitCount,
-		CommittedRecordCount: s.metrics.recordCount,
-		SyncTotal:            s.metrics.syncTotal,
+		RecordCount:             s.usage.table.RecordCount,
+		TombstoneCount:          s.usage.table.TombstoneCount,
+		ReclaimedTombstoneCount: s.usage.table.ReclaimedTombstoneCount,
+		MemoryBytes:             s.usage.table.MemoryBytes,
+		DiskBytes:               s.usage.diskBytes,
+		FreeMemoryBytes:         max(0, s.usage.memoryLimitBytes-s.usage.table.MemoryBytes),
+		FreeDiskBytes:           max(0, s.usage.diskLimitBytes-s.usage.diskBytes),
+		CommitCount:             s.metrics.commitCount,
+		CommittedRecordCount:    s.metrics.recordCount,
+		SyncTotal:               s.metrics.syncTotal,
 	}
 	recentSyncs := slices.Clone(s.metrics.recentSyncs)
 	s.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -51,7 +52,7 @@ func (s *segment) closeFile() error {
 type Store struct {
 	runtime   platform.Runtime
 	options   Options
-	directory dataDirectory
+	directory *dataDirectory
 	lock      io.Closer
 	table     *table.Table
 
@@ -61,6 +62,8 @@ type Store struct {
 	commitSequence atomic.Uint64
 	failure        atomic.Pointer[error]
 	isNearLimit    atomic.Bool
+	// areRetriesEnabled is set from Start until StopRetries or Close.
+	areRetriesEnabled atomic.Bool
 
 	// mutex guards the remaining fields. It is acquired before the lock of the table.
 	mutex            sync.Mutex
@@ -84,6 +87,13 @@ type Store struct {
 
 	usage   usage
 	metrics commitMetrics
+
+	// retryingTaskCount counts the tasks that repeat a file operation. lastShortage is the error of the latest one.
+	retryingTaskCount int
+	lastShortage      error
+	// lastRefusal is the ErrNoSpace that a commit received at lastRefusalTime.
+	lastRefusal     error
+	lastRefusalTime time.Duration
 }
 
 // Open locks the data directory and replays it into the table. Damage is not an error: the readable records are
@@ -92,10 +102,12 @@ func Open(runtime platform.Runtime, options Options) (*Store, error) {
 	s := &Store{
 		runtime:   runtime,
 		options:   options,
-		directory: dataDirectory{options.FileSystem, options.Directory},
+		directory: &dataDirectory{fileSystem: options.FileSystem, path: options.Directory},
 		table:     table.New(),
 	}
 	s.committer = committer{store: s, signal: runtime.NewSignal()}
+	s.committer.applier = applier{store: s, finished: runtime.NewSignal()}
+	s.committer.pacer.Override = options.CommitInterval
 	s.maintainer = maintainer{store: s, signal: runtime.NewSignal()}
 	if err := s.lockAndReplay(); err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", options.Directory, err)
@@ -110,7 +122,8 @@ func (s *Store) lockAndReplay() (err error) {
 	if err := s.options.FileSystem.CreateDirectory(s.directory.path); err != nil {
 		return err
 	}
-	if s.lock, err = s.options.FileSystem.Lock(s.directory.path); err != nil {
+	s.lock, err = s.options.FileSystem.Lock(s.directory.path)
+	if err != nil {
 		return err
 	}
 	if err := replayDirectory(s); err != nil {
@@ -128,6 +141,7 @@ func (s *Store) Start() {
 		return
 	}
 	s.isStarted, s.runningTaskCount = true, 2
+	s.areRetriesEnabled.Store(true)
 	s.mutex.Unlock()
 	for _, runTask := range []func(){s.committer.run, s.maintainer.run} {
 		s.runtime.Go(func() {
@@ -146,6 +160,7 @@ func (s *Store) Close() error {
 	if wasClosed {
 		return nil
 	}
+	s.StopRetries()
 	s.committer.signal.Notify()
 	s.waitUntil(func() bool { return s.runningTaskCount == 0 })
 	err := s.Err()
@@ -197,7 +212,8 @@ func (s *Store) Metadata() []byte {
 // SetMetadata replaces the metadata atomically and blocks until it is durable. The caller serializes its calls.
 func (s *Store) SetMetadata(metadata []byte) error {
 	if limit := maxEnvelopeBytes - envelopeHeaderBytes; len(metadata) > limit {
-		return fmt.Errorf("%w: metadata has %d bytes, the limit is %d", register.ErrInvalidArgument, len(metadata), limit)
+		return fmt.Errorf("%w: metadata has %d bytes, the limit is %d",
+			register.ErrInvalidArgument, len(metadata), limit)
 	}
 	s.mutex.Lock()
 	err := s.checkWritable()
@@ -205,7 +221,9 @@ func (s *Store) SetMetadata(metadata []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := s.directory.replaceFile(metadataFileName, encodeEnvelope(metadataMagic, metadata)); err != nil {
+	envelope := encodeEnvelope(metadataMagic, metadata)
+	err = s.retryDuringShortage(func() error { return s.directory.replaceFile(metadataFileName, envelope) })
+	if err != nil {
 		s.recordFailure(err)
 		return s.Err()
 	}
@@ -240,7 +258,8 @@ func (s *Store) RemoveDamage() error {
 		return err
 	}
 	if s.Metadata() == nil {
-		if s.recordFailure(errors.Join(s.directory.removeFile(metadataFileName), s.directory.sync())); s.Err() != nil {
+		s.recordFailure(errors.Join(s.directory.removeFile(metadataFileName), s.retryDuringShortage(s.directory.sync)))
+		if s.Err() != nil {
 			return s.Err()
 		}
 	}

@@ -105,9 +105,9 @@ func TestCommitAtOrBelowDurableTagNeedsNoSync(t *testing.T) {
 
 func TestCommitsArePacedOnlyForConcurrentRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const syncDuration = 300 * time.Microsecond
+		const syncDuration, commitInterval = 300 * time.Microsecond, 2 * time.Millisecond
 		h := newHarness(t, 1)
-		h.options = Options{FileSystem: h.disk.Mount(), Directory: "/data", CommitInterval: DefaultCommitInterval}
+		h.options = Options{FileSystem: h.disk.Mount(), Directory: "/data", CommitInterval: commitInterval}
 		var err error
 		h.store, err = Open(virtualClockRuntime{}, h.options)
 		h.requireSuccess(err)
@@ -131,9 +131,9 @@ func TestCommitsArePacedOnlyForConcurrentRequests(t *testing.T) {
 		checkSequentialLatency()
 		for range 200 {
 			h.requireSuccess(h.store.Commit(h.makeRecord("name", 0, 1), func(error) {}))
-			time.Sleep(DefaultCommitInterval / 10)
+			time.Sleep(commitInterval / 10)
 		}
-		time.Sleep(2 * DefaultCommitInterval)
+		time.Sleep(2 * commitInterval)
 		if stats := h.store.Stats(); stats.CommitCount != 10+21 || stats.SyncP99 != syncDuration {
 			t.Errorf("Stats() = %+v, expected 21 more commits in 20 intervals and SyncP99=%v", stats, syncDuration)
 		}

@@ -136,12 +136,17 @@ func (r *Replica) Commit(records []byte, apply func()) error {
 }
 
 func (r *Replica) startCommit(records []byte, apply func(), done func(error)) error {
-	return r.Store.Commit(records, func(err error) {
+	return r.Store.Commit(records, chainCallback(apply, done))
+}
+
+// chainCallback returns a commit callback that calls apply, unless it is nil or the commit has failed, and then done.
+func chainCallback(apply func(), done func(error)) func(error) {
+	return func(err error) {
 		if err == nil && apply != nil {
 			apply()
 		}
 		done(err)
-	})
+	}
 }
 
 // StartDirectoryMerge signs and persists the new ones among registers, publishes them and calls done. It does not call
@@ -206,4 +211,8 @@ func (r *Replica) DropForeignShards() {
 }
 
 // CommitFromPeer makes records from a peer durable, and drops those of shards that have been moved away.
-func (r *Replica) CommitFromPeer(records []byte) error { return r.Commit(records, r.DropForeignShards) }
+func (r *Replica) CommitFromPeer(records []byte) error {
+	return platform.Await(r.Runtime, func(done func(error)) error {
+		return r.Store.CommitBulk(records, chainCallback(r.DropForeignShards, done))
+	})
+}

@@ -31,6 +31,8 @@ type Config struct {
 	Source Source
 	// CheckReady returns the reason why the process cannot serve requests, or nil.
 	CheckReady func() error
+	// CheckLive returns the reason why the process has to be restarted, or nil. It may itself be nil.
+	CheckLive func() error
 	// Credentials is nil without TLS.
 	Credentials *security.Credentials
 	Version     string
@@ -66,18 +68,25 @@ func newHandler(config Config) http.Handler {
 		MaxRequestsInFlight: maxConcurrentScrapes,
 		DisableCompression:  true, // A gzip writer takes about 1 MB for a reply of about 15 kB.
 	}))
-	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
-	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if err := config.CheckReady(); err != nil {
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(response, "ok")
-	})
+	mux.Handle("GET /livez", newCheckHandler(config.CheckLive))
+	mux.Handle("GET /readyz", newCheckHandler(config.CheckReady))
 	if config.EnablePprof {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	return mux
+}
+
+// newCheckHandler answers with status 503 and the error of check, or with status 200 if there is no error or no check.
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		if check != nil {
+			if err := check(); err != nil {
+				http.Error(response, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
+		fmt.Fprintln(response, "ok")
+	}
 }

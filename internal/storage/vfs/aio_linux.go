@@ -2,11 +2,14 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -33,105 +36,135 @@ type completion struct {
 
 const (
 	opcodeWrite         = 1 // IOCB_CMD_PWRITE
+	opcodeSync          = 2 // IOCB_CMD_FSYNC
+	opcodeDataSync      = 3 // IOCB_CMD_FDSYNC
 	flagEventDescriptor = 1 // IOCB_FLAG_RESFD
+
+	// maxSubmitDuration is several times the duration of a submission that does not wait for the device.
+	maxSubmitDuration = 200 * time.Microsecond
 )
 
 // This fails to compile where controlBlock has another layout.
 var _ [64]byte = [unsafe.Sizeof(controlBlock{})]byte{}
 
-// asyncWriter runs one write at a time through Linux's native asynchronous I/O. Its goroutine waits in the network
-// poller, whereas a blocking system call makes the Go scheduler wake two more threads for every commit.
-type asyncWriter struct {
+// errNoAsyncIO reports that a request was not submitted, because fs.aio-max-nr or the descriptors are used up, or the
+// kernel lacks the opcode. The caller uses the blocking system call.
+var errNoAsyncIO = errors.New("asynchronous I/O is unavailable")
+
+// errShortWrite is the error of a write that the file system has shortened, which it does when the volume is full.
+var errShortWrite = fmt.Errorf("%w: %w", io.ErrShortWrite, unix.ENOSPC)
+
+// asyncContext runs one request at a time through Linux's native asynchronous I/O. Its goroutine waits in the network
+// poller. A blocking system call makes the Go scheduler wake two more threads, and can keep a process with one
+// processor from serving for up to 10 ms.
+type asyncContext struct {
 	contextID uintptr
 	events    syscall.RawConn
-	request   controlBlock
+	// pollFunction is the method value of poll, which would otherwise be allocated for each request.
+	pollFunction func(uintptr) bool
+
+	request     controlBlock
+	isSubmitted bool
+	completed   completion
+	errno       syscall.Errno
 }
 
-// idleWriters are kept for the life of the process, because io_destroy blocks for tens of milliseconds.
-var idleWriters struct {
+// idleContexts are kept for the life of the process, because io_destroy blocks for tens of milliseconds.
+var idleContexts struct {
 	sync.Mutex
-	writers []*asyncWriter
+	contexts []*asyncContext
 }
 
-func acquireWriter() (*asyncWriter, error) {
-	idleWriters.Lock()
-	defer idleWriters.Unlock()
-	if last := len(idleWriters.writers) - 1; last >= 0 {
-		writer := idleWriters.writers[last]
-		idleWriters.writers = idleWriters.writers[:last]
-		return writer, nil
+// isSubmitFast is set if the submission of the last durable write took at most maxSubmitDuration. It stays clear on
+// file systems that complete such a write inside io_submit, as btrfs does.
+var isSubmitFast atomic.Bool
+
+func acquireContext() (*asyncContext, error) {
+	idleContexts.Lock()
+	defer idleContexts.Unlock()
+	if last := len(idleContexts.contexts) - 1; last >= 0 {
+		reused := idleContexts.contexts[last]
+		idleContexts.contexts = idleContexts.contexts[:last]
+		return reused, nil
 	}
 	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
-		return nil, os.NewSyscallError("eventfd", err)
+		return nil, errNoAsyncIO
 	}
 	eventFile := os.NewFile(uintptr(descriptor), "eventfd")
-	writer := &asyncWriter{request: controlBlock{
-		writeFlags: unix.RWF_DSYNC, opcode: opcodeWrite, flags: flagEventDescriptor, eventDescriptor: uint32(descriptor),
-	}}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&writer.contextID)), 0); errno != 0 {
-		return nil, errors.Join(os.NewSyscallError("io_setup (see the sysctl fs.aio-max-nr)", errno), eventFile.Close())
+	created := &asyncContext{request: controlBlock{eventDescriptor: uint32(descriptor)}}
+	created.pollFunction = created.poll
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&created.contextID)), 0); errno != 0 {
+		return nil, errors.Join(errNoAsyncIO, eventFile.Close())
 	}
-	writer.events, err = eventFile.SyscallConn()
-	return writer, err
+	created.events, err = eventFile.SyscallConn()
+	return created, err
 }
 
-// WriteDurably implements File. RWF_DSYNC is the equivalent of a write followed by fdatasync.
-func (f osFile) WriteDurably(content []byte, offset int64) error {
-	writer, err := acquireWriter()
-	if err == nil {
-		err = writer.write(f.Fd(), content, offset)
+func newWriteRequest(descriptor uintptr, content []byte, offset int64, writeFlags uint32) controlBlock {
+	return controlBlock{
+		opcode: opcodeWrite, writeFlags: writeFlags, descriptor: uint32(descriptor),
+		buffer: unsafe.SliceData(content), byteCount: uint64(len(content)), offset: offset,
 	}
+}
+
+// runAsync submits request and waits for its completion.
+func runAsync(request controlBlock) error {
+	c, err := acquireContext()
 	if err != nil {
-		return WrapPathError("write", f.Name(), err)
+		return err
 	}
-	idleWriters.Lock()
-	defer idleWriters.Unlock()
-	idleWriters.writers = append(idleWriters.writers, writer)
+	request.flags, request.eventDescriptor = flagEventDescriptor, c.request.eventDescriptor
+	c.request, c.isSubmitted = request, false
+	if err := c.events.Read(c.pollFunction); err != nil {
+		return err
+	}
+	errno, result := c.errno, c.completed.result
+	c.request.buffer = nil
+	if errno == 0 || !c.isSubmitted { // Otherwise the request may still be in flight.
+		idleContexts.Lock()
+		idleContexts.contexts = append(idleContexts.contexts, c)
+		idleContexts.Unlock()
+	}
+	switch {
+	case errno == unix.EINVAL && request.opcode != opcodeWrite: // Syncs need Linux 4.18.
+		return errNoAsyncIO
+	case errno != 0:
+		return errno
+	case result < 0:
+		return syscall.Errno(-result)
+	case uint64(result) != request.byteCount:
+		return errShortWrite
+	}
 	return nil
+}
+
+// poll submits the request at its first call, and then checks for the completion. The poller is edge-triggered and
+// every completion raises an edge, so the counter of the eventfd is never read.
+func (c *asyncContext) poll(uintptr) (isDone bool) {
+	if !c.isSubmitted {
+		c.errno = c.submitRequest()
+		c.isSubmitted = c.errno == 0
+		return !c.isSubmitted
+	}
+	var eventCount uintptr
+	eventCount, _, c.errno = unix.RawSyscall6(
+		unix.SYS_IO_GETEVENTS, c.contextID, 0, 1, uintptr(unsafe.Pointer(&c.completed)), 0, 0)
+	return eventCount != 0 && c.errno != unix.EINTR
 }
 
 // submitRequest can block, on a full journal, a congested device or a frozen file system. A raw system call then stops
-// the whole process, which coordinators treat as a pause. A process with one processor accepts that, because an
-// accounted call makes it hand that processor to another thread at every commit (journal/thread-wakeups.md).
-func (w *asyncWriter) submitRequest() (errno syscall.Errno) {
-	request := &w.request
-	if runtime.GOMAXPROCS(0) == 1 {
-		_, _, errno = unix.RawSyscall(unix.SYS_IO_SUBMIT, w.contextID, 1, uintptr(unsafe.Pointer(&request)))
+// the whole process, which coordinators treat as a pause. A process with one processor accepts that for commits while
+// their submissions are fast, because an accounted call wakes another thread each time (journal/thread-wakeups.md).
+func (c *asyncContext) submitRequest() (errno syscall.Errno) {
+	request, isCommit, startTime := &c.request, c.request.writeFlags != 0, time.Now()
+	if isCommit && isSubmitFast.Load() && runtime.GOMAXPROCS(0) == 1 {
+		_, _, errno = unix.RawSyscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
 	} else {
-		_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, w.contextID, 1, uintptr(unsafe.Pointer(&request)))
+		_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
+	}
+	if isCommit {
+		isSubmitFast.Store(time.Since(startTime) <= maxSubmitDuration)
 	}
 	return errno
-}
-
-func (w *asyncWriter) write(descriptor uintptr, content []byte, offset int64) error {
-	request := &w.request
-	request.descriptor, request.buffer, request.byteCount, request.offset = uint32(descriptor), &content[0], uint64(len(content)), offset
-	var (
-		isSubmitted bool
-		completed   completion
-		errno       syscall.Errno
-	)
-	// The poller is edge-triggered and every completion raises an edge, so the eventfd's counter is never read.
-	err := w.events.Read(func(uintptr) (isDone bool) {
-		if !isSubmitted {
-			isSubmitted = true
-			errno = w.submitRequest()
-			return errno != 0
-		}
-		var eventCount uintptr
-		eventCount, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.contextID, 0, 1, uintptr(unsafe.Pointer(&completed)), 0, 0)
-		return eventCount != 0 && errno != unix.EINTR
-	})
-	switch request.buffer = nil; {
-	case err != nil:
-		return err
-	case errno != 0:
-		return errno
-	case completed.result < 0:
-		return syscall.Errno(-completed.result)
-	case completed.result != int64(len(content)):
-		return io.ErrShortWrite
-	}
-	return nil
 }

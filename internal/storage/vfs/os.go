@@ -78,7 +78,7 @@ func (OS) SyncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(syncDirectoryFile(file), file.Close())
 }
 
 // FreeBytes implements FileSystem.

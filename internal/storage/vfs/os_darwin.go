@@ -1,6 +1,10 @@
 package vfs
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // osFile inherits Sync from os.File, which issues F_FULLFSYNC on macOS.
 
@@ -12,6 +16,8 @@ func disablePageCache(descriptor uintptr) error {
 func computeAvailableBytes(status *unix.Statfs_t) int64 {
 	return int64(status.Bavail) * int64(status.Bsize)
 }
+
+func syncDirectoryFile(directory *os.File) error { return directory.Sync() }
 
 func (f osFile) WriteDurably(content []byte, offset int64) error {
 	return WriteAndSync(f, content, offset)

@@ -2,10 +2,14 @@ package vfs
 
 import (
 	"errors"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// ioctlGetGeneration is FS_IOC_GETVERSION on amd64 and arm64.
+const ioctlGetGeneration = 0x80087601
 
 func disablePageCache(descriptor uintptr) error {
 	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
@@ -19,8 +23,37 @@ func disablePageCache(descriptor uintptr) error {
 // computeAvailableBytes uses f_frsize, the unit of f_bavail. On virtiofs, f_bsize is 256 times as large.
 func computeAvailableBytes(status *unix.Statfs_t) int64 { return int64(status.Bavail) * status.Frsize }
 
-func (f osFile) Sync() error {
-	return WrapPathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))
+// WriteAt implements File. It allocates the blocks first, because a write that extends a file is never asynchronous.
+func (f osFile) WriteAt(content []byte, offset int64) (int, error) {
+	_ = unix.Fallocate(int(f.Fd()), 0, offset, int64(len(content))) // After a failure, the write allocates or fails.
+	err := runAsync(newWriteRequest(f.Fd(), content, offset, 0))
+	if errors.Is(err, errNoAsyncIO) {
+		return f.File.WriteAt(content, offset)
+	} else if err != nil {
+		return 0, WrapPathError("write", f.Name(), err)
+	}
+	return len(content), nil
+}
+
+// WriteDurably implements File. RWF_DSYNC is the equivalent of a write followed by fdatasync.
+func (f osFile) WriteDurably(content []byte, offset int64) error {
+	err := runAsync(newWriteRequest(f.Fd(), content, offset, unix.RWF_DSYNC))
+	if errors.Is(err, errNoAsyncIO) {
+		return WriteAndSync(f, content, offset)
+	}
+	return WrapPathError("write", f.Name(), err)
+}
+
+func (f osFile) Sync() error { return syncFile(f.File, opcodeDataSync, unix.Fdatasync) }
+
+func syncDirectoryFile(directory *os.File) error { return syncFile(directory, opcodeSync, unix.Fsync) }
+
+func syncFile(file *os.File, opcode uint16, syncBlocking func(descriptor int) error) error {
+	err := runAsync(controlBlock{opcode: opcode, descriptor: uint32(file.Fd())})
+	if errors.Is(err, errNoAsyncIO) {
+		err = syncBlocking(int(file.Fd()))
+	}
+	return WrapPathError("sync", file.Name(), err)
 }
 
 func (f osFile) Stat() (FileInfo, error) {
@@ -30,5 +63,7 @@ func (f osFile) Stat() (FileInfo, error) {
 	if status.Mask&unix.STATX_BTIME != 0 {
 		info.Identity.CreationTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 	}
+	generation, _ := unix.IoctlGetUint32(int(f.Fd()), ioctlGetGeneration) // It is 0 where the ioctl is unsupported.
+	info.Identity.Generation = uint64(generation)
 	return info, WrapPathError("statx", f.Name(), err)
 }

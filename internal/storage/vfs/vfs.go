@@ -71,6 +71,27 @@ type Identity struct {
 	Inode uint64
 	// CreationTime is in nanoseconds since the Unix epoch, or 0 if the file system does not record it.
 	CreationTime int64
+	// Generation distinguishes the files that have used one inode number. It is 0 if the file system does not report it.
+	Generation uint64
+}
+
+// IsSameFile reports whether most of the attributes that both identities have are equal. A copy has a new creation time
+// and a new generation, even if it reuses the inode number. An intact file can lose or change one attribute, as in a
+// log replay of btrfs or an upgrade of an NFS client.
+func (i Identity) IsSameFile(other Identity) bool {
+	score := 0
+	for _, pair := range [][2]uint64{
+		{i.Inode, other.Inode}, {uint64(i.CreationTime), uint64(other.CreationTime)}, {i.Generation, other.Generation},
+	} {
+		switch {
+		case pair[0] == 0 || pair[1] == 0:
+		case pair[0] == pair[1]:
+			score++
+		default:
+			score--
+		}
+	}
+	return score > 0 || i == other
 }
 
 // RoundUpToBlock returns the lowest multiple of BlockBytes that is at least size.

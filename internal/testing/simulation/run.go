@@ -59,7 +59,7 @@ func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConf
 		networkLatency: events.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
 		diskLatency:    events.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
 		storage: storage.Options{
-			CommitInterval:  drawElement(events, 0, storage.DefaultCommitInterval),
+			CommitInterval:  drawElement(events, 0, 2*time.Millisecond),
 			MinSegmentBytes: drawElement[int64](events, 16<<10, 32<<10, 64<<10),
 		},
 		awaitsEveryPeer: events.DrawBool(1.0 / 3),

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/korimo/quoreg/internal/platform"
+)
+
+// shortageErrors report the lack of a resource, which says nothing about the state of the disk.
+var shortageErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN}
+
+func isVolumeFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func isShortage(err error) bool {
+	return isVolumeFull(err) ||
+		slices.ContainsFunc(shortageErrors, func(shortage error) bool { return errors.Is(err, shortage) })
+}
+
+// Shortage returns the error of a file operation that is being repeated for lack of descriptors, space or memory.
+// Otherwise it returns the ErrNoSpace of a commit that was refused within spaceWarningInterval, or nil.
+func (s *Store) Shortage() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.retryingTaskCount > 0:
+		return s.lastShortage
+	case s.runtime.Now()-s.lastRefusalTime < spaceWarningInterval:
+		return s.lastRefusal
+	}
+	return nil
+}
+
+// StopRetries turns the current and every later shortage into the sticky failure, so that a shutdown does not wait.
+func (s *Store) StopRetries() { s.areRetriesEnabled.Store(false) }
+
+// retryDuringShortage calls attempt until it no longer lacks a resource. Each attempt must write again everything that
+// it syncs, because a failed sync may have discarded the previous attempt's data (R21).
+func (s *Store) retryDuringShortage(attempt func() error) error {
+	err := attempt()
+	if err == nil || !isShortage(err) {
+		return err
+	}
+	s.options.Logger.Warn("storage is waiting for a resource", "error", err)
+	s.updateState(func() {
+		s.retryingTaskCount++
+		s.lastShortage = err
+	})
+	defer s.updateState(func() { s.retryingTaskCount-- })
+	for isShortage(err) && s.areRetriesEnabled.Load() && s.Err() == nil {
+		platform.Sleep(s.runtime, shortageRetryDelay)
+		err = attempt()
+	}
+	if err == nil {
+		s.options.Logger.Info("storage is no longer waiting for a resource")
+	}
+	return err
+}

@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// usage holds the inputs of the space limits and the values derived from them.
+type usage struct {
+	table           table.Stats
+	diskBytes       int64
+	volumeFreeBytes int64
+	largestFileBytes int64
+
+	memoryLimitBytes int64
+	// diskLimitBytes is the lower of MaxDiskBytes and volumeBytes.
+	diskLimitBytes int64
+	// segmentBytes is the size of the next new segment.
+	segmentBytes int64
+}
+
+// volumeBytes returns the size that the volume allows the segment files.
+func (u *usage) volumeBytes() int64 { return u.diskBytes + min(u.volumeFreeBytes, unlimitedBytes) }
+
+// recordCapacityBytes returns the size of the records up to which compaction makes progress on the volume. A segment
+// loses one block to its header, and about one to padding.
+func (u *usage) recordCapacityBytes() int64 {
+	segmentCount := u.volumeBytes()/u.segmentBytes - spareSegmentCount
+	return max(segmentCount*(u.segmentBytes-2*vfs.BlockBytes)*capacityPercent, u.volumeBytes()*liveDataPercent) / 100
+}
+
+// diskBudgetBytes returns the size within which compaction keeps the files. If the records exceed their share of the
+// limit, the budget grows with them as far as the volume allows, so that a write costs no more than at the limit.
+func (u *usage) diskBudgetBytes() int64 {
+	return min(max(u.diskLimitBytes, u.table.RecordBytes*100/liveDataPercent), u.volumeBytes())
+}
+
+// computeThreshold returns percent of the budget. If the records exceed liveDataPercent, the threshold rises, and
+// divides the remaining space in the same proportion. It falls while segments from before a lower limit exist, because
+// one of them may be active while another is copied.
+func (u *usage) computeThreshold(percent int64) int64 {
+	budgetBytes := u.diskBudgetBytes()
+	liveBytes := max(u.table.RecordBytes, budgetBytes*liveDataPercent/100)
+	excessBytes := 2 * max(0, u.largestFileBytes-2*u.segmentBytes)
+	return liveBytes + (budgetBytes-liveBytes)*(percent-liveDataPercent)/(100-liveDataPercent) - excessBytes
+}
+
+// isOversized reports whether a segment of fileBytes is much larger than a new one, and the volume can replace it.
+func (u *usage) isOversized(fileBytes int64) bool {
+	return fileBytes > oversizeFactor*u.segmentBytes &&
+		u.volumeFreeBytes >= 2*u.table.RecordBytes+spareSegmentCount*u.segmentBytes+reserveFileBytes
+}
+
+func (u *usage) amplifiedBytes() int64 { return u.table.RecordBytes * spaceAmplificationPercent / 100 }
+
+func (u *usage) compactionThresholdBytes() int64 {
+	return min(u.amplifiedBytes(), u.computeThreshold(compactionPercent))
+}
+
+// IsNearLimit reports whether the table or its records have reached softLimitPercent of the memory or disk limit.
+// Coordinators and moves then refuse growth. The store does not, because a member has to accept whatever a quorum of
+// its group may hold: otherwise write-backs, overwrites and recovery would fail.
+func (s *Store) IsNearLimit() bool { return s.isNearLimit.Load() }
+
+// refreshUsage recomputes usage and IsNearLimit from the table. The caller holds mutex.
+func (s *Store) refreshUsage() {
+	u, options := &s.usage, &s.options
+	u.table = s.table.Stats()
+	u.memoryLimitBytes = normalizeLimit(options.MaxMemoryBytes)
+	u.memoryLimitBytes = min(u.memoryLimitBytes, s.computeMemoryCapacity())
+	u.diskLimitBytes = min(normalizeLimit(options.MaxDiskBytes), u.volumeBytes())
+
+	liveBytes := u.table.RecordBytes
+	size := max(liveBytes/targetLiveSegmentCount, options.MinSegmentBytes)
+	size = min(size, options.MaxSegmentBytes, u.diskBudgetBytes()/minSegmentCount)
+	u.segmentBytes = vfs.RoundUpToBlock(max(size, liveBytes/maxLiveSegmentCount, smallestSegmentBytes))
+
+	isNearLimit := 100*u.table.MemoryBytes >= softLimitPercent*u.memoryLimitBytes ||
+		100*liveBytes >= softLimitPercent*(u.diskLimitBytes*liveDataPercent/100)
+	if isNearLimit != s.isNearLimit.Load() {
+		s.isNearLimit.Store(isNearLimit)
+		s.maintainer.signal.Notify()
+	}
+}
+
+func normalizeLimit(limitBytes int64) int64 {
+	return min(cmp.Or(limitBytes, unlimitedBytes), unlimitedBytes)
+}
+
+func (s *Store) computeMemoryCapacity() int64 {
+	return normalizeLimit(s.options.PhysicalMemoryBytes) * capacityPercent / 100
+}
+
+// admitGrowth returns an upper bound on the bytes that records add, or ErrNoSpace if the volume or the physical memory
+// cannot hold them. System records and tombstones are always admitted. The caller holds mutex.
+func (s *Store) admitGrowth(records []byte) (growthBytes int64, err error) {
+	if int64(len(records)) <= s.computeAvailableBytes() {
+		return int64(len(records)), nil
+	}
+	s.refreshUsage()
+	s.table.VisitChanges(records, func(stored, record register.Record) bool {
+		if !record.IsSystem() && (stored != nil || !record.IsTombstone()) {
+			growthBytes += measureWithoutMark(record) - measureWithoutMark(stored)
+		}
+		return true
+	})
+	if u := &s.usage; growthBytes > max(s.computeAvailableBytes(), 0) {
+		resource, usedBytes, totalBytes := "volume", u.table.RecordBytes, u.volumeBytes()
+		if u.table.MemoryBytes+s.queue.growthBytes+growthBytes > s.computeMemoryCapacity() {
+			resource, usedBytes, totalBytes = "memory", u.table.MemoryBytes, s.options.PhysicalMemoryBytes
+		}
+		s.lastRefusalTime = s.runtime.Now()
+		s.lastRefusal = fmt.Errorf("%w: the node's %s of %d bytes is too small for %d bytes of records and %d more",
+			register.ErrNoSpace, resource, totalBytes, usedBytes, s.queue.growthBytes+growthBytes)
+		return 0, s.lastRefusal
+	}
+	return max(growthBytes, 0), nil
+}
+
+// measureWithoutMark returns the size of record, which may be nil. Marks do not count, because a full node needs them
+// to reclaim its tombstones.
+func measureWithoutMark(record register.Record) int64 {
+	if record == nil {
+		return 0
+	}
+	return int64(register.RecordHeaderBytes + len(record.Name()) + len(record.Value()))
+}
+
+// computeAvailableBytes returns the growth that the volume and the physical memory allow after the queued requests.
+// The caller holds mutex.
+func (s *Store) computeAvailableBytes() int64 {
+	memoryBytes := s.computeMemoryCapacity() - s.usage.table.MemoryBytes
+	volumeBytes := s.usage.recordCapacityBytes() - s.usage.table.RecordBytes
+	return min(memoryBytes, volumeBytes) - s.queue.growthBytes
+}
