@@ -41,7 +41,9 @@ type colocationFlags struct {
 }
 
 // runAdmin calls procedure with a client for the cluster at flags.Seeds.
-func runAdmin[Result any](flags clusterFlags, timeout time.Duration, procedure func(*admin.Client) (Result, error)) (result Result, err error) {
+func runAdmin[Result any](
+	flags clusterFlags, timeout time.Duration, procedure func(*admin.Client) (Result, error),
+) (result Result, err error) {
 	tlsConfig, err := flags.loadClientTLS()
 	if err = cmp.Or(validateTimeout(timeout), err); err != nil {
 		return result, err
@@ -61,7 +63,8 @@ func printMembers(output io.Writer, groups ...admin.GroupMembers) {
 	fmt.Fprintln(output, "GROUP\tADDRESS\tZONE\tHOST")
 	for _, group := range groups {
 		for _, member := range group.Members {
-			fmt.Fprintf(output, "%v\t%s\t%s\t%s\n", group.Group, formatCell(member.Address), formatCell(member.Zone), formatCell(member.Host))
+			fmt.Fprintf(output, "%v\t%s\t%s\t%s\n",
+				group.Group, formatCell(member.Address), formatCell(member.Zone), formatCell(member.Host))
 		}
 	}
 }

@@ -20,7 +20,10 @@ type backupResult struct {
 }
 
 func newBackupResult(summary backup.Summary) backupResult {
-	return backupResult{RecordCount: summary.RecordCount, FileBytes: summary.FileBytes, Checksum: hex.EncodeToString(summary.Checksum[:])}
+	return backupResult{
+		RecordCount: summary.RecordCount, FileBytes: summary.FileBytes,
+		Checksum: hex.EncodeToString(summary.Checksum[:]),
+	}
 }
 
 type backupCommand struct {

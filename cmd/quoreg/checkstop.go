@@ -24,7 +24,8 @@ func (c *checkStopCommand) Run(ctx context.Context) error {
 	}
 	err = c.printResult(check, func(output io.Writer) {
 		for _, group := range check.Groups {
-			fmt.Fprintf(output, "Group %v would keep %d of its %d serving members.\n", group.Group, group.RemainingMemberCount, group.ServingMemberCount)
+			fmt.Fprintf(output, "Group %v would keep %d of its %d serving members.\n",
+				group.Group, group.RemainingMemberCount, group.ServingMemberCount)
 		}
 		if check.IsSafe {
 			fmt.Fprintln(output, "Every quorum stays available.")

@@ -24,7 +24,8 @@ func validateTimeout(timeout time.Duration) error {
 
 // dialCluster validates the flags, calls dial with a deadline, and adds the remedy to its error.
 func dialCluster[Client any](
-	ctx context.Context, flags clusterFlags, timeout time.Duration, dial func(context.Context, *tls.Config) (*Client, error),
+	ctx context.Context, flags clusterFlags, timeout time.Duration,
+	dial func(context.Context, *tls.Config) (*Client, error),
 ) (*Client, error) {
 	tlsConfig, err := flags.loadClientTLS()
 	if err = cmp.Or(validateTimeout(timeout), err); err != nil {
@@ -62,7 +63,8 @@ func (f clusterFlags) connectCoordinator(
 ) (*coordinator.Coordinator, error) {
 	dial := func(ctx context.Context, tlsConfig *tls.Config) (*coordinator.Coordinator, error) {
 		return coordinator.Connect(ctx, coordinator.Config{
-			Runtime: platform.System{}, Network: transport.Dialer{TLS: tlsConfig}, Seeds: f.Seeds, Timeout: timeout, Zone: zone,
+			Runtime: platform.System{}, Network: transport.Dialer{TLS: tlsConfig}, Seeds: f.Seeds, Timeout: timeout,
+			Zone: zone,
 		})
 	}
 	return dialCluster(ctx, f, timeout, dial)

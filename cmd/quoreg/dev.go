@@ -43,7 +43,8 @@ type devProcess struct {
 }
 
 func (c *devCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if maxGroupCount := maxLocalNodeCount / localcluster.NodesPerGroup; c.Groups != nil && (*c.Groups < 1 || *c.Groups > maxGroupCount) {
+	const maxGroupCount = maxLocalNodeCount / localcluster.NodesPerGroup
+	if c.Groups != nil && (*c.Groups < 1 || *c.Groups > maxGroupCount) {
 		return newUsageError("--groups=%d: expected 1 to %d", *c.Groups, maxGroupCount)
 	}
 	lock, err := lockDirectory(c.DataDir)
@@ -58,22 +59,26 @@ func (c *devCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer cluster.Close()
 	var processes []devProcess
 	for _, server := range slices.Concat(cluster.Nodes, cluster.Gateways) {
-		processes = append(processes, devProcess{server.Name, server.Address, server.HTTPAddress, server.PID(), server.LogPath})
+		processes = append(processes,
+			devProcess{server.Name, server.Address, server.HTTPAddress, server.PID(), server.LogPath})
 		go func() {
 			if _ = server.WaitForExit(); ctx.Err() == nil {
-				logger.Warn("process exited", "name", server.Name, "log", server.LogPath, "command", strings.Join(server.Arguments, " "))
+				logger.Warn("process exited", "name", server.Name, "log", server.LogPath,
+					"command", strings.Join(server.Arguments, " "))
 			}
 		}()
 	}
 	if err := c.printResult(map[string][]devProcess{"processes": processes}, func(output io.Writer) {
 		fmt.Fprintln(output, "NAME\tADDRESS\tHTTP\tPID\tLOG")
 		for _, row := range processes {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\n", row.Name, row.Address, row.HTTPAddress, row.PID, quoteIfNeeded(row.Log))
+			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\n",
+				row.Name, row.Address, row.HTTPAddress, row.PID, quoteIfNeeded(row.Log))
 		}
 	}); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "\nThe cluster is serving; Ctrl-C stops it. Try:\n  quoreg put --seeds %s driver/1 available\n  valkey-cli -u redis://%s GET driver/1\n",
+	fmt.Fprintf(os.Stderr, "\nThe cluster is serving; Ctrl-C stops it. Try:\n"+
+		"  quoreg put --seeds %s driver/1 available\n  valkey-cli -u redis://%s GET driver/1\n",
 		cluster.Nodes[0].Address, cluster.Gateways[0].Address)
 	<-ctx.Done()
 	return cluster.Terminate()
@@ -126,7 +131,8 @@ func (c *devCommand) resolveLayout(path string) (layout devLayout, isInitialized
 	}
 	layout = devLayout{*cmp.Or(c.Groups, &previous.GroupCount), cmp.Or(string(c.Listen), previous.FirstAddress)}
 	if isInitialized && layout != previous {
-		return layout, true, newUsageError("--data-dir=%q holds a cluster with --groups=%d --listen=%s; use those values or another directory",
+		return layout, true, newUsageError("--data-dir=%q holds a cluster with --groups=%d --listen=%s; "+
+			"use those values or another directory",
 			c.DataDir, previous.GroupCount, previous.FirstAddress)
 	}
 	return layout, isInitialized, nil

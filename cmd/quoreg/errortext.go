@@ -29,7 +29,8 @@ func formatError(err error) string {
 // explainParseError adds the remedy to an error of kong.
 func explainParseError(err error) error {
 	if message := negativeNumberPattern.FindString(err.Error()); message != "" {
-		return newUsageError("%s; precede an argument that begins with a hyphen by --, as in: quoreg put NAME -- -33.9", message)
+		return newUsageError("%s; precede an argument that begins with a hyphen by --, as in: quoreg put NAME -- -33.9",
+			message)
 	}
 	if parseError, ok := errors.AsType[*kong.ParseError](err); ok && parseError.Context != nil {
 		if command := parseError.Context.Selected(); command != nil {

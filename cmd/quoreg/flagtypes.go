@@ -93,7 +93,8 @@ func (t *timestamp) UnmarshalText(text []byte) error {
 	}
 	parsed, err := time.Parse(time.RFC3339, normalized)
 	if err != nil {
-		return fmt.Errorf("invalid time %q: expected RFC 3339, such as 2026-01-01T12:00:00.5Z, or Unix microseconds", text)
+		return fmt.Errorf("invalid time %q: expected RFC 3339, such as 2026-01-01T12:00:00.5Z, or Unix microseconds",
+			text)
 	}
 	*t = timestamp(parsed)
 	return nil

@@ -24,11 +24,13 @@ type groupAddCommand struct {
 }
 
 func (c *groupAddCommand) Run(ctx context.Context) error {
-	result, err := runMoves(c.moveFlags, func(client *admin.Client, options admin.MoveOptions) (admin.AddResult, error) {
-		return client.AddGroup(ctx, admin.AddOptions{
-			Addresses: c.Addresses, AllowColocation: c.AllowColocation, SkipRebalance: !c.Rebalance, MoveOptions: options,
+	result, err := runMoves(c.moveFlags,
+		func(client *admin.Client, options admin.MoveOptions) (admin.AddResult, error) {
+			return client.AddGroup(ctx, admin.AddOptions{
+				Addresses: c.Addresses, AllowColocation: c.AllowColocation, SkipRebalance: !c.Rebalance,
+				MoveOptions: options,
+			})
 		})
-	})
 	if err != nil {
 		return err
 	}
@@ -45,15 +47,18 @@ type groupRemoveCommand struct {
 }
 
 func (c *groupRemoveCommand) Run(ctx context.Context) error {
-	result, err := runMoves(c.moveFlags, func(client *admin.Client, options admin.MoveOptions) (admin.MoveResult, error) {
-		return client.RemoveGroup(ctx, c.Group, options)
-	})
+	result, err := runMoves(c.moveFlags,
+		func(client *admin.Client, options admin.MoveOptions) (admin.MoveResult, error) {
+			return client.RemoveGroup(ctx, c.Group, options)
+		})
 	if err != nil {
 		return err
 	}
 	return c.printResult(result, func(output io.Writer) {
-		if c.printMoveResult(output, result); !c.DryRun {
-			fmt.Fprintf(output, "Group %v is removed. Delete its nodes from every seed list, and then shut them down.\n", c.Group)
+		c.printMoveResult(output, result)
+		if !c.DryRun {
+			fmt.Fprintf(output,
+				"Group %v is removed. Delete its nodes from every seed list, and then shut them down.\n", c.Group)
 		}
 	})
 }
@@ -82,7 +87,8 @@ func (c *groupRecoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(result, func(output io.Writer) {
-		if printMembers(output, result.GroupMembers); result.IsForced {
+		printMembers(output, result.GroupMembers)
+		if result.IsForced {
 			fmt.Fprintf(output, "Group %v serves the records that its disks held.\n", c.Group)
 		} else {
 			fmt.Fprintf(output, "Group %v has a quorum, so no recovery was forced.\n", c.Group)

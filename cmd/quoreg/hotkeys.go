@@ -25,7 +25,9 @@ func (c *hotkeysCommand) Run(ctx context.Context) error {
 	if c.Limit < 1 {
 		return newUsageError("--limit is %d, expected at least 1", c.Limit)
 	}
-	names, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) ([]admin.HotName, error) { return client.GetHotNames(ctx) })
+	names, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) ([]admin.HotName, error) {
+		return client.GetHotNames(ctx)
+	})
 	if err != nil {
 		return err
 	}
@@ -37,7 +39,8 @@ func (c *hotkeysCommand) Run(ctx context.Context) error {
 	return c.printResult(map[string][]hotkeysEntry{"names": entries}, func(output io.Writer) {
 		fmt.Fprintln(output, "OPERATIONS/S\tSHARD\tGROUP\tNAME")
 		for _, name := range names {
-			fmt.Fprintf(output, "%.0f\t%d\t%v\t%s\n", name.RatePerSecond, name.Shard, name.Group, quoteIfNeeded(name.Name))
+			fmt.Fprintf(output, "%.0f\t%d\t%v\t%s\n",
+				name.RatePerSecond, name.Shard, name.Group, quoteIfNeeded(name.Name))
 		}
 	})
 }

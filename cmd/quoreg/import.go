@@ -23,8 +23,8 @@ type importCommand struct {
 
 func (*importCommand) Help() string {
 	return "A name that the cluster has already written or deleted is left alone, so an import can run beside live " +
-		"writers and can be repeated. A URL has the form redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE], and may name " +
-		"any node of a Redis cluster."
+		"writers and can be repeated. A URL has the form redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE], " +
+		"and may name any node of a Redis cluster."
 }
 
 type importResult struct {
@@ -100,7 +100,8 @@ func (c *importCommand) printSummary(output io.Writer, result importResult) {
 		fmt.Fprintf(output, "Imported %d of %s.\n", result.ImportedCount, formatCount(result.RecordCount, "record"))
 	}
 	if result.ConflictCount > 0 {
-		fmt.Fprintf(output, "Kept the cluster's own value or deletion for %s.\n", formatCount(result.ConflictCount, "name"))
+		fmt.Fprintf(output, "Kept the cluster's own value or deletion for %s.\n",
+			formatCount(result.ConflictCount, "name"))
 	}
 	for _, kind := range redissource.Kinds {
 		if count := result.ConvertedCounts[kind]; count > 0 {

@@ -22,13 +22,15 @@ type initCommand struct {
 func (c *initCommand) Run(ctx context.Context) error {
 	options := admin.InitOptions{Addresses: c.Addresses, AllowColocation: c.AllowColocation, DryRun: c.DryRun}
 	if c.ShardCount != nil {
-		if options.ShardCount = *c.ShardCount; options.ShardCount < 1 || options.ShardCount > directory.MaxShardCount {
+		options.ShardCount = *c.ShardCount
+		if options.ShardCount < 1 || options.ShardCount > directory.MaxShardCount {
 			return newUsageError("--shard-count is %d, expected 1 to %d", options.ShardCount, directory.MaxShardCount)
 		}
 	}
-	result, err := runAdmin(clusterFlags{tlsFlags: c.tlsFlags}, c.Timeout, func(client *admin.Client) (admin.InitResult, error) {
-		return client.Init(ctx, options)
-	})
+	result, err := runAdmin(clusterFlags{tlsFlags: c.tlsFlags}, c.Timeout,
+		func(client *admin.Client) (admin.InitResult, error) {
+			return client.Init(ctx, options)
+		})
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,8 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	return c.printResult(inspection, func(output io.Writer) {
 		fmt.Fprintln(output, "SHARD\tGROUP\tADDRESS\tTAG\tVALUE")
 		for _, replica := range inspection.Replicas {
-			fmt.Fprintf(output, "%d\t%v\t%s\t%s\n", inspection.Shard, replica.Group, formatCell(replica.Address), formatTagAndValue(replica))
+			fmt.Fprintf(output, "%d\t%v\t%s\t%s\n",
+				inspection.Shard, replica.Group, formatCell(replica.Address), formatTagAndValue(replica))
 		}
 	})
 }
@@ -48,9 +49,10 @@ func formatTagAndValue(replica admin.NameReplica) string {
 }
 
 func (c *inspectCommand) inspectDirectory(ctx context.Context) error {
-	registers, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) ([]admin.RegisterInspection, error) {
-		return client.InspectDirectory(ctx)
-	})
+	registers, err := runAdmin(c.clusterFlags, c.Timeout,
+		func(client *admin.Client) ([]admin.RegisterInspection, error) {
+			return client.InspectDirectory(ctx)
+		})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,9 @@ import (
 )
 
 // runWithProgressBar runs task, and shows the fraction that it reports on stderr if that is a terminal.
-func runWithProgressBar[Result any](label string, task func(onProgress func(fraction float64)) (Result, error)) (Result, error) {
+func runWithProgressBar[Result any](
+	label string, task func(onProgress func(fraction float64)) (Result, error),
+) (Result, error) {
 	const total = 10_000
 	container := mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(40))
 	bar := container.AddBar(total, mpb.PrependDecorators(decor.Name(label)),

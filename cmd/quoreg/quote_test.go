@@ -9,7 +9,8 @@ import (
 
 func TestAppendQuotedEqualsStrconv(t *testing.T) {
 	checkText := func(text string) {
-		if actual, expected := string(appendQuoted([]byte("prefix"), text)), "prefix"+strconv.Quote(text); actual != expected {
+		if actual, expected := string(appendQuoted([]byte("prefix"), text)),
+			"prefix"+strconv.Quote(text); actual != expected {
 			t.Fatalf("appendQuoted(%x) = %s, expected %s", text, actual, expected)
 		}
 	}

@@ -16,12 +16,16 @@ type moveFlags struct {
 }
 
 // runMoves is runAdmin with a progress bar.
-func runMoves[Result any](flags moveFlags, procedure func(*admin.Client, admin.MoveOptions) (Result, error)) (Result, error) {
+func runMoves[Result any](
+	flags moveFlags, procedure func(*admin.Client, admin.MoveOptions) (Result, error),
+) (Result, error) {
 	return runAdmin(flags.clusterFlags, flags.Timeout, func(client *admin.Client) (Result, error) {
 		return runWithProgressBar("Moving shards", func(onProgress func(float64)) (Result, error) {
 			return procedure(client, admin.MoveOptions{
 				BytesPerSecond: int64(flags.RateLimit), DryRun: flags.DryRun,
-				OnProgress: func(movedCount, totalCount int) { onProgress(float64(movedCount) / float64(max(totalCount, 1))) },
+				OnProgress: func(movedCount, totalCount int) {
+					onProgress(float64(movedCount) / float64(max(totalCount, 1)))
+				},
 			})
 		})
 	})
@@ -30,7 +34,8 @@ func runMoves[Result any](flags moveFlags, procedure func(*admin.Client, admin.M
 func (f moveFlags) printMoveResult(output io.Writer, result admin.MoveResult) {
 	shards := formatCount(result.ShardCount, "shard")
 	if !f.DryRun {
-		fmt.Fprintf(output, "Moved %s with %s (%s).\n", shards, formatCount(result.RecordCount, "record"), formatByteCount(result.ByteCount))
+		fmt.Fprintf(output, "Moved %s with %s (%s).\n",
+			shards, formatCount(result.RecordCount, "record"), formatByteCount(result.ByteCount))
 		return
 	}
 	if len(result.Moves) > 0 {
@@ -42,9 +47,10 @@ func (f moveFlags) printMoveResult(output io.Writer, result admin.MoveResult) {
 type rebalanceCommand struct{ moveFlags }
 
 func (c *rebalanceCommand) Run(ctx context.Context) error {
-	result, err := runMoves(c.moveFlags, func(client *admin.Client, options admin.MoveOptions) (admin.MoveResult, error) {
-		return client.Rebalance(ctx, options)
-	})
+	result, err := runMoves(c.moveFlags,
+		func(client *admin.Client, options admin.MoveOptions) (admin.MoveResult, error) {
+			return client.Rebalance(ctx, options)
+		})
 	if err != nil {
 		return err
 	}

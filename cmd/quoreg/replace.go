@@ -17,7 +17,9 @@ type replaceCommand struct {
 
 func (c *replaceCommand) Run(ctx context.Context) error {
 	result, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.GroupMembers, error) {
-		return client.Replace(ctx, admin.ReplaceOptions{OldAddress: string(c.Old), NewAddress: string(c.New), AllowColocation: c.AllowColocation})
+		return client.Replace(ctx, admin.ReplaceOptions{
+			OldAddress: string(c.Old), NewAddress: string(c.New), AllowColocation: c.AllowColocation,
+		})
 	})
 	if err != nil {
 		return err

@@ -61,7 +61,9 @@ func (c *restoreCommand) describeBackup(ctx context.Context, source bulk.Source,
 
 func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source, result restoreResult) error {
 	var skippedNames []string
-	loaded, err := c.loadRecords(ctx, "Restoring", source, func(name string) { skippedNames = append(skippedNames, name) })
+	loaded, err := c.loadRecords(ctx, "Restoring", source, func(name string) {
+		skippedNames = append(skippedNames, name)
+	})
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,8 @@ func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source,
 		fmt.Fprintf(output, "Restored %d of %s.\n", result.RestoredCount, formatCount(result.SelectedCount, "record"))
 	})
 	if err == nil && len(skippedNames) > 0 {
-		err = fmt.Errorf("skipped %s for which the cluster holds another value or a deletion; --overwrite replaces those",
+		err = fmt.Errorf("skipped %s for which the cluster holds another value or a deletion; "+
+			"--overwrite replaces those",
 			formatCount(len(skippedNames), "record"))
 	}
 	return err

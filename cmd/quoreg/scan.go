@@ -20,8 +20,8 @@ type scanCommand struct {
 }
 
 func (*scanCommand) Help() string {
-	return "Prints one line per name, in no particular order: the name, a tab and the value, each quoted unless it is " +
-		"printable. With --json, each line is an object. The result is not a snapshot."
+	return "Prints one line per name, in no particular order: the name, a tab and the value, each quoted " +
+		"unless it is printable. With --json, each line is an object. The result is not a snapshot."
 }
 
 func (c *scanCommand) Run(ctx context.Context) error {

@@ -15,7 +15,9 @@ import (
 type statusCommand struct{ diagnosisFlags }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	status, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.Status, error) { return client.GetStatus(ctx) })
+	status, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.Status, error) {
+		return client.GetStatus(ctx)
+	})
 	if err != nil {
 		return err
 	}
@@ -33,14 +35,16 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 func printNodeReports(output io.Writer, nodes []admin.NodeReport) {
-	fmt.Fprintln(output, "ADDRESS\tGROUP\tSTATE\tZONE\tVERSION\tRECORDS\tSYNC P99\tFREE MEMORY\tFREE DISK\tROUND TRIP\tPROBLEM")
+	fmt.Fprintln(output,
+		"ADDRESS\tGROUP\tSTATE\tZONE\tVERSION\tRECORDS\tSYNC P99\tFREE MEMORY\tFREE DISK\tROUND TRIP\tPROBLEM")
 	for _, node := range nodes {
 		usage := "-\t-\t-\t-\t-"
 		if node.State != wire.StateUnreachable {
 			usage = fmt.Sprintf("%d\t%.1f ms\t%s\t%s\t%.1f ms", node.RecordCount, node.SyncP99Milliseconds,
 				formatByteCount(node.FreeMemoryBytes), formatByteCount(node.FreeDiskBytes), node.RoundTripMilliseconds)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", formatCell(node.Address), formatCell(node.Group), node.State,
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			formatCell(node.Address), formatCell(node.Group), node.State,
 			formatCell(node.Zone), formatCell(node.Version), usage, formatCell(describeNodeProblem(node)))
 	}
 }

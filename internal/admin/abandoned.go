@@ -25,7 +25,9 @@ const (
 //
 // Neither action can lose data. A move stores its target at a quorum of the shard's placement before it copies a
 // record, so a group that no placement names after a sync with those quorums has never held a record that is needed.
-func (c *Client) repairAbandonedGroups(ctx context.Context, s *survey, nodes []wire.NodeStatus, isDryRun bool) error {
+func (c *Client) repairAbandonedGroups(
+	ctx context.Context, s *probeRound, nodes []wire.NodeStatus, isDryRun bool,
+) error {
 	syncPlacements := func() error {
 		if isDryRun {
 			return nil
@@ -60,7 +62,8 @@ func (c *Client) repairAbandonedGroups(ctx context.Context, s *survey, nodes []w
 	return nil
 }
 
-// chooseRepair returns the action for the group with id. For repairByRestart, it also returns its nodes by member index.
+// chooseRepair returns the action for the group with id. For repairByRestart, it also returns its nodes by member
+// index.
 func chooseRepair(
 	current *directory.Directory, id directory.GroupID, nodes []wire.NodeStatus,
 ) (groupRepair, []wire.NodeStatus) {

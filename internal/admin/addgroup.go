@@ -31,8 +31,8 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if err != nil {
 		return result, err
 	}
-	// A survey needs no quorum. Another interrupted addition may have left a group that has none yet.
-	s, err := c.surveyCluster(ctx, c.getCallTimeout())
+	// Probing needs no quorum. Another interrupted addition may have left a group that has none yet.
+	s, err := c.probeCluster(ctx, c.getCallTimeout())
 	if err != nil {
 		return result, err
 	}
@@ -54,7 +54,8 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if options.SkipRebalance {
 		plan = func(*directory.Directory) ([]directory.Move, error) { return nil, nil }
 	}
-	if result.Groups = listFounders(groups); options.DryRun {
+	result.Groups = listFounders(groups)
+	if options.DryRun {
 		result.MoveResult, err = previewPlan(extended, plan)
 		return result, err
 	}
@@ -73,43 +74,49 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	return AddResult{Groups: result.Groups, MoveResult: m.result}, err
 }
 
-// chooseGroups returns groups whose founders have exactly the addresses of nodes. It adopts each group that one of
+// chooseGroups returns groups whose founders have exactly the addresses of nodes. It keeps each group that one of
 // nodes has joined.
-func chooseGroups(current *directory.Directory, nodes []wire.NodeStatus, allowColocation bool) ([]directory.GroupManifest, error) {
+func chooseGroups(
+	current *directory.Directory, nodes []wire.NodeStatus, allowColocation bool,
+) ([]directory.GroupManifest, error) {
 	for _, node := range nodes {
 		if node.Cluster == current.Manifest.ClusterID && current.GetGroupState(node.Group) == directory.GroupRemoved {
-			return nil, fmt.Errorf(
-				"group %v is removed and cannot become active again; delete the data directory of %s to reuse that node",
+			return nil, fmt.Errorf("group %v is removed and cannot become active again; "+
+				"delete the data directory of %s to reuse that node",
 				node.Group, node.Address)
 		}
 	}
-	var adopted []directory.GroupManifest
+	var existing []directory.GroupManifest
 	remaining := slices.Clone(nodes)
 	for _, node := range nodes {
 		if !isInitialized(node) {
 			continue
 		}
-		if node.Cluster != current.Manifest.ClusterID || node.GroupManifest.Founders[node.MemberIndex].Address != node.Address {
+		if node.Cluster != current.Manifest.ClusterID ||
+			node.GroupManifest.Founders[node.MemberIndex].Address != node.Address {
 			return nil, newNotEmptyError(node)
 		}
-		if slices.ContainsFunc(adopted, func(group directory.GroupManifest) bool { return group.ID() == node.Group }) {
+		if slices.ContainsFunc(existing, func(group directory.GroupManifest) bool { return group.ID() == node.Group }) {
 			continue
 		}
-		adopted = append(adopted, node.GroupManifest)
+		existing = append(existing, node.GroupManifest)
 		remaining = slices.DeleteFunc(remaining, func(other wire.NodeStatus) bool {
-			return slices.ContainsFunc(node.GroupManifest.Founders[:], func(founder directory.Founder) bool { return founder.Address == other.Address })
+			return slices.ContainsFunc(node.GroupManifest.Founders[:], func(founder directory.Founder) bool {
+				return founder.Address == other.Address
+			})
 		})
-		if len(nodes)-len(remaining) != len(adopted)*quorum.MemberCount {
+		if len(nodes)-len(remaining) != len(existing)*quorum.MemberCount {
 			return nil, fmt.Errorf("%w, which was formed from other addresses", newNotEmptyError(node))
 		}
 	}
 	// A concurrent run with the same nodes may be joining them to the groups that it derived from all of them.
 	derived, err := formGroups(nodes, allowColocation)
-	if !slices.ContainsFunc(adopted, func(group directory.GroupManifest) bool { return !slices.Contains(derived, group) }) {
+	isNotDerived := func(group directory.GroupManifest) bool { return !slices.Contains(derived, group) }
+	if !slices.ContainsFunc(existing, isNotDerived) {
 		return derived, err
 	}
 	derived, err = formGroups(remaining, allowColocation)
-	return append(adopted, derived...), err
+	return append(existing, derived...), err
 }
 
 // checkExtension validates the directory that results from adding groups.
@@ -117,7 +124,8 @@ func checkExtension(extended *directory.Directory, groups []directory.GroupManif
 	addedByAddress := make(map[string]directory.GroupID)
 	for _, group := range listFounders(groups) {
 		if state := extended.GetGroupState(group.Group); state != directory.GroupActive {
-			return fmt.Errorf("group %v is %v and cannot become active again; after group remove, delete the data directories of its nodes to reuse them",
+			return fmt.Errorf("group %v is %v and cannot become active again; "+
+				"after group remove, delete the data directories of its nodes to reuse them",
 				group.Group, state)
 		}
 		for _, member := range group.Members {
@@ -132,7 +140,8 @@ func checkExtension(extended *directory.Directory, groups []directory.GroupManif
 		}
 	}
 	if groupCount := len(extended.ListGroups(directory.GroupActive)); groupCount > extended.Manifest.ShardCount {
-		return fmt.Errorf("the cluster would have %d groups, and the limit is its shard count, %d", groupCount, extended.Manifest.ShardCount)
+		return fmt.Errorf("the cluster would have %d groups, and the limit is its shard count, %d",
+			groupCount, extended.Manifest.ShardCount)
 	}
 	return nil
 }

@@ -78,7 +78,8 @@ func (c *Client) runConcurrently(count int, task func(index int) error) error {
 	var failures []error
 	for workerCount > 0 {
 		for _, err := range results.Take(platform.NoTimeout) {
-			if workerCount--; err != nil {
+			workerCount--
+			if err != nil {
 				failures = append(failures, err)
 			}
 		}
@@ -115,5 +116,6 @@ func (c *Client) retryCall(ctx context.Context, call func() error) error {
 // sleepBeforeRetry implements exponential backoff for attempts that began at startedAt.
 func (c *Client) sleepBeforeRetry(startedAt time.Duration) {
 	runtime := c.config.Runtime
-	platform.Sleep(runtime, platform.AddJitter(runtime, min(max((runtime.Now()-startedAt)/2, minRetryDelay), maxRetryDelay)))
+	platform.Sleep(runtime,
+		platform.AddJitter(runtime, min(max((runtime.Now()-startedAt)/2, minRetryDelay), maxRetryDelay)))
 }

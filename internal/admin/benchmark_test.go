@@ -34,7 +34,9 @@ func BenchmarkLargeCluster(b *testing.B) {
 				b.Fatalf("states = %v, expected %d serving nodes", states, expected)
 			}
 		}
-		measure("init-s", func() { c.requireSuccess(getError(c.newClient().Init(b.Context(), InitOptions{Addresses: addresses}))) })
+		measure("init-s", func() {
+			c.requireSuccess(getError(c.newClient().Init(b.Context(), InitOptions{Addresses: addresses})))
+		})
 		measure("status-s", func() { checkServingCount(nodeCount) })
 		silent, err := net.Listen("tcp", "127.0.0.1:0") // Like a paused node, it never accepts its connections.
 		c.requireSuccess(err)

@@ -28,7 +28,7 @@ type StopEffect struct {
 
 // CheckStop reports whether every group would have a quorum of serving members without the nodes at addresses.
 func (c *Client) CheckStop(ctx context.Context, addresses []string) (StopCheck, error) {
-	s, err := c.surveyCluster(ctx, c.config.Timeout)
+	s, err := c.probeCluster(ctx, c.config.Timeout)
 	if err != nil {
 		return StopCheck{}, err
 	}
@@ -38,7 +38,8 @@ func (c *Client) CheckStop(ctx context.Context, addresses []string) (StopCheck, 
 		answer := s.byAddress[addresses[index]]
 		if answer == nil {
 			if answer = runProbe(addresses[index], c.getEndpoint(addresses[index])); answer.err != nil {
-				return fmt.Errorf("%w: %s is neither a member nor a seed, and does not answer", register.ErrInvalidArgument, addresses[index])
+				return fmt.Errorf("%w: %s is neither a member nor a seed, and does not answer",
+					register.ErrInvalidArgument, addresses[index])
 			}
 		}
 		stoppedIDs[index] = answer.node.NodeID

@@ -46,7 +46,9 @@ func (c *Client) syncGroups(
 ) error {
 	for {
 		groups := listGroups(connection.Directory())
-		err := c.runConcurrently(len(groups), func(index int) error { return c.syncGroup(ctx, connection, groups[index]) })
+		err := c.runConcurrently(len(groups), func(index int) error {
+			return c.syncGroup(ctx, connection, groups[index])
+		})
 		if err != nil || slices.Equal(groups, listGroups(connection.Directory())) {
 			return err
 		}
@@ -56,7 +58,9 @@ func (c *Client) syncGroups(
 // announceMembers sends the member registers of group to the other groups, through which a coordinator finds a group
 // whose addresses have all changed. A group without a quorum must not fail the repair of another one, and learns the
 // registers in the background.
-func (c *Client) announceMembers(ctx context.Context, connection *cluster.Client, group directory.GroupID) (GroupMembers, error) {
+func (c *Client) announceMembers(
+	ctx context.Context, connection *cluster.Client, group directory.GroupID,
+) (GroupMembers, error) {
 	if err := c.syncGroup(ctx, connection, group); err != nil {
 		return GroupMembers{}, err
 	}
@@ -69,10 +73,14 @@ func (c *Client) announceMembers(ctx context.Context, connection *cluster.Client
 }
 
 // fetchQuorumStatus returns the status of a quorum of serving members of group.
-func (c *Client) fetchQuorumStatus(ctx context.Context, connection *cluster.Client, group directory.GroupID) ([]wire.NodeStatus, error) {
+func (c *Client) fetchQuorumStatus(
+	ctx context.Context, connection *cluster.Client, group directory.GroupID,
+) ([]wire.NodeStatus, error) {
 	nodes, err := cluster.Gather(ctx, connection, cluster.Request[wire.NodeStatus]{
 		Group: group, Timeout: c.config.Timeout,
-		IsObsolete: func(current *directory.Directory) bool { return current.GetGroupState(group) == directory.GroupRemoved },
+		IsObsolete: func(current *directory.Directory) bool {
+			return current.GetGroupState(group) == directory.GroupRemoved
+		},
 		Ask: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
 			reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
 			if node := reply.Message; err == nil && node.State != wire.StateServing {

@@ -33,7 +33,8 @@ func listFounders(groups []directory.GroupManifest) []GroupMembers {
 // fetchFounders returns the status of the nodes that are to form groups, in ascending order of node ID.
 func (c *Client) fetchFounders(ctx context.Context, addresses []string) ([]wire.NodeStatus, error) {
 	if len(addresses) == 0 || len(addresses)%quorum.MemberCount != 0 {
-		return nil, fmt.Errorf("%w: address count is %d, expected a multiple of %d", register.ErrInvalidArgument, len(addresses), quorum.MemberCount)
+		return nil, fmt.Errorf("%w: address count is %d, expected a multiple of %d",
+			register.ErrInvalidArgument, len(addresses), quorum.MemberCount)
 	}
 	nodes, err := c.fetchCandidates(ctx, addresses)
 	slices.SortFunc(nodes, func(a, b wire.NodeStatus) int { return cmp.Compare(a.NodeID, b.NodeID) })
@@ -72,10 +73,12 @@ func prepareJoins(nodes []wire.NodeStatus, groups []directory.GroupManifest, sec
 	requests := make([]wire.JoinRequest, len(nodes))
 	for index, node := range nodes {
 		var isFounder bool
-		if requests[index], isFounder = byAddress[node.Address]; !isFounder {
+		requests[index], isFounder = byAddress[node.Address]
+		if !isFounder {
 			return nil, false
 		}
-		requests[index].StartID = node.StartID // A node that has restarted may have lost the manifest of another command.
+		// A node that has restarted may have lost the manifest of another command.
+		requests[index].StartID = node.StartID
 	}
 	return requests, len(nodes) == len(groups)*quorum.MemberCount
 }
@@ -85,7 +88,9 @@ func prepareJoins(nodes []wire.NodeStatus, groups []directory.GroupManifest, sec
 //
 // The first node joins alone. Of two commands that derived different manifests from the same nodes, it refuses one
 // before that has changed anything.
-func (c *Client) joinFounders(ctx context.Context, nodes []wire.NodeStatus, requests []wire.JoinRequest, current *directory.Directory) error {
+func (c *Client) joinFounders(
+	ctx context.Context, nodes []wire.NodeStatus, requests []wire.JoinRequest, current *directory.Directory,
+) error {
 	encoded := wire.EncodeDirectory(current)
 	join := func(index int) error { return c.sendJoin(ctx, nodes[index].Address, requests[index], encoded) }
 	if err := join(0); err != nil {

@@ -48,20 +48,23 @@ func newTestCluster(t *testing.T) *testCluster {
 // startTestCluster returns an initialized cluster that holds some records.
 func startTestCluster(t *testing.T, groupCount int) (*testCluster, []GroupMembers) {
 	c := newTestCluster(t)
-	result, err := c.newClient().Init(t.Context(), InitOptions{Addresses: c.addNodes(groupCount * quorum.MemberCount), ShardCount: testShardCount})
+	result, err := c.newClient().Init(t.Context(),
+		InitOptions{Addresses: c.addNodes(groupCount * quorum.MemberCount), ShardCount: testShardCount})
 	c.requireSuccess(err)
 	c.writeRecords(200, 10)
 	return c, result.Groups
 }
 
 func (c *testCluster) requireSuccess(err error) {
-	if c.t.Helper(); err != nil {
+	c.t.Helper()
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }
 
 func (c *testCluster) requireError(err error, expectedText string) {
-	if c.t.Helper(); err == nil || !strings.Contains(err.Error(), expectedText) {
+	c.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
 		c.t.Fatalf("error = %v, expected one that contains %q", err, expectedText)
 	}
 }
@@ -128,14 +131,16 @@ func (c *testCluster) formatValue(name string) string {
 
 func (c *testCluster) runOperations(kind coordinator.Kind) []coordinator.Operation {
 	c.t.Helper()
-	client, err := coordinator.Connect(c.t.Context(), coordinator.Config{Runtime: platform.System{}, Network: c.network, Seeds: c.seeds, Timeout: testTimeout})
+	client, err := coordinator.Connect(c.t.Context(),
+		coordinator.Config{Runtime: platform.System{}, Network: c.network, Seeds: c.seeds, Timeout: testTimeout})
 	c.requireSuccess(err)
 	defer client.Close()
 	done := make(chan struct{})
 	call := coordinator.Call{Done: func() { close(done) }}
 	for index := range c.recordCount {
 		name := fmt.Sprint("driver/", index)
-		call.Operations = append(call.Operations, coordinator.Operation{Kind: kind, Name: name, Value: []byte(c.formatValue(name))})
+		call.Operations = append(call.Operations,
+			coordinator.Operation{Kind: kind, Name: name, Value: []byte(c.formatValue(name))})
 	}
 	client.Submit(&call)
 	<-done
@@ -166,10 +171,12 @@ func (c *testCluster) checkBalanced(groupCount int) {
 	c.t.Helper()
 	status := c.getStatus()
 	if len(status.Groups) != groupCount || len(status.UnfinishedMoves) > 0 {
-		c.t.Fatalf("groups = %+v and unfinished moves = %+v, expected %d groups and no move", status.Groups, status.UnfinishedMoves, groupCount)
+		c.t.Fatalf("groups = %+v and unfinished moves = %+v, expected %d groups and no move",
+			status.Groups, status.UnfinishedMoves, groupCount)
 	}
 	for _, group := range status.Groups {
-		if expected := testShardCount / groupCount; group.ShardCount != expected || group.State != directory.GroupActive.String() {
+		if expected := testShardCount / groupCount; group.ShardCount != expected ||
+			group.State != directory.GroupActive.String() {
 			c.t.Fatalf("groups = %+v, expected active ones with %d shards each", status.Groups, expected)
 		}
 	}
@@ -210,7 +217,9 @@ func (c *filteredConn) HandleClose(_ platform.Conn, cause error) { c.handler.Han
 
 // runUntilKilled runs procedure as if its process were killed before the first frame for which isKilled returns true.
 // It reports whether the procedure finished.
-func (c *testCluster) runUntilKilled(isKilled func(frameIndex int, header []byte) bool, procedure func(context.Context, *Client) error) bool {
+func (c *testCluster) runUntilKilled(
+	isKilled func(frameIndex int, header []byte) bool, procedure func(context.Context, *Client) error,
+) bool {
 	c.t.Helper()
 	ctx, cancel := context.WithCancel(c.t.Context())
 	defer cancel()

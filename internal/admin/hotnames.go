@@ -23,14 +23,15 @@ type HotName struct {
 
 // GetHotNames merges the samples of the serving nodes, in descending order of rate.
 func (c *Client) GetHotNames(ctx context.Context) ([]HotName, error) {
-	s, err := c.surveyCluster(ctx, c.config.Timeout)
+	s, err := c.probeCluster(ctx, c.config.Timeout)
 	if err != nil {
 		return nil, err
 	}
 	current, samples := s.connection.Directory(), make([][]wire.HotName, len(s.probes))
 	err = c.runConcurrently(len(s.probes), func(index int) error {
 		answer := s.probes[index]
-		if node := answer.node; node.State != wire.StateServing || node.Cluster != current.Manifest.ClusterID || node.Address != answer.address {
+		if node := answer.node; node.State != wire.StateServing || node.Cluster != current.Manifest.ClusterID ||
+			node.Address != answer.address {
 			return nil
 		}
 		reply, err := rpc.Call(c.getEndpoint(answer.address), wire.GetHotNames, wire.Empty{}, nil)
@@ -47,7 +48,8 @@ func (c *Client) GetHotNames(ctx context.Context) ([]HotName, error) {
 	names := make([]HotName, 0, len(rates))
 	for name, rate := range rates {
 		shard := current.GetShard(register.HashNameString(name))
-		names = append(names, HotName{Name: name, RatePerSecond: rate, Shard: shard, Group: current.GetPlacement(shard).Owner.Group})
+		names = append(names,
+			HotName{Name: name, RatePerSecond: rate, Shard: shard, Group: current.GetPlacement(shard).Owner.Group})
 	}
 	slices.SortFunc(names, func(a, b HotName) int {
 		return cmp.Or(cmp.Compare(b.RatePerSecond, a.RatePerSecond), cmp.Compare(a.Name, b.Name))

@@ -37,7 +37,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (InitResult, err
 	source := nodes[max(slices.IndexFunc(nodes, isInitialized), 0)]
 	var initial *directory.Directory
 	if isInitialized(source) {
-		initial, err = c.adoptDirectory(ctx, source, nodes)
+		initial, err = c.fetchExistingDirectory(ctx, source, nodes)
 	} else {
 		initial, err = deriveDirectory(nodes, options)
 	}
@@ -47,7 +47,8 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (InitResult, err
 	manifest, groups := initial.Manifest, initial.Manifest.Groups()
 	requests, isSameNodes := prepareJoins(nodes, groups, source.Secret)
 	if !isSameNodes {
-		return InitResult{}, fmt.Errorf("%w, which was formed from other addresses; group add extends a cluster", newNotEmptyError(source))
+		return InitResult{}, fmt.Errorf("%w, which was formed from other addresses; group add extends a cluster",
+			newNotEmptyError(source))
 	}
 	if options.ShardCount != 0 && options.ShardCount != manifest.ShardCount {
 		return InitResult{}, fmt.Errorf("cluster %v already has the shard count %d, which cannot change to %d",
@@ -71,11 +72,14 @@ func deriveDirectory(nodes []wire.NodeStatus, options InitOptions) (*directory.D
 	return directory.New(manifest), nil
 }
 
-// adoptDirectory returns the directory of source, unless one of nodes belongs to another cluster.
-func (c *Client) adoptDirectory(ctx context.Context, source wire.NodeStatus, nodes []wire.NodeStatus) (*directory.Directory, error) {
+// fetchExistingDirectory returns the directory of source, unless one of nodes belongs to another cluster.
+func (c *Client) fetchExistingDirectory(
+	ctx context.Context, source wire.NodeStatus, nodes []wire.NodeStatus,
+) (*directory.Directory, error) {
 	for _, node := range nodes {
 		if isInitialized(node) && node.Cluster != source.Cluster {
-			return nil, fmt.Errorf("%w, but %s is in cluster %v", newNotEmptyError(node), source.Address, source.Cluster)
+			return nil,
+				fmt.Errorf("%w, but %s is in cluster %v", newNotEmptyError(node), source.Address, source.Cluster)
 		}
 	}
 	var connection *cluster.Client

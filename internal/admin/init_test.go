@@ -20,7 +20,8 @@ func TestRepeatedInitAdoptsTheCluster(t *testing.T) {
 	slices.Reverse(addresses)
 	c.wipeNodes(addresses[0])
 	result, err := c.newClient().Init(t.Context(), InitOptions{Addresses: addresses})
-	if c.requireSuccess(err); !reflect.DeepEqual(result.Groups, expected) {
+	c.requireSuccess(err)
+	if !reflect.DeepEqual(result.Groups, expected) {
 		t.Fatalf("groups = %v, expected %v", result.Groups, expected)
 	}
 	c.checkBalanced(2)
@@ -56,12 +57,15 @@ func TestInitChangesNothingWhenItRefuses(t *testing.T) {
 		_, err := c.newClient().Init(t.Context(), options)
 		c.requireError(err, expectedText)
 	}
-	planned, err := c.newClient().Init(t.Context(), InitOptions{Addresses: addresses, AllowColocation: true, DryRun: true})
-	if c.requireSuccess(err); c.getStatus().Cluster != 0 {
+	planned, err := c.newClient().Init(t.Context(),
+		InitOptions{Addresses: addresses, AllowColocation: true, DryRun: true})
+	c.requireSuccess(err)
+	if c.getStatus().Cluster != 0 {
 		t.Fatalf("status = %+v, expected no cluster", c.getStatus())
 	}
 	actual, err := c.newClient().Init(t.Context(), InitOptions{Addresses: addresses, AllowColocation: true})
-	if c.requireSuccess(err); !reflect.DeepEqual(actual, planned) {
+	c.requireSuccess(err)
+	if !reflect.DeepEqual(actual, planned) {
 		t.Fatalf("Init = %v, expected the result of the dry run, %v", actual, planned)
 	}
 }

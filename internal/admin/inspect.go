@@ -48,7 +48,7 @@ func (c *Client) InspectName(ctx context.Context, name string) (inspection NameI
 	if err := register.ValidateNameLength(len(name)); err != nil {
 		return inspection, err
 	}
-	s, err := c.surveyCluster(ctx, c.config.Timeout)
+	s, err := c.probeCluster(ctx, c.config.Timeout)
 	if err != nil {
 		return inspection, err
 	}
@@ -57,15 +57,20 @@ func (c *Client) InspectName(ctx context.Context, name string) (inspection NameI
 	placement := current.GetPlacement(inspection.Shard)
 	inspection.Replicas = make([]NameReplica, len(placement.Groups)*quorum.MemberCount)
 	err = c.runConcurrently(len(inspection.Replicas), func(index int) error {
-		replica, endpoint := c.locateReplica(current, placement.Groups[index/quorum.MemberCount], index%quorum.MemberCount)
-		request := wire.TransferRequest{Hashes: register.HashRange{First: hash, Last: hash}, Fingerprint: placement.Fingerprint}
+		replica, endpoint := c.locateReplica(current, placement.Groups[index/quorum.MemberCount],
+			index%quorum.MemberCount)
+		request := wire.TransferRequest{
+			Hashes: register.HashRange{First: hash, Last: hash}, Fingerprint: placement.Fingerprint,
+		}
 		inspection.Replicas[index] = fetchNameReplica(replica, endpoint, request, name)
 		return ctx.Err()
 	})
 	return inspection, err
 }
 
-func (c *Client) locateReplica(current *directory.Directory, group directory.GroupID, memberIndex int) (Replica, rpc.Endpoint) {
+func (c *Client) locateReplica(
+	current *directory.Directory, group directory.GroupID, memberIndex int,
+) (Replica, rpc.Endpoint) {
 	replica := Replica{Address: current.GetGroup(group).Members[memberIndex].Address, Group: group}
 	endpoint := c.getEndpoint(replica.Address)
 	endpoint.Target = getMemberTarget(current, group, memberIndex)
@@ -131,15 +136,19 @@ type directoryCopies struct {
 func (d *directoryCopies) listRegisters(shardCount int) []RegisterInspection {
 	inspections := []RegisterInspection{d.inspectRegister(directory.Key{Kind: directory.KindGroup, Group: d.group})}
 	for memberIndex := range quorum.MemberCount {
-		inspections = append(inspections, d.inspectRegister(directory.Key{Kind: directory.KindMember, Index: memberIndex, Group: d.group}))
+		inspections = append(inspections,
+			d.inspectRegister(directory.Key{Kind: directory.KindMember, Index: memberIndex, Group: d.group}))
 	}
-	answers := slices.DeleteFunc(slices.Clone(d.directories[:]), func(answer *directory.Directory) bool { return answer == nil })
+	answers := slices.DeleteFunc(slices.Clone(d.directories[:]), func(answer *directory.Directory) bool {
+		return answer == nil
+	})
 	for firstShard := 0; firstShard < shardCount; {
 		lastShard, isNamed := shardCount-1, false
 		var targets []directory.GroupID
 		for _, answer := range answers {
 			placement := answer.GetPlacement(firstShard)
-			lastShard, isNamed = min(lastShard, answer.GetLastShardOfRun(firstShard)), isNamed || placement.Contains(d.group)
+			lastShard = min(lastShard, answer.GetLastShardOfRun(firstShard))
+			isNamed = isNamed || placement.Contains(d.group)
 			for _, target := range placement.Targets {
 				targets = append(targets, target.Group)
 			}
@@ -153,7 +162,9 @@ func (d *directoryCopies) listRegisters(shardCount int) []RegisterInspection {
 	return inspections
 }
 
-func (d *directoryCopies) inspectPlacement(firstShard, lastShard int, targets []directory.GroupID) []RegisterInspection {
+func (d *directoryCopies) inspectPlacement(
+	firstShard, lastShard int, targets []directory.GroupID,
+) []RegisterInspection {
 	owner := d.inspectRegister(directory.Key{Kind: directory.KindOwner, Index: firstShard})
 	owner.Register = fmt.Sprintf("owner/%d-%d", firstShard, lastShard)
 	inspections := []RegisterInspection{owner}

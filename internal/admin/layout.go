@@ -118,8 +118,10 @@ func checkColocation(members [quorum.MemberCount]directory.Member) error {
 		}
 		for _, domain := range domains {
 			addresses := append(addressesByDomain[domain], member.Address)
-			if addressesByDomain[domain] = addresses; len(addresses) > maxMembersPerDomain {
-				return fmt.Errorf("%s would hold the members %v of one group, and the limit is %d; use more zones or hosts, or --allow-colocation",
+			addressesByDomain[domain] = addresses
+			if len(addresses) > maxMembersPerDomain {
+				return fmt.Errorf("%s would hold the members %v of one group, and the limit is %d; "+
+					"use more zones or hosts, or --allow-colocation",
 					domain, addresses, maxMembersPerDomain)
 			}
 		}

@@ -28,7 +28,9 @@ func TestDeriveGroupsSpreadsZonesAndHosts(t *testing.T) {
 			if testCase.hostsSpanZones {
 				zoneIndex = index % testCase.zoneCount
 			}
-			member := directory.Member{Address: fmt.Sprintf("host%d.test:%d", hostIndex, index), Zone: fmt.Sprint("zone", zoneIndex)}
+			member := directory.Member{
+				Address: fmt.Sprintf("host%d.test:%d", hostIndex, index), Zone: fmt.Sprint("zone", zoneIndex),
+			}
 			founders[index] = directory.Founder{ID: directory.NodeID(random.Uint64()), Member: member}
 		}
 		groups, isAssigned := deriveGroups(founders), make(map[string]bool)
@@ -37,8 +39,10 @@ func TestDeriveGroupsSpreadsZonesAndHosts(t *testing.T) {
 			for _, member := range group.Members {
 				hosts[getHost(member)], isAssigned[member.Address] = true, true
 			}
-			if err, expected := checkColocation(group.Members), min(testCase.hostCount, 5); err != nil || len(hosts) != expected {
-				t.Fatalf("%+v: group %v has %d hosts and the error %v, expected %d and none", testCase, group, len(hosts), err, expected)
+			if err, expected := checkColocation(group.Members), min(testCase.hostCount, 5); err != nil ||
+				len(hosts) != expected {
+				t.Fatalf("%+v: group %v has %d hosts and the error %v, expected %d and none",
+					testCase, group, len(hosts), err, expected)
 			}
 		}
 		if len(isAssigned) != testCase.nodeCount {
@@ -51,7 +55,9 @@ func TestDeriveGroupsSpreadsZonesAndHosts(t *testing.T) {
 }
 
 func TestCheckColocationExemptsOnlyLoopback(t *testing.T) {
-	for host, isAllowed := range map[string]bool{"127.0.0.1": true, "[::1]": true, "localhost": true, "192.0.2.1": false, "db.test": false} {
+	for host, isAllowed := range map[string]bool{
+		"127.0.0.1": true, "[::1]": true, "localhost": true, "192.0.2.1": false, "db.test": false,
+	} {
 		var members [5]directory.Member
 		for index := range members {
 			members[index] = directory.Member{Address: fmt.Sprintf("%s:%d", host, 7400+index)}

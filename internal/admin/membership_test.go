@@ -19,14 +19,17 @@ func TestReplaceEveryMemberWithKills(t *testing.T) {
 		replace := func(ctx context.Context, client *Client) error { return getError(client.Replace(ctx, options)) }
 		c.requireError(replace(t.Context(), c.newClient()), "still answers")
 		c.stopNodes(oldAddress)
-		for frameLimit := 15; !c.runUntilKilled(func(frameIndex int, _ []byte) bool { return frameIndex == frameLimit }, replace); {
+		for frameLimit := 15; !c.runUntilKilled(func(frameIndex int, _ []byte) bool {
+			return frameIndex == frameLimit
+		}, replace); {
 			frameLimit += 6
 		}
 		c.requireSuccess(replace(t.Context(), c.newClient()))
 	}
 	c.startNodes(getAddresses(groups[0])...)
 	for _, report := range c.getStatus().Nodes {
-		if isOld := slices.Contains(getAddresses(groups[0]), report.Address); isOld != (report.State == wire.StateRetired) {
+		if isOld := slices.Contains(getAddresses(groups[0]),
+			report.Address); isOld != (report.State == wire.StateRetired) {
 			t.Errorf("%s is %s, expected exactly the old nodes to be retired", report.Address, report.State)
 		}
 	}
@@ -50,7 +53,8 @@ func TestReplaceRefusals(t *testing.T) {
 	}
 	c.stopNodes(members[1:3]...)
 	options := ReplaceOptions{OldAddress: members[0], NewAddress: spare, AllowColocation: true}
-	c.requireError(getError(c.newClientWithTimeout(time.Second).Replace(t.Context(), options)), "needs 3 serving members")
+	c.requireError(getError(c.newClientWithTimeout(time.Second).Replace(t.Context(), options)),
+		"needs 3 serving members")
 }
 
 func TestConcurrentReplacementsLeaveOneMember(t *testing.T) {
@@ -74,7 +78,8 @@ func TestRecoverGroupMergesRetiredDisks(t *testing.T) {
 	c.startNodes(members[3:]...)
 	c.requireSuccess(getError(c.newClient().Init(t.Context(), InitOptions{Addresses: members})))
 	c.stopNodes(members[0])
-	c.requireSuccess(getError(c.newClient().Replace(t.Context(), ReplaceOptions{OldAddress: members[0], NewAddress: spares[0]})))
+	c.requireSuccess(getError(c.newClient().Replace(t.Context(),
+		ReplaceOptions{OldAddress: members[0], NewAddress: spares[0]})))
 	c.startNodes(members[0])
 	c.getStatus() // The old node learns that it is retired.
 	c.stopNodes(members[1:]...)
@@ -85,9 +90,12 @@ func TestRecoverGroupMergesRetiredDisks(t *testing.T) {
 		t.Fatalf("RecoverGroup with 1 empty node for 2 stopped members = %v, expected ErrUnavailable", err)
 	}
 	options.EmptyAddresses = spares[1:]
-	c.requireSuccess(errors.Join(c.runAtOnce(2, func(_ int, client *Client) error { return getError(client.RecoverGroup(t.Context(), options)) })...))
+	c.requireSuccess(errors.Join(c.runAtOnce(2, func(_ int, client *Client) error {
+		return getError(client.RecoverGroup(t.Context(), options))
+	})...))
 	result, err := c.newClient().RecoverGroup(t.Context(), options)
-	if c.requireSuccess(err); result.IsForced {
+	c.requireSuccess(err)
+	if result.IsForced {
 		t.Error("a repeated RecoverGroup forced a group that has a quorum")
 	}
 	c.stopNodes(members[0])
@@ -102,7 +110,9 @@ func TestRecoverAddedGroupThatLostEveryDisk(t *testing.T) {
 	recoverGroup := func(ctx context.Context, client *Client) error {
 		return getError(client.RecoverGroup(ctx, RecoverOptions{Group: added.Group}))
 	}
-	for frameLimit := 15; !c.runUntilKilled(func(frameIndex int, _ []byte) bool { return frameIndex == frameLimit }, recoverGroup); {
+	for frameLimit := 15; !c.runUntilKilled(func(frameIndex int, _ []byte) bool {
+		return frameIndex == frameLimit
+	}, recoverGroup); {
 		frameLimit += 2
 	}
 	c.writeRecords(200, 13)
@@ -114,14 +124,16 @@ func TestCheckStopCountsOnlyServingMembers(t *testing.T) {
 	requireVerdict := func(expected bool, addresses ...string) {
 		t.Helper()
 		check, err := c.newClient().CheckStop(t.Context(), addresses)
-		if c.requireSuccess(err); check.IsSafe != expected {
+		c.requireSuccess(err)
+		if check.IsSafe != expected {
 			t.Fatalf("CheckStop(%v) = %+v, expected IsSafe=%v", addresses, check, expected)
 		}
 	}
 	c.network.SetListenAddress("alias.test:7400", c.network.GetListenAddress(c.seeds[2]))
 	requireVerdict(true, c.seeds[0], c.seeds[1], c.seeds[1])
 	requireVerdict(false, c.seeds[0], c.seeds[1], "alias.test:7400")
-	c.requireError(getError(c.newClient().CheckStop(t.Context(), []string{"typo.test:7400"})), "neither a member nor a seed")
+	c.requireError(getError(c.newClient().CheckStop(t.Context(), []string{"typo.test:7400"})),
+		"neither a member nor a seed")
 
 	c.stopNodes(c.seeds[4]) // It returns unable to send, so it answers but never finishes recovery.
 	c.nodes[c.seeds[4]].config.Network = filteredNetwork{c.network, func([]byte) bool { return false }}

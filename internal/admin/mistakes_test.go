@@ -120,7 +120,7 @@ func TestF43GroupAddRemovesTheSecondGroupOfTheSameNodes(t *testing.T) {
 	addresses, delayed := c.addNodes(5), c.newClient()
 	founders, err := delayed.fetchFounders(t.Context(), addresses)
 	c.requireSuccess(err)
-	s, err := delayed.surveyCluster(t.Context(), testTimeout)
+	s, err := delayed.probeCluster(t.Context(), testTimeout)
 	c.requireSuccess(err)
 	groups, err := formGroups(founders, false)
 	c.requireSuccess(err)

@@ -43,7 +43,8 @@ func (c *Client) fetchCandidates(ctx context.Context, addresses []string) ([]wir
 	addressByID := make(map[directory.NodeID]string)
 	for index, node := range nodes {
 		if other, isDuplicate := addressByID[node.NodeID]; isDuplicate {
-			return nil, fmt.Errorf("%w: %s and %s are the same node, with ID %v", register.ErrInvalidArgument, other, addresses[index], node.NodeID)
+			return nil, fmt.Errorf("%w: %s and %s are the same node, with ID %v",
+				register.ErrInvalidArgument, other, addresses[index], node.NodeID)
 		}
 		addressByID[node.NodeID] = addresses[index]
 	}
@@ -80,11 +81,14 @@ func newNotEmptyError(node wire.NodeStatus) error {
 	if node.State == wire.StateUninitialized {
 		return fmt.Errorf("%s is not empty: its data directory holds the records of a member", node.Address)
 	}
-	return fmt.Errorf("%s is not empty: it is member %d of group %v in cluster %v", node.Address, node.MemberIndex, node.Group, node.Cluster)
+	return fmt.Errorf("%s is not empty: it is member %d of group %v in cluster %v",
+		node.Address, node.MemberIndex, node.Group, node.Cluster)
 }
 
 // sendJoin waits for the node at address to accept or refuse request. encodedDirectory is from wire.EncodeDirectory.
-func (c *Client) sendJoin(ctx context.Context, address string, request wire.JoinRequest, encodedDirectory []byte) error {
+func (c *Client) sendJoin(
+	ctx context.Context, address string, request wire.JoinRequest, encodedDirectory []byte,
+) error {
 	return c.retryCall(ctx, func() error {
 		_, err := rpc.Call(c.getEndpoint(address), wire.Join, request, encodedDirectory)
 		return err
@@ -110,7 +114,8 @@ func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 		case node.State == wire.StateFailed:
 			return newFailureError(node)
 		case node.State == wire.StateRetired:
-			return fmt.Errorf("%s is %w: another node has become member %d of group %v", address, errRetired, node.MemberIndex, node.Group)
+			return fmt.Errorf("%s is %w: another node has become member %d of group %v",
+				address, errRetired, node.MemberIndex, node.Group)
 		case node.CommittedRecordCount != committedRecordCount:
 			committedRecordCount, progressedAt = node.CommittedRecordCount, runtime.Now()
 		case runtime.Now()-progressedAt >= c.config.Timeout:

@@ -17,7 +17,7 @@ import (
 type RecoverOptions struct {
 	Group directory.GroupID
 	// EmptyAddresses are empty nodes, one for each member that does not answer. A node that holds the data
-// directory of a member takes that member's index.
+	// directory of a member takes that member's index.
 	EmptyAddresses []string
 	// RetiredAddresses are former members whose records are merged too. Those among the seeds need not be listed.
 	RetiredAddresses []string
@@ -31,9 +31,10 @@ type RecoverResult struct {
 	IsForced bool `json:"is_forced"`
 }
 
-// RecoverGroup makes a group without a quorum serve whatever its disks still hold (R19). Acknowledged writes may be lost.
+// RecoverGroup makes a group without a quorum serve whatever its disks still hold (R19). Acknowledged writes may be
+// lost.
 func (c *Client) RecoverGroup(ctx context.Context, options RecoverOptions) (result RecoverResult, err error) {
-	s, err := c.surveyCluster(ctx, c.getCallTimeout())
+	s, err := c.probeCluster(ctx, c.getCallTimeout())
 	if err != nil {
 		return result, err
 	}
@@ -45,7 +46,8 @@ func (c *Client) RecoverGroup(ctx context.Context, options RecoverOptions) (resu
 		return result, err
 	}
 	report, _ := s.describeGroup(options.Group)
-	if result.IsForced = !report.HasQuorum; result.IsForced || len(options.EmptyAddresses) > 0 {
+	result.IsForced = !report.HasQuorum
+	if result.IsForced || len(options.EmptyAddresses) > 0 {
 		members, err := s.assignMembers(options, listed[:len(options.EmptyAddresses)])
 		if err != nil {
 			return result, err
@@ -64,10 +66,12 @@ func (c *Client) RecoverGroup(ctx context.Context, options RecoverOptions) (resu
 
 // assignMembers returns a running node for each member index: the one of substitutes that an earlier run has given
 // that index, or else the node at the member's address, or else the next empty one of substitutes.
-func (s *survey) assignMembers(options RecoverOptions, substitutes []wire.NodeStatus) ([]wire.NodeStatus, error) {
+func (s *probeRound) assignMembers(options RecoverOptions, substitutes []wire.NodeStatus) ([]wire.NodeStatus, error) {
 	current := s.connection.Directory()
 	members, nodes := current.GetGroup(options.Group).Members, make([]wire.NodeStatus, quorum.MemberCount)
-	substitutes = slices.SortedFunc(slices.Values(substitutes), func(a, b wire.NodeStatus) int { return cmp.Compare(a.NodeID, b.NodeID) })
+	substitutes = slices.SortedFunc(slices.Values(substitutes), func(a, b wire.NodeStatus) int {
+		return cmp.Compare(a.NodeID, b.NodeID)
+	})
 	var empty []wire.NodeStatus
 	for _, node := range substitutes {
 		member, isMember := findMember(current, node.Address)
@@ -88,19 +92,22 @@ func (s *survey) assignMembers(options RecoverOptions, substitutes []wire.NodeSt
 		case nodes[memberIndex].NodeID != 0:
 		case answer.node.State == wire.StateFailed:
 			return nil, fmt.Errorf("%w; restart or stop it", newFailureError(answer.node))
-		case answer.node.State == wire.StateUninitialized || answer.node.Target == getMemberTarget(current, options.Group, memberIndex):
+		case answer.node.State == wire.StateUninitialized ||
+			answer.node.Target == getMemberTarget(current, options.Group, memberIndex):
 			nodes[memberIndex] = answer.node
 		case len(empty) > 0:
 			nodes[memberIndex], empty = empty[0], empty[1:]
 		default:
-			return nil, fmt.Errorf("%w: member %s does not answer; start it, or name an empty node in its place with --empty-nodes",
+			return nil, fmt.Errorf("%w: member %s does not answer; start it, "+
+				"or name a substitute with --empty-nodes or its new address with --moved-nodes",
 				register.ErrUnavailable, member.Address)
 		}
 		members[memberIndex] = nodes[memberIndex].Member
 	}
 	if len(empty) > 0 {
-		return nil, fmt.Errorf("%w: empty node %s is not needed: there are more empty nodes than members that do not answer",
-			register.ErrInvalidArgument, empty[0].Address)
+		return nil,
+			fmt.Errorf("%w: empty node %s is not needed: there are more empty nodes than members that do not answer",
+				register.ErrInvalidArgument, empty[0].Address)
 	}
 	if err := checkColocation(members); err != nil && len(substitutes) > 0 && !options.AllowColocation {
 		return nil, err
@@ -109,13 +116,16 @@ func (s *survey) assignMembers(options RecoverOptions, substitutes []wire.NodeSt
 }
 
 // listSources returns members followed by every other known node that holds records of group.
-func (s *survey) listSources(group directory.GroupID, members, retired []wire.NodeStatus) ([]wire.NodeStatus, error) {
+func (s *probeRound) listSources(
+	group directory.GroupID, members, retired []wire.NodeStatus,
+) ([]wire.NodeStatus, error) {
 	isInGroup := func(node wire.NodeStatus) bool {
 		return node.Target == getMemberTarget(s.connection.Directory(), group, node.MemberIndex)
 	}
 	for _, node := range retired {
 		if !isInGroup(node) {
-			return nil, fmt.Errorf("%w: %s is not a former member of group %v", register.ErrInvalidArgument, node.Address, group)
+			return nil, fmt.Errorf("%w: %s is not a former member of group %v",
+				register.ErrInvalidArgument, node.Address, group)
 		}
 	}
 	for _, answer := range s.probes {
@@ -133,9 +143,13 @@ func (s *survey) listSources(group directory.GroupID, members, retired []wire.No
 }
 
 // restartMembers joins the members among sources, makes them merge all sources if isForced, and waits until they serve.
-func (c *Client) restartMembers(ctx context.Context, s *survey, group directory.GroupID, sources []wire.NodeStatus, isForced bool) error {
+func (c *Client) restartMembers(
+	ctx context.Context, s *probeRound, group directory.GroupID, sources []wire.NodeStatus, isForced bool,
+) error {
 	current, members := s.connection.Directory(), sources[:quorum.MemberCount]
-	template := wire.JoinRequest{Group: findGroupManifest(current, group, sources), Secret: s.getSecret(), Replace: true}
+	template := wire.JoinRequest{
+		Group: findGroupManifest(current, group, sources), Secret: s.getSecret(), Replace: true,
+	}
 	if isForced {
 		for _, source := range sources {
 			template.Force = append(template.Force, source.Address)
@@ -160,7 +174,9 @@ func (c *Client) restartMembers(ctx context.Context, s *survey, group directory.
 }
 
 // findGroupManifest returns the manifest of group, or a substitute without node IDs if no disk holds it any more.
-func findGroupManifest(current *directory.Directory, group directory.GroupID, sources []wire.NodeStatus) directory.GroupManifest {
+func findGroupManifest(
+	current *directory.Directory, group directory.GroupID, sources []wire.NodeStatus,
+) directory.GroupManifest {
 	if index := slices.IndexFunc(sources, isInitialized); index >= 0 {
 		return sources[index].GroupManifest
 	}

@@ -60,7 +60,8 @@ func (r removal) planMoves(current *directory.Directory) ([]directory.Move, erro
 func (r removal) startDraining(ctx context.Context, moves []directory.Move) error {
 	var destinations []directory.GroupID
 	for _, move := range moves {
-		if r.connection.Directory().GetGroupState(r.group) == directory.GroupActive && !slices.Contains(destinations, move.Destination) {
+		if r.connection.Directory().GetGroupState(r.group) == directory.GroupActive &&
+			!slices.Contains(destinations, move.Destination) {
 			destinations = append(destinations, move.Destination)
 		}
 	}

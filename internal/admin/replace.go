@@ -23,7 +23,7 @@ type ReplaceOptions struct {
 
 // Replace gives the member at OldAddress to the node at NewAddress, and returns when that serves (R20).
 func (c *Client) Replace(ctx context.Context, options ReplaceOptions) (GroupMembers, error) {
-	s, err := c.surveyCluster(ctx, c.getCallTimeout())
+	s, err := c.probeCluster(ctx, c.getCallTimeout())
 	if err != nil {
 		return GroupMembers{}, err
 	}
@@ -39,7 +39,8 @@ func (c *Client) Replace(ctx context.Context, options ReplaceOptions) (GroupMemb
 		// The peers invite an uninitialized node at the member's address, so that counts as the member too.
 		old := s.byAddress[options.OldAddress]
 		if old.err == nil && old.node.NodeID != node.NodeID && (old.node.Target == member || !isInitialized(old.node)) {
-			return GroupMembers{}, fmt.Errorf("%s still answers and is %s; stop it first", options.OldAddress, old.node.State)
+			return GroupMembers{},
+				fmt.Errorf("%s still answers and is %s; stop it first", options.OldAddress, old.node.State)
 		}
 		if err := c.joinReplacement(ctx, s.connection, member, node, options); err != nil {
 			return GroupMembers{}, err
@@ -58,7 +59,8 @@ func findReplacedMember(current *directory.Directory, oldAddress string, node wi
 		isReplacement := node.Cluster == current.Manifest.ClusterID && node.State != wire.StateRetired &&
 			node.ReplacedAddress == oldAddress
 		if !isReplacement {
-			return member, fmt.Errorf("%w: no member has the address %s; status lists the members", register.ErrNotFound, oldAddress)
+			return member, fmt.Errorf("%w: no member has the address %s; status lists the members",
+				register.ErrNotFound, oldAddress)
 		}
 		return node.Target, nil
 	}
@@ -78,7 +80,8 @@ func (c *Client) joinReplacement(
 ) error {
 	peers, err := c.fetchQuorumStatus(ctx, connection, member.Group)
 	if err != nil {
-		return fmt.Errorf("replace needs 3 serving members; if a majority of the disks is lost, use group recover: %w", err)
+		return fmt.Errorf("replace needs 3 serving members; if a majority of the disks is lost, use group recover: %w",
+			err)
 	}
 	current := connection.Directory()
 	members := current.GetGroup(member.Group).Members
@@ -92,7 +95,9 @@ func (c *Client) joinReplacement(
 	if err := checkCapacity(node, peers); err != nil {
 		return err
 	}
-	request := wire.JoinRequest{Group: peers[0].GroupManifest, MemberIndex: member.MemberIndex, Secret: peers[0].Secret, Replace: true}
+	request := wire.JoinRequest{
+		Group: peers[0].GroupManifest, MemberIndex: member.MemberIndex, Secret: peers[0].Secret, Replace: true,
+	}
 	return c.sendJoin(ctx, node.Address, request, wire.EncodeDirectory(current))
 }
 
@@ -108,7 +113,8 @@ func checkCapacity(node wire.NodeStatus, peers []wire.NodeStatus) error {
 		diskBytes = min(diskBytes, peer.MemoryBytes*diskPercentOfMemory/100, peer.DiskBytes+peer.FreeDiskBytes)
 	}
 	if limitBytes := node.MemoryBytes + node.FreeMemoryBytes; limitBytes < memoryBytes {
-		return fmt.Errorf("%w: the group's records need %d bytes of memory, but %s has %d; raise its --max-memory-bytes",
+		return fmt.Errorf("%w: the group's records need %d bytes of memory, but %s has %d; "+
+			"raise its --max-memory-bytes",
 			register.ErrNoSpace, memoryBytes, node.Address, limitBytes)
 	}
 	if limitBytes := node.DiskBytes + node.FreeDiskBytes; limitBytes < diskBytes {

@@ -25,7 +25,8 @@ func (c *testCluster) abandonMove(shard int, destination directory.GroupID) {
 	c.runUntilKilled(isMoveFrame, func(ctx context.Context, client *Client) error {
 		return getError(client.MoveShards(ctx, shard, shard, destination, MoveOptions{}))
 	})
-	if moves := c.getStatus().UnfinishedMoves; len(moves) != 1 || moves[0].FirstShard != shard || moves[0].Destination != destination {
+	if moves := c.getStatus().UnfinishedMoves; len(moves) != 1 || moves[0].FirstShard != shard ||
+		moves[0].Destination != destination {
 		c.t.Fatalf("unfinished moves = %+v, expected that of shard %d to group %v", moves, shard, destination)
 	}
 }
@@ -47,13 +48,16 @@ func TestResizeFollowsTheDryRun(t *testing.T) {
 
 	options.DryRun = false
 	actual, err := c.newClient().AddGroup(t.Context(), options)
-	if c.requireSuccess(err); !reflect.DeepEqual(actual.Moves, planned.Moves) || actual.ShardCount != 4 {
+	c.requireSuccess(err)
+	if !reflect.DeepEqual(actual.Moves, planned.Moves) || actual.ShardCount != 4 {
 		t.Fatalf("moves = %+v, expected the 4 shards of %+v", actual.Moves, planned.Moves)
 	}
 	c.checkBalanced(3)
 	for _, report := range c.getStatus().Nodes {
-		if expected := int64(c.recordCount) - actual.RecordCount; report.Group == initial[0].Group.String() && report.RecordCount > expected {
-			t.Errorf("%s holds %d records, expected at most the %d that were not moved", report.Address, report.RecordCount, expected)
+		if expected := int64(c.recordCount) - actual.RecordCount; report.Group == initial[0].Group.String() &&
+			report.RecordCount > expected {
+			t.Errorf("%s holds %d records, expected at most the %d that were not moved",
+				report.Address, report.RecordCount, expected)
 		}
 	}
 }
@@ -61,14 +65,16 @@ func TestResizeFollowsTheDryRun(t *testing.T) {
 func TestRemovedGroupIsNeverReused(t *testing.T) {
 	c, groups := startTestCluster(t, 2)
 	c.requireSuccess(getError(c.newClient().RemoveGroup(t.Context(), groups[0].Group, MoveOptions{})))
-	c.requireError(getError(c.newClient().RemoveGroup(t.Context(), groups[1].Group, MoveOptions{})), "no other group is active")
+	c.requireError(getError(c.newClient().RemoveGroup(t.Context(), groups[1].Group, MoveOptions{})),
+		"no other group is active")
 	options := AddOptions{Addresses: getAddresses(groups[0])}
 	c.requireError(getError(c.newClient().AddGroup(t.Context(), options)), "cannot become active again")
 	c.checkBalanced(1)
 
 	c.wipeNodes(options.Addresses...)
 	result, err := c.newClient().AddGroup(t.Context(), options)
-	if c.requireSuccess(err); result.Groups[0].Group == groups[0].Group {
+	c.requireSuccess(err)
+	if result.Groups[0].Group == groups[0].Group {
 		t.Fatalf("the new group has the ID of the removed one, %v", groups[0].Group)
 	}
 	c.checkBalanced(2)
@@ -77,7 +83,8 @@ func TestRemovedGroupIsNeverReused(t *testing.T) {
 func TestAddGroupRefusesWipedMembersOfALiveGroup(t *testing.T) {
 	c, groups := startTestCluster(t, 2)
 	c.wipeNodes(getAddresses(groups[0])...)
-	c.requireError(getError(c.newClient().AddGroup(t.Context(), AddOptions{Addresses: getAddresses(groups[0])})), "already the address of a member")
+	c.requireError(getError(c.newClient().AddGroup(t.Context(), AddOptions{Addresses: getAddresses(groups[0])})),
+		"already the address of a member")
 }
 
 // F23: each run is killed a few frames later than the one before, until one finishes.
@@ -92,7 +99,9 @@ func TestResizeResumesAfterKills(t *testing.T) {
 			return getError(client.RemoveGroup(ctx, initial[0].Group, MoveOptions{}))
 		},
 	} {
-		for frameLimit := 1; !c.runUntilKilled(func(frameIndex int, _ []byte) bool { return frameIndex == frameLimit }, procedure); frameLimit += 3 {
+		for frameLimit := 1; !c.runUntilKilled(func(frameIndex int, _ []byte) bool {
+			return frameIndex == frameLimit
+		}, procedure); frameLimit += 3 {
 			c.checkRecords()
 			c.writeRecords(c.recordCount, c.valueBytes+1)
 		}
@@ -117,9 +126,11 @@ func TestClusterServesWhileEveryGroupIsDraining(t *testing.T) {
 	connection, err := client.connectToAllGroups(t.Context())
 	c.requireSuccess(err)
 	for _, group := range groups { // Two removals reach this state if both check before either drains.
-		c.requireSuccess(removal{client.newMover(connection, MoveOptions{}), group.Group}.startDraining(t.Context(), nil))
+		c.requireSuccess(removal{client.newMover(connection, MoveOptions{}), group.Group}.startDraining(t.Context(),
+			nil))
 	}
-	c.requireError(getError(client.RemoveGroup(t.Context(), groups[0].Group, MoveOptions{})), "no other group is active")
+	c.requireError(getError(client.RemoveGroup(t.Context(), groups[0].Group, MoveOptions{})),
+		"no other group is active")
 	c.requireError(getError(client.Rebalance(t.Context(), MoveOptions{})), "every group is draining")
 	c.writeRecords(300, 20)
 	c.addEmptyGroup()
@@ -179,7 +190,8 @@ func TestMoveToFullGroupIsCanceled(t *testing.T) {
 	c.writeRecords(2000, 1000)
 	c.addEmptyGroup(limitDisk)
 	for range 2 { // The second run finds the group full before it adds a target, or cancels again.
-		if _, err := c.newClient().Rebalance(t.Context(), MoveOptions{ChunkBytes: 16 << 10}); !errors.Is(err, register.ErrNoSpace) {
+		if _, err := c.newClient().Rebalance(t.Context(), MoveOptions{ChunkBytes: 16 << 10}); !errors.Is(err,
+			register.ErrNoSpace) {
 			t.Fatalf("Rebalance = %v, expected ErrNoSpace", err)
 		}
 		if moves := c.getStatus().UnfinishedMoves; len(moves) > 0 {
@@ -194,7 +206,8 @@ func TestMoveFromDrainingGroupFinishesInTheReserve(t *testing.T) {
 	c, initial := startTestCluster(t, 1)
 	c.writeRecords(435, 1000) // Between the soft limit of 415 KiB and the hard limit of 460 KiB.
 	c.addEmptyGroup(limitDisk)
-	c.requireSuccess(getError(c.newClient().RemoveGroup(t.Context(), initial[0].Group, MoveOptions{ChunkBytes: 4 << 10})))
+	c.requireSuccess(getError(c.newClient().RemoveGroup(t.Context(), initial[0].Group,
+		MoveOptions{ChunkBytes: 4 << 10})))
 	c.checkBalanced(1)
 }
 
@@ -202,7 +215,8 @@ func TestMoveCopiesLargestValuesWithinTheRateLimit(t *testing.T) {
 	c, _ := startTestCluster(t, 1)
 	c.writeRecords(3, register.MaxValueBytes-len("driver/0"))
 	destination, startedAt := c.addEmptyGroup(), time.Now()
-	c.requireSuccess(getError(c.newClient().MoveShards(t.Context(), 0, testShardCount-1, destination.Group, MoveOptions{BytesPerSecond: 3 << 20})))
+	c.requireSuccess(getError(c.newClient().MoveShards(t.Context(), 0, testShardCount-1, destination.Group,
+		MoveOptions{BytesPerSecond: 3 << 20})))
 	if elapsed := time.Since(startedAt); elapsed < time.Second {
 		t.Errorf("3 MiB were moved in %v, expected at least 1s at 3 MiB/s", elapsed)
 	}
@@ -210,7 +224,8 @@ func TestMoveCopiesLargestValuesWithinTheRateLimit(t *testing.T) {
 }
 
 func TestSplitIntoFrames(t *testing.T) {
-	largest := transfer.Entry{Record: register.AppendRecord(nil, "name", register.Tag{}, 0, make([]byte, register.MaxValueBytes))}
+	largest := transfer.Entry{Record: register.AppendRecord(nil, "name", register.Tag{}, 0,
+		make([]byte, register.MaxValueBytes))}
 	for entryCount, expectedFrameCount := range map[int]int{0: 1, 1: 1, 7: 7} {
 		entries := make([]transfer.Entry, entryCount)
 		for index := range entries {

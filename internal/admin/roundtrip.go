@@ -14,19 +14,30 @@ const (
 	slowRoundTripMargin = 10 * time.Millisecond
 )
 
-// measureRoundTrips times the nodes that have answered s, on the connections that it has opened.
-func (c *Client) measureRoundTrips(ctx context.Context, s *survey) error {
-	answered := slices.DeleteFunc(slices.Clone(s.probes), func(answer *probe) bool { return answer.err != nil })
-	roundTrips := make([]time.Duration, len(answered))
-	err := c.runConcurrently(len(answered), func(index int) error {
-		roundTrips[index] = c.measureRoundTrip(answered[index].address)
-		return ctx.Err()
-	})
-	limit := slices.Min(roundTrips) + slowRoundTripMargin
-	for index, answer := range answered {
-		answer.roundTrip, answer.isSlow = roundTrips[index], roundTrips[index] >= limit
+// measureRoundTrips times the nodes that have answered s, on the connections that it has opened. It measures the slow
+// ones a second time, when the other requests no longer compete with theirs.
+func (c *Client) measureRoundTrips(ctx context.Context, s *probeRound) error {
+	suspects := slices.DeleteFunc(slices.Clone(s.probes), func(answer *probe) bool { return answer.err != nil })
+	fastest := c.getCallTimeout()
+	for range 2 {
+		err := c.runConcurrently(len(suspects), func(index int) error {
+			suspects[index].roundTrip = c.measureRoundTrip(suspects[index].address)
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+		for _, answer := range suspects {
+			fastest = min(fastest, answer.roundTrip)
+		}
+		suspects = slices.DeleteFunc(suspects, func(answer *probe) bool {
+			return answer.roundTrip < fastest+slowRoundTripMargin
+		})
 	}
-	return err
+	for _, answer := range suspects {
+		answer.isSlow = true
+	}
+	return nil
 }
 
 // measureRoundTrip returns the timeout of a call if the node no longer answers.

@@ -61,7 +61,7 @@ type GroupReport struct {
 // GetStatus asks every node, and measures its round trip.
 // It fails with register.ErrUnavailable only if no seed answers.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	s, err := c.surveyNodes(ctx, c.config.Timeout)
+	s, err := c.probeNodes(ctx, c.config.Timeout)
 	if err == nil {
 		err = c.measureRoundTrips(ctx, s)
 	}
@@ -84,14 +84,18 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return status, nil
 }
 
-func (s *survey) describeGroup(id directory.GroupID) (report GroupReport, members [quorum.MemberCount]NodeReport) {
+func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, members [quorum.MemberCount]NodeReport) {
 	current := s.connection.Directory()
 	group := current.GetGroup(id)
 	report = GroupReport{Group: id, State: group.State.String()}
 	for memberIndex, member := range group.Members {
 		answer := *s.byAddress[member.Address]
-		if answer.err == nil && isInitialized(answer.node) && answer.node.Target != getMemberTarget(current, id, memberIndex) {
-			answer = probe{address: member.Address, err: fmt.Errorf("another node has the address: %w", newNotEmptyError(answer.node))}
+		if answer.err == nil && isInitialized(answer.node) &&
+			answer.node.Target != getMemberTarget(current, id, memberIndex) {
+			answer = probe{
+				address: member.Address,
+				err:     fmt.Errorf("another node has the address: %w", newNotEmptyError(answer.node)),
+			}
 		}
 		if answer.err != nil {
 			answer.node.Member = member
@@ -112,13 +116,14 @@ func (s *survey) describeGroup(id directory.GroupID) (report GroupReport, member
 }
 
 // appendOtherNodes appends the probed nodes that are not among members.
-func (s *survey) appendOtherNodes(members []NodeReport) []NodeReport {
+func (s *probeRound) appendOtherNodes(members []NodeReport) []NodeReport {
 	isAddressListed, isNodeListed := make(map[string]bool), make(map[directory.NodeID]bool)
 	for _, member := range members {
 		isAddressListed[member.Address], isNodeListed[member.NodeID] = true, true
 	}
 	for _, other := range s.probes {
-		if s.connection != nil && (other.err != nil || isAddressListed[other.address] || isNodeListed[other.node.NodeID]) {
+		if s.connection != nil &&
+			(other.err != nil || isAddressListed[other.address] || isNodeListed[other.node.NodeID]) {
 			continue
 		}
 		report := other.describe()
@@ -133,14 +138,17 @@ func (s *survey) appendOtherNodes(members []NodeReport) []NodeReport {
 // isRetired reports whether node has been replaced, which it may not have learned yet, or its group removed.
 func isRetired(current *directory.Directory, node wire.NodeStatus) bool {
 	group := current.GetGroup(node.Group)
-	return group.State == directory.GroupRemoved || (!node.Incarnation.IsZero() && node.Incarnation.Less(group.View[node.MemberIndex]))
+	return group.State == directory.GroupRemoved ||
+		(!node.Incarnation.IsZero() && node.Incarnation.Less(group.View[node.MemberIndex]))
 }
 
 func (p *probe) describe() NodeReport {
 	node := &p.node
 	report := NodeReport{
-		Address: p.address, State: node.State, Error: node.Failure, Zone: node.Zone, Host: node.Host, Version: node.Version, NodeID: node.NodeID,
-		IsTrusted: node.IsTrusted, IsNearLimit: node.IsNearLimit, RecordCount: node.RecordCount, TombstoneCount: node.TombstoneCount,
+		Address: p.address, State: node.State, Error: node.Failure, Zone: node.Zone, Host: node.Host,
+		Version: node.Version, NodeID: node.NodeID,
+		IsTrusted: node.IsTrusted, IsNearLimit: node.IsNearLimit, RecordCount: node.RecordCount,
+		TombstoneCount:        node.TombstoneCount,
 		SyncP99Milliseconds:   convertToMilliseconds(node.SyncP99),
 		RoundTripMilliseconds: convertToMilliseconds(p.roundTrip), IsSlow: p.isSlow,
 		FreeMemoryBytes: node.FreeMemoryBytes, FreeDiskBytes: node.FreeDiskBytes,

@@ -22,7 +22,8 @@ func TestBackupRestoresIntoAnotherClusterSize(t *testing.T) {
 	source.killNodes(source.Nodes[:2]...)
 	source.requireExit(0, "Wrote 9001 records", "backup", path)
 	info, err := os.Stat(path)
-	if source.requireSuccess(err); info.Mode() != 0o600 {
+	source.requireSuccess(err)
+	if info.Mode() != 0o600 {
 		t.Errorf("mode = %v, expected 0600", info.Mode())
 	}
 

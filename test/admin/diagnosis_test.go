@@ -32,7 +32,9 @@ func TestInitAndStatus(t *testing.T) {
 	}](c, "status")
 	states := make(map[string]int)
 	for _, node := range status.Nodes {
-		if states[node.State]++; c.FindNode(node.Address) == nil || node.Zone != "east\n1" || (node.Group == "") != (node.State == "uninitialized") {
+		states[node.State]++
+		if c.FindNode(node.Address) == nil || node.Zone != "east\n1" ||
+			(node.Group == "") != (node.State == "uninitialized") {
 			t.Errorf("node = %+v, expected its address, zone and group", node)
 		}
 	}
@@ -72,7 +74,8 @@ func TestInspectShowsALaggingReplica(t *testing.T) {
 func TestHotkeysRanksNames(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{})
-	client, names := c.dialClient(), slices.Concat(slices.Repeat([]string{"stadium\xff"}, 9000), slices.Repeat([]string{"airport"}, 1000))
+	client, names := c.dialClient(),
+		slices.Concat(slices.Repeat([]string{"stadium\xff"}, 9000), slices.Repeat([]string{"airport"}, 1000))
 	for range 10 {
 		client.GetMany(t.Context(), names)
 	}
@@ -95,7 +98,8 @@ func TestOnlyTheAdminRoleChangesTheCluster(t *testing.T) {
 		t.Helper()
 		for _, role := range []string{"client", "node"} {
 			files := c.GetTLSFiles(role)
-			c.requireExit(expectedCode, expectedText, append(arguments, "--tls-cert", files.Certificate, "--tls-key", files.Key)...)
+			c.requireExit(expectedCode, expectedText,
+				append(arguments, "--tls-cert", files.Certificate, "--tls-key", files.Key)...)
 		}
 	}
 	requireExitForOtherRoles(1, "role admin", "init", added)

@@ -18,7 +18,8 @@ func (c *testCluster) runWithStdin(expectedCode int, stdin string, arguments ...
 	command.Env = append(command.Env, "TMPDIR="+command.Dir)
 	result, err := c.RunPreparedCommand(command)
 	if files, _ := os.ReadDir(command.Dir); result.ExitCode != expectedCode || len(files) > 0 {
-		c.t.Fatalf("quoreg %q: error=%v files=%v, expected exit code %d and no file", arguments, err, files, expectedCode)
+		c.t.Fatalf("quoreg %q: error=%v files=%v, expected exit code %d and no file",
+			arguments, err, files, expectedCode)
 	}
 	return result
 }

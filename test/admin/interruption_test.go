@@ -54,7 +54,9 @@ func TestConcurrentCommandsLeaveEveryShardAvailable(t *testing.T) {
 	groups, added := c.getGroups(), joinAddresses(c.addNodes(5)...)
 	ids := slices.Sorted(maps.Keys(groups))
 	var commands errgroup.Group
-	for _, arguments := range [][]string{{"group", "remove", ids[0]}, {"group", "remove", ids[1]}, {"group", "add", added}, {"rebalance"}} {
+	for _, arguments := range [][]string{
+		{"group", "remove", ids[0]}, {"group", "remove", ids[1]}, {"group", "add", added}, {"rebalance"},
+	} {
 		commands.Go(func() error {
 			_, err := c.RunCommand(t.Context(), arguments...)
 			return err

@@ -63,7 +63,8 @@ func startLoad(c *testCluster, callerCount int) *load {
 func (l *load) readClock() int64 { return int64(time.Since(l.startedAt)) }
 
 func (l *load) runCaller(client *quoreg.Client) {
-	for scheduledAt := time.Now().Add(rand.N(callInterval)); !l.isStopping.Load(); scheduledAt = scheduledAt.Add(callInterval) {
+	startTime := time.Now().Add(rand.N(callInterval))
+	for scheduledAt := startTime; !l.isStopping.Load(); scheduledAt = scheduledAt.Add(callInterval) {
 		time.Sleep(time.Until(scheduledAt))
 		kind, runCall := history.KindGet, l.getNames
 		if rand.N(4) == 0 {
@@ -82,7 +83,8 @@ func (l *load) recordOperation(kind history.Kind, name, value string, start, end
 		l.t.Errorf("%v of %q failed: %v", kind, name, err)
 	}
 	l.recorder.Record(history.Operation{
-		Kind: kind, Name: name, Value: value, Found: !errors.Is(err, quoreg.ErrNotFound), Outcome: history.ClassifyError(err), Start: start, End: end,
+		Kind: kind, Name: name, Value: value, Found: !errors.Is(err, quoreg.ErrNotFound),
+		Outcome: history.ClassifyError(err), Start: start, End: end,
 	})
 }
 
@@ -133,7 +135,9 @@ func (l *load) takeLatencies() (latencies map[history.Kind][]time.Duration) {
 
 func (l *load) waitForCalls() {
 	expectedCount := l.callCount.Load() + 20
-	testkit.WaitUntil(l.t, "the callers make progress", func() bool { return l.callCount.Load() >= expectedCount || l.t.Failed() })
+	testkit.WaitUntil(l.t, "the callers make progress", func() bool {
+		return l.callCount.Load() >= expectedCount || l.t.Failed()
+	})
 }
 
 func (l *load) stopCallers() {

@@ -41,8 +41,10 @@ func TestRecoverGroupAfterTheLossOfThreeDisks(t *testing.T) {
 	c.requireExit(2, "needs --accept-data-loss", "group", "recover", group)
 	c.requireExit(4, "no group", "group", "recover", "123", "--accept-data-loss")
 	c.requireExit(3, "--empty-nodes", "group", "recover", group, "--accept-data-loss")
-	c.requireExit(0, "serves the records", "group", "recover", group, "--accept-data-loss", "--empty-nodes", spare.Address)
-	c.requireExit(0, "no recovery was forced", "group", "recover", group, "--accept-data-loss", "--empty-nodes", spare.Address)
+	c.requireExit(0, "serves the records", "group", "recover", group, "--accept-data-loss", "--empty-nodes",
+		spare.Address)
+	c.requireExit(0, "no recovery was forced", "group", "recover", group, "--accept-data-loss", "--empty-nodes",
+		spare.Address)
 	c.killNodes(c.Nodes[3:5]...)
 	c.checkRecords()
 }

@@ -28,7 +28,8 @@ func (l *load) growAndShrink(moveFlags []string, onPhaseEnd func(phase string)) 
 	l.changeLocations(func() {
 		var command errgroup.Group
 		command.Go(func() error {
-			_, err := l.RunCommand(l.t.Context(), append([]string{"group", "add", joinAddresses(added...)}, moveFlags...)...)
+			_, err := l.RunCommand(l.t.Context(),
+				append([]string{"group", "add", joinAddresses(added...)}, moveFlags...)...)
 			return err
 		})
 		testkit.WaitUntil(l.t, "status shows a move", func() bool { return len(l.getStatus().UnfinishedMoves) > 0 })
@@ -41,8 +42,12 @@ func (l *load) growAndShrink(moveFlags []string, onPhaseEnd func(phase string)) 
 	}
 	groups := l.getGroups()
 	removeGroup := func(group string) {
-		l.changeLocations(func() { l.requireExit(0, "is removed", append([]string{"group", "remove", group}, moveFlags...)...) })
-		l.killNodes(slices.DeleteFunc(groups[group], func(node *localcluster.Server) bool { return !node.IsRunning() })...)
+		l.changeLocations(func() {
+			l.requireExit(0, "is removed", append([]string{"group", "remove", group}, moveFlags...)...)
+		})
+		l.killNodes(slices.DeleteFunc(groups[group], func(node *localcluster.Server) bool {
+			return !node.IsRunning()
+		})...)
 	}
 	removeGroup(initialGroup)
 	removeGroup(l.getStatus().Groups[0].Group.String())
@@ -71,7 +76,8 @@ func BenchmarkResize(b *testing.B) {
 		reportPhase := func(phase string) {
 			for kind, latencies := range l.takeLatencies() {
 				slices.Sort(latencies)
-				b.ReportMetric(1000*latencies[len(latencies)*99/100].Seconds(), fmt.Sprintf("%s-%v-p99-ms", phase, kind))
+				b.ReportMetric(1000*latencies[len(latencies)*99/100].Seconds(), fmt.Sprintf("%s-%v-p99-ms",
+					phase, kind))
 			}
 			b.ReportMetric(time.Since(phaseStartedAt).Seconds(), phase+"-s")
 			phaseStartedAt = time.Now()

@@ -31,7 +31,8 @@ func startCluster(t testing.TB, options localcluster.Options) *testCluster {
 }
 
 func (c *testCluster) requireSuccess(err error) {
-	if c.t.Helper(); err != nil {
+	c.t.Helper()
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -41,7 +42,8 @@ func (c *testCluster) requireExit(expectedCode int, expectedText string, argumen
 	c.t.Helper()
 	result, _ := c.RunCommand(c.t.Context(), arguments...)
 	if result.ExitCode != expectedCode || !strings.Contains(result.Stdout+result.Stderr, expectedText) {
-		c.t.Fatalf("quoreg %q = %+v, expected exit code %d and the text %q", arguments, result, expectedCode, expectedText)
+		c.t.Fatalf("quoreg %q = %+v, expected exit code %d and the text %q",
+			arguments, result, expectedCode, expectedText)
 	}
 }
 
@@ -82,7 +84,8 @@ func joinAddresses(nodes ...*localcluster.Server) string {
 }
 
 func (c *testCluster) dialClient() *quoreg.Client {
-	client, err := quoreg.Dial(c.t.Context(), quoreg.Config{Seeds: c.Seeds(), TLS: c.ClientTLS, Timeout: operationTimeout})
+	client, err := quoreg.Dial(c.t.Context(),
+		quoreg.Config{Seeds: c.Seeds(), TLS: c.ClientTLS, Timeout: operationTimeout})
 	c.requireSuccess(err)
 	c.t.Cleanup(func() { client.Close() })
 	return client
@@ -141,8 +144,10 @@ func (c *testCluster) checkBalanced(groupCount int) {
 		surplus := group.ShardCount - status.ShardCount/groupCount
 		return surplus < 0 || surplus > 1 || group.State != "active"
 	}
-	if len(status.Groups) != groupCount || len(status.UnfinishedMoves) > 0 || slices.ContainsFunc(status.Groups, isUnbalanced) {
-		c.t.Fatalf("groups = %+v and unfinished moves = %+v, expected %d balanced groups", status.Groups, status.UnfinishedMoves, groupCount)
+	if len(status.Groups) != groupCount || len(status.UnfinishedMoves) > 0 ||
+		slices.ContainsFunc(status.Groups, isUnbalanced) {
+		c.t.Fatalf("groups = %+v and unfinished moves = %+v, expected %d balanced groups",
+			status.Groups, status.UnfinishedMoves, groupCount)
 	}
 	c.checkRecords()
 }

@@ -23,7 +23,8 @@ func TestDataCommands(t *testing.T) {
 	s.expectOutput("", "create", "driver/1")
 	s.expectOutput("-33.9,18.4", "get", "driver/1")
 	// F35: the list begins with a byte order mark.
-	typedSeeds := "\ufeff " + strings.ReplaceAll(strings.Join(cluster.Seeds(), " ,\r\n"), "127.0.0.1", "LocalHost") + ",\r\n"
+	typedSeeds := "\ufeff " + strings.ReplaceAll(strings.Join(cluster.Seeds(), " ,\r\n"), "127.0.0.1",
+		"LocalHost") + ",\r\n"
 	s.expectOutput("-33.9,18.4", "get", "driver/1", "--seeds", typedSeeds)
 
 	var location struct {
@@ -33,7 +34,8 @@ func TestDataCommands(t *testing.T) {
 	}
 	testkit.RequireNoError(t, json.Unmarshal([]byte(s.expectExit(0, "", "lookup", "driver/1")), &location))
 	slices.Sort(location.Replicas)
-	if location.Shard == nil || location.Group == "" || !slices.Equal(location.Replicas, slices.Sorted(slices.Values(cluster.Seeds()))) {
+	if location.Shard == nil || location.Group == "" ||
+		!slices.Equal(location.Replicas, slices.Sorted(slices.Values(cluster.Seeds()))) {
 		t.Errorf("lookup = %+v, expected a shard, a group and the replicas %v", location, cluster.Seeds())
 	}
 

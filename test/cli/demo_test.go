@@ -17,7 +17,8 @@ func TestDemoReportsEveryPhaseAndTheVerdict(t *testing.T) {
 	var result report.Report
 	output := newShell(t).expectExit(0, "2 of 5 killed", "demo", "--records=500", "--pause-duration=1s", "--json")
 	testkit.RequireNoError(t, json.Unmarshal([]byte(output), &result))
-	if verdict := result.Verdict; !verdict.IsCorrect || verdict.ReadBackCount < 500 || verdict.CheckedHistoryCount == 0 {
+	if verdict := result.Verdict; !verdict.IsCorrect || verdict.ReadBackCount < 500 ||
+		verdict.CheckedHistoryCount == 0 {
 		t.Errorf("verdict = %+v, expected a correct one that covers 500 records and some histories", verdict)
 	}
 	if len(result.Phases) != 5 || result.Total.GetClass("affected").CountCompletions() == 0 {
@@ -28,7 +29,8 @@ func TestDemoReportsEveryPhaseAndTheVerdict(t *testing.T) {
 func TestInterruptedDemoLeavesNoProcessOrFile(t *testing.T) {
 	t.Parallel()
 	temporaryDirectory := t.TempDir()
-	command := newShell(t).withVariable("TMPDIR="+temporaryDirectory).newCommand("demo", "--records=500", "--pause-duration=4s")
+	command := newShell(t).withVariable("TMPDIR="+temporaryDirectory).newCommand("demo", "--records=500",
+		"--pause-duration=4s")
 	stderr, err := command.StderrPipe()
 	testkit.RequireNoError(t, err)
 	testkit.RequireNoError(t, command.Start())

@@ -54,7 +54,8 @@ func (s shell) newCommand(arguments ...string) *exec.Cmd {
 	binary, err := localcluster.BuildBinary()
 	testkit.RequireNoError(s.t, err)
 	command := exec.CommandContext(s.t.Context(), binary, arguments...)
-	command.Dir, command.Env, command.Stdin = s.directory, process.BuildEnvironment(s.environment), strings.NewReader(s.stdin)
+	command.Dir, command.Env, command.Stdin = s.directory, process.BuildEnvironment(s.environment),
+		strings.NewReader(s.stdin)
 	return command
 }
 
@@ -64,7 +65,8 @@ func (s shell) expectExit(expectedCode int, expectedStderr string, arguments ...
 	var stderr strings.Builder
 	command.Stderr = &stderr
 	output, err := command.Output()
-	if command.ProcessState.ExitCode() != expectedCode || !strings.Contains(stderr.String(), expectedStderr) || expectedCode != 0 && len(output) > 0 {
+	if command.ProcessState.ExitCode() != expectedCode || !strings.Contains(stderr.String(), expectedStderr) ||
+		expectedCode != 0 && len(output) > 0 {
 		s.t.Errorf("quoreg %.80q: %v, stdout %.80q, stderr %q; expected exit code %d and %q on stderr",
 			arguments, err, output, &stderr, expectedCode, expectedStderr)
 	}

@@ -46,7 +46,8 @@ func findMetricNames(t *testing.T, path string) []string {
 
 func TestMetricsFollowTheClusterAndMatchTheirUsers(t *testing.T) {
 	t.Parallel()
-	cluster := localcluster.StartForTest(t, localcluster.Options{TLS: true, GatewayCount: 1, GatewayFlags: []string{"--pprof", "--timeout=1m"}})
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{TLS: true, GatewayCount: 1, GatewayFlags: []string{"--pprof", "--timeout=1m"}})
 	node, gateway := cluster.Nodes[0], cluster.Gateways[0]
 	testkit.RequireNoError(t, cluster.Nodes[3].Kill())
 	testkit.RequireNoError(t, cluster.Nodes[4].Kill())
@@ -67,7 +68,9 @@ func TestMetricsFollowTheClusterAndMatchTheirUsers(t *testing.T) {
 		}
 	}
 
-	testkit.WaitUntil(t, "the group tolerates no failure", func() bool { return scrapeMetrics(t, node)["quoreg_group_tolerated_failures"] == 0 })
+	testkit.WaitUntil(t, "the group tolerates no failure", func() bool {
+		return scrapeMetrics(t, node)["quoreg_group_tolerated_failures"] == 0
+	})
 	samples := scrapeMetrics(t, node)
 	maps.Copy(samples, scrapeMetrics(t, gateway))
 	for series, expected := range map[string]float64{
@@ -88,13 +91,16 @@ func TestMetricsFollowTheClusterAndMatchTheirUsers(t *testing.T) {
 	}
 
 	documented := findMetricNames(t, "docs/monitoring.md")
-	for _, name := range slices.Concat(documented, findMetricNames(t, "deploy/prometheus/alerts.yml"), findMetricNames(t, "deploy/grafana/dashboard.json")) {
+	for _, name := range slices.Concat(documented, findMetricNames(t, "deploy/prometheus/alerts.yml"),
+		findMetricNames(t, "deploy/grafana/dashboard.json")) {
 		if _, exists := samples[name]; !exists && samples[name+"_count"] == 0 {
 			t.Errorf("the manual, the alerts or the dashboard refer to %s, which no process exports", name)
 		}
 	}
 	for series := range samples {
-		isDocumented := slices.ContainsFunc(documented, func(name string) bool { return strings.HasPrefix(series, name) })
+		isDocumented := slices.ContainsFunc(documented, func(name string) bool {
+			return strings.HasPrefix(series, name)
+		})
 		if strings.Contains(series, "private") || strings.HasPrefix(series, "quoreg_") && !isDocumented {
 			t.Errorf("series %s exposes data or is missing from docs/monitoring.md", series)
 		}

@@ -84,7 +84,8 @@ func TestNodesDividesLimitsAndRestartsAKilledNode(t *testing.T) {
 	testkit.WaitUntil(t, "the node is ready", isReady)
 	samples := scrapeMetrics(t, lastNode)
 	for resource, expected := range map[string]float64{"memory": 100e6, "disk": 50e6} {
-		if actual := samples["quoreg_node_"+resource+"_bytes"] + samples["quoreg_node_"+resource+"_free_bytes"]; actual != expected {
+		actual := samples["quoreg_node_"+resource+"_bytes"] + samples["quoreg_node_"+resource+"_free_bytes"]
+		if actual != expected {
 			t.Errorf("%s limit of one node = %v, expected %v", resource, actual, expected)
 		}
 	}

@@ -61,11 +61,13 @@ func TestUsageErrorNamesItsCause(t *testing.T) {
 		"--tls-cert certs/client.crt --tls-key certs/client.key --tls-ca certs/ca.crt": `has role client, expected node`,
 		"--tls-cert certs/node.crt --tls-key certs/client.key --tls-ca certs/ca.crt":   `does not match`,
 	} {
-		s.withVariable("QUOREG_LISTEN=127.0.0.1:0").expectExit(2, expected, strings.Fields("node --data-dir d "+flags)...)
+		s.withVariable("QUOREG_LISTEN=127.0.0.1:0").expectExit(2, expected,
+			strings.Fields("node --data-dir d "+flags)...)
 	}
 	s.withVariable("QUOREG_SEEDS=localhost").expectExit(2, `QUOREG_SEEDS="localhost"`, "get", "x")
 	s.withStdin(strings.Repeat("x", 1<<20+1)).expectExit(2, "the limit is 1048576", "put", "x", "-")
-	s.expectExit(2, `--data-dir="d\r" begins or ends with white space`, "node", "--listen", "127.0.0.1:0", "--data-dir", "d\r")
+	s.expectExit(2, `--data-dir="d\r" begins or ends with white space`, "node", "--listen", "127.0.0.1:0", "--data-dir",
+		"d\r")
 	s.expectExit(2, "URI SAN", "get", "x", "--tls-cert=certs/ca.crt", "--tls-key=certs/ca.key", "--tls-ca=certs/ca.crt")
 }
 
@@ -84,7 +86,8 @@ func TestEnvironmentAndTLSFilesMayHaveWindowsEncoding(t *testing.T) {
 		path := filepath.Join(s.directory, "tls", name)
 		content, err := os.ReadFile(path)
 		testkit.RequireNoError(t, err)
-		testkit.RequireNoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
+		testkit.RequireNoError(t,
+			os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
 	}
 	s.withVariable("QUOREG_TLS_CA=tls/ca.crt\r").
 		expectExit(3, "connection refused", "get", "x", "--tls-cert=tls/client.crt", "--tls-key=tls/client.key")
@@ -96,7 +99,8 @@ func TestTimeoutAppliesToSeedThatDoesNotReply(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer listener.Close()
 	seed := listener.Addr().String()
-	newShell(t).expectExit(3, "--seeds="+seed+" answered within --timeout=10ms", "get", "x", "--seeds", seed, "--timeout=10ms")
+	newShell(t).expectExit(3, "--seeds="+seed+" answered within --timeout=10ms", "get", "x", "--seeds", seed,
+		"--timeout=10ms")
 }
 
 func TestInitPrintsTheCauseOfItsFirstRetry(t *testing.T) {
@@ -130,7 +134,9 @@ func TestCertsKeepsTheAuthorityAndProtectsKeys(t *testing.T) {
 		return string(content)
 	}
 	s.expectExit(0, "", "certs", "--hosts", "Gateway.example, 192.0.2.1")
-	previous := map[string]string{"ca.crt": readFile("ca.crt"), "admin.crt": readFile("admin.crt"), "node.crt": readFile("node.crt")}
+	previous := map[string]string{
+		"ca.crt": readFile("ca.crt"), "admin.crt": readFile("admin.crt"), "node.crt": readFile("node.crt"),
+	}
 	s.expectExit(0, "", "certs", "Node", "client-dispatch")
 	for name, content := range previous {
 		if isRenewed := readFile(name) != content; isRenewed != (name == "node.crt") {
@@ -152,7 +158,8 @@ func TestClientPackageDoesNotLinkServerCode(t *testing.T) {
 	t.Parallel()
 	output, err := exec.Command("go", "list", "-deps", "github.com/korimo/quoreg").Output()
 	testkit.RequireNoError(t, err)
-	forbidden := regexp.MustCompile(`(?m)^(.*(prometheus|alecthomas/kong).*|net/http|.*/quoreg/internal/(node|storage|gateway|admin|platform/metrics)(/.*)?)$`)
+	forbidden := regexp.MustCompile(`(?m)^(.*(prometheus|alecthomas/kong).*|net/http|` +
+		`.*/quoreg/internal/(node|storage|gateway|admin|platform/metrics)(/.*)?)$`)
 	if actual := forbidden.FindAllString(string(output), -1); len(actual) > 0 {
 		t.Errorf("package quoreg links %q", actual)
 	}

@@ -81,8 +81,10 @@ func (m *migration) requireImport(expectedCode int, expectedText string, argumen
 	m.t.Helper()
 	result, _ := m.RunCommand(m.t.Context(), append([]string{"import"}, arguments...)...)
 	output := result.Stdout + result.Stderr
-	if result.ExitCode != expectedCode || !strings.Contains(output, expectedText) || strings.Contains(output, password) {
-		m.t.Fatalf("import %q = %+v, expected exit code %d, %q and no password", arguments, result, expectedCode, expectedText)
+	if result.ExitCode != expectedCode || !strings.Contains(output, expectedText) ||
+		strings.Contains(output, password) {
+		m.t.Fatalf("import %q = %+v, expected exit code %d, %q and no password",
+			arguments, result, expectedCode, expectedText)
 	}
 }
 
@@ -160,7 +162,8 @@ func TestImportReadsEveryMasterOfACluster(t *testing.T) {
 		masters, addresses = append(masters, master), append(addresses, master.Options().Addr)
 	}
 	runProgram(t, "", slices.Concat(
-		[]string{toolDirectory + "/bin/valkey-cli", "-a", password, "--cluster-yes", "--cluster", "create"}, addresses)...)
+		[]string{toolDirectory + "/bin/valkey-cli", "-a", password, "--cluster-yes", "--cluster", "create"},
+		addresses)...)
 	for _, master := range masters {
 		testkit.WaitUntil(t, "the Valkey cluster serves", func() bool {
 			return strings.Contains(master.ClusterInfo(t.Context()).Val(), "cluster_state:ok")

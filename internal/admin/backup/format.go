@@ -100,7 +100,8 @@ func decode(input io.Reader, visit bulk.Visitor) (Summary, error) {
 			break
 		}
 		if register.ValidateNameLength(nameLength) != nil || register.ValidateValueLength(valueLength) != nil {
-			return Summary{}, fmt.Errorf("%w: entry %d is corrupt: name length=%d, value length=%d", ErrInvalid, sum.RecordCount, nameLength, valueLength)
+			return Summary{}, fmt.Errorf("%w: entry %d is corrupt: name length=%d, value length=%d",
+				ErrInvalid, sum.RecordCount, nameLength, valueLength)
 		}
 		content = slices.Grow(content[:0], nameLength+valueLength)[:nameLength+valueLength]
 		if err := readFull(covered, content); err != nil {
@@ -113,7 +114,8 @@ func decode(input io.Reader, visit bulk.Visitor) (Summary, error) {
 	sum.finish()
 	trailer, err := io.ReadAll(io.LimitReader(buffered, sha256.Size+1))
 	if err == nil && !bytes.Equal(trailer, sum.Checksum[:]) {
-		err = fmt.Errorf("%w: the file is corrupt or truncated: it does not end with the checksum of its content", ErrInvalid)
+		err = fmt.Errorf("%w: the file is corrupt or truncated: it does not end with the checksum of its content",
+			ErrInvalid)
 	}
 	return sum.Summary, err
 }

@@ -38,14 +38,20 @@ func decodeEntries(file []byte) (entries []coordinator.Entry, summary Summary, e
 }
 
 func TestEntriesRoundTrip(t *testing.T) {
-	largest := coordinator.Entry{Name: strings.Repeat("n", register.MaxNameBytes), Value: make([]byte, register.MaxValueBytes)}
+	largest := coordinator.Entry{
+		Name: strings.Repeat("n", register.MaxNameBytes), Value: make([]byte, register.MaxValueBytes),
+	}
 	for _, expected := range [][]coordinator.Entry{nil, smallEntries, {largest}} {
 		file, written := encodeEntries(t, expected)
 		actual, read, err := decodeEntries(file)
-		if err != nil || read != written || read.FileBytes != int64(len(file)) || read.RecordCount != int64(len(expected)) {
-			t.Fatalf("decode of %d bytes with %d entries = %+v, %v, expected %+v", len(file), len(expected), read, err, written)
+		if err != nil || read != written || read.FileBytes != int64(len(file)) ||
+			read.RecordCount != int64(len(expected)) {
+			t.Fatalf("decode of %d bytes with %d entries = %+v, %v, expected %+v",
+				len(file), len(expected), read, err, written)
 		}
-		if !slices.EqualFunc(actual, expected, func(a, b coordinator.Entry) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) }) {
+		if !slices.EqualFunc(actual, expected, func(a, b coordinator.Entry) bool {
+			return a.Name == b.Name && bytes.Equal(a.Value, b.Value)
+		}) {
 			t.Errorf("decoded entries differ from the %d encoded ones", len(expected))
 		}
 	}

@@ -25,9 +25,12 @@ type LoadResult struct {
 
 // Load writes the records of source to destination. Records with the same name take effect in the order of source.
 func Load(
-	ctx context.Context, destination *coordinator.Coordinator, source Source, options LoadOptions, onProgress func(float64),
+	ctx context.Context, destination *coordinator.Coordinator, source Source, options LoadOptions,
+	onProgress func(float64),
 ) (LoadResult, error) {
-	l := &loader{LoadOptions: options, destination: destination, pendingNames: make(map[string]bool), filling: newLoadBatch()}
+	l := &loader{
+		LoadOptions: options, destination: destination, pendingNames: make(map[string]bool), filling: newLoadBatch(),
+	}
 	err := source(ctx, l.addRecord, onProgress)
 	if err == nil {
 		err = l.submitBatch(0)
@@ -73,7 +76,8 @@ func (l *loader) addRecord(name, value []byte) error {
 	batch.values = append(batch.values, value...)
 	batch.bytes += len(name) + len(value)
 	operation := coordinator.Operation{
-		Kind: coordinator.KindRestore, Name: string(name), Value: slices.Clip(batch.values[len(batch.values)-len(value):]),
+		Kind: coordinator.KindRestore, Name: string(name),
+		Value: slices.Clip(batch.values[len(batch.values)-len(value):]),
 	}
 	if l.Overwrite {
 		operation.Kind = coordinator.KindPut

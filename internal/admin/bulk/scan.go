@@ -32,7 +32,8 @@ type rangePage struct {
 }
 
 func scanRange(
-	ctx context.Context, cluster *coordinator.Coordinator, prefix string, hashes register.HashRange, pages chan<- rangePage,
+	ctx context.Context, cluster *coordinator.Coordinator, prefix string, hashes register.HashRange,
+	pages chan<- rangePage,
 ) error {
 	request := coordinator.ScanRequest{Cursor: hashes.First, Prefix: prefix, MinEntryCount: scanPageEntryCount}
 	for {
@@ -41,7 +42,9 @@ func scanRange(
 			return err
 		}
 		lastHash := min(result.NextCursor-1, hashes.Last) // The cursor 0 follows the highest hash.
-		page := rangePage{entries: result.Entries, hashCount: lastHash - request.Cursor + 1, isLast: lastHash == hashes.Last}
+		page := rangePage{
+			entries: result.Entries, hashCount: lastHash - request.Cursor + 1, isLast: lastHash == hashes.Last,
+		}
 		if page.isLast {
 			page.entries = slices.DeleteFunc(page.entries, func(entry coordinator.Entry) bool {
 				return register.HashNameString(entry.Name) > hashes.Last

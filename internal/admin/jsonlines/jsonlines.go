@@ -46,7 +46,8 @@ func appendMember(output, content []byte) []byte {
 // Decode calls visit with the record of each line that is not blank. The input may begin with a byte order mark. An
 // invalid line is a register.ErrInvalidArgument that names its number.
 func Decode(input io.Reader, visit bulk.Visitor) error {
-	lines := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, readBufferBytes), unicode.BOMOverride(transform.Nop)))
+	text := transform.NewReader(bufio.NewReaderSize(input, readBufferBytes), unicode.BOMOverride(transform.Nop))
+	lines := bufio.NewScanner(text)
 	lines.Buffer(make([]byte, readBufferBytes), maxLineBytes)
 	lineNumber := 1
 	for ; lines.Scan() && lines.Err() == nil; lineNumber++ {

@@ -123,7 +123,8 @@ func listSlots(ctx context.Context, cluster *redis.ClusterClient) (slotsByMaster
 		mutex.Lock()
 		defer mutex.Unlock()
 		for line := range strings.Lines(nodes) {
-			if fields := strings.Fields(line); len(fields) > firstSlotIndex && strings.Contains(fields[flagsIndex], "myself") {
+			fields := strings.Fields(line)
+			if len(fields) > firstSlotIndex && strings.Contains(fields[flagsIndex], "myself") {
 				slotsByMaster = append(slotsByMaster, strings.Join(fields[firstSlotIndex:], " "))
 			}
 		}

@@ -77,7 +77,8 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, erro
 		}
 	}
 	failures = append(failures[:min(len(failures), maxReportedSeeds)], ctx.Err())
-	return nil, fmt.Errorf("%w: none of %d seeds returned a directory: %w", register.ErrUnavailable, len(seeds), errors.Join(failures...))
+	return nil, fmt.Errorf("%w: none of %d seeds returned a directory: %w",
+		register.ErrUnavailable, len(seeds), errors.Join(failures...))
 }
 
 // Directory returns the cached directory, which may be stale.

@@ -45,9 +45,12 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	s.addLabeledGauge("build_info", "Version of the binary.", prometheus.Labels{"version": c.config.Version}, 1)
 	if c.config.Credentials != nil {
 		status := c.config.Credentials.Status()
-		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Expiry of the certificate in use.", float64(status.CertificateExpiry.Unix()))
-		s.addGauge("tls_ca_expiry_timestamp_seconds", "Latest expiry in the CA bundle in use.", float64(status.CAExpiry.Unix()))
-		s.addGauge("tls_reload_failed", "1 while the TLS files are invalid and older content is in use.", convertBool(status.ReloadError != nil))
+		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Expiry of the certificate in use.",
+			float64(status.CertificateExpiry.Unix()))
+		s.addGauge("tls_ca_expiry_timestamp_seconds", "Latest expiry in the CA bundle in use.",
+			float64(status.CAExpiry.Unix()))
+		s.addGauge("tls_reload_failed", "1 while the TLS files are invalid and older content is in use.",
+			convertBool(status.ReloadError != nil))
 	}
 	if c.config.Source != nil {
 		c.config.Source(s)

@@ -19,29 +19,39 @@ func NewGatewaySource(getGatewayStats func() gateway.Stats, getCoordinatorStats 
 
 func (s scrape) addGatewayStats(stats gateway.Stats) {
 	s.addGauge("gateway_connections", "Open client connections.", float64(stats.ConnectionCount))
-	s.addCounter("gateway_accepted_connections_total", "Client connections accepted.", float64(stats.AcceptedConnectionCount))
-	s.addCounter("gateway_refused_connections_total", "Connections refused at the connection limit.", float64(stats.RefusedConnectionCount))
+	s.addCounter("gateway_accepted_connections_total", "Client connections accepted.",
+		float64(stats.AcceptedConnectionCount))
+	s.addCounter("gateway_refused_connections_total", "Connections refused at the connection limit.",
+		float64(stats.RefusedConnectionCount))
 	s.addCounter("gateway_commands_total", "Commands received.", float64(stats.CommandCount))
 	s.addCounter("gateway_error_replies_total", "Commands answered with an error.", float64(stats.ErrorReplyCount))
-	s.addCounter("gateway_protocol_errors_total", "Connections closed for malformed or oversized input.", float64(stats.ProtocolErrorCount))
-	s.addCounter("gateway_authentication_failures_total", "Wrong passwords and failed TLS handshakes.", float64(stats.AuthenticationFailureCount))
-	s.addCounter("gateway_output_limit_disconnects_total", "Connections closed because of unread replies.", float64(stats.OutputLimitCount))
+	s.addCounter("gateway_protocol_errors_total", "Connections closed for malformed or oversized input.",
+		float64(stats.ProtocolErrorCount))
+	s.addCounter("gateway_authentication_failures_total", "Wrong passwords and failed TLS handshakes.",
+		float64(stats.AuthenticationFailureCount))
+	s.addCounter("gateway_output_limit_disconnects_total", "Connections closed because of unread replies.",
+		float64(stats.OutputLimitCount))
 }
 
 func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
 	s.addHistogram("coordinator_read_duration_seconds", "Latency of successful reads.", nil, &stats.ReadLatency)
 	s.addHistogram("coordinator_write_duration_seconds", "Latency of successful writes.", nil, &stats.WriteLatency)
 	s.addCounter("coordinator_reads_total", "Successful reads.", float64(stats.ReadCount))
-	s.addCounter("coordinator_one_round_reads_total", "Reads that finished in one round trip.", float64(stats.OneRoundReadCount))
-	s.addCounter("coordinator_write_backs_total", "Reads that had to store their result.", float64(stats.WriteBackCount))
+	s.addCounter("coordinator_one_round_reads_total", "Reads that finished in one round trip.",
+		float64(stats.OneRoundReadCount))
+	s.addCounter("coordinator_write_backs_total", "Reads that had to store their result.",
+		float64(stats.WriteBackCount))
 	s.addCounter("coordinator_writes_total", "Successful writes.", float64(stats.WriteCount))
 	s.addCounter("coordinator_errors_total", "Failed operations.", float64(stats.ErrorCount))
-	s.addCounter("coordinator_overloads_total", "Operations refused because a queue was full.", float64(stats.OverloadCount))
+	s.addCounter("coordinator_overloads_total", "Operations refused because a queue was full.",
+		float64(stats.OverloadCount))
 	s.addCounter("coordinator_batches_total", "Query and store batches.", float64(stats.BatchCount))
-	s.addCounter("coordinator_batched_operations_total", "Operations in query and store batches.", float64(stats.BatchedOperationCount))
+	s.addCounter("coordinator_batched_operations_total", "Operations in query and store batches.",
+		float64(stats.BatchedOperationCount))
 	s.addCounter("coordinator_frames_total", "Query and store frames sent to nodes.", float64(stats.FrameCount))
 	s.addCounter("coordinator_hedges_total", "Overdue batches sent to further members.", float64(stats.HedgeCount))
-	s.addCounter("coordinator_queue_drops_total", "Frames dropped at a full queue or a failed connection.", float64(stats.QueueDropCount))
+	s.addCounter("coordinator_queue_drops_total", "Frames dropped at a full queue or a failed connection.",
+		float64(stats.QueueDropCount))
 	for index := range stats.Groups {
 		s.addGroupStats(&stats.Groups[index])
 	}
@@ -50,11 +60,13 @@ func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
 func (s scrape) addGroupStats(group *coordinator.GroupStats) {
 	labels := prometheus.Labels{"group": group.Group}
 	s.addHistogram("group_read_duration_seconds", "Latency of a group's successful reads.", labels, &group.ReadLatency)
-	s.addHistogram("group_write_duration_seconds", "Latency of a group's successful writes.", labels, &group.WriteLatency)
+	s.addHistogram("group_write_duration_seconds", "Latency of a group's successful writes.",
+		labels, &group.WriteLatency)
 	for memberIndex, member := range group.Members {
 		// The index keeps the series distinct while two members have one address during a change of addresses.
 		labels := prometheus.Labels{"group": group.Group, "index": strconv.Itoa(memberIndex), "member": member.Address}
-		s.addLabeledGauge("member_round_trip_seconds", "Average time to answer a query.", labels, member.RoundTrip.Seconds())
+		s.addLabeledGauge("member_round_trip_seconds", "Average time to answer a query.",
+			labels, member.RoundTrip.Seconds())
 		s.addLabeledGauge("member_slow", "1 while the member is slow or fails.", labels, convertBool(member.IsSlow))
 		s.addLabeledCounter("member_hedges_total", "Requests not answered in time.", labels, float64(member.HedgeCount))
 		s.addLabeledCounter("member_errors_total", "Failed and refused requests.", labels, float64(member.ErrorCount))

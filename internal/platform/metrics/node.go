@@ -7,7 +7,9 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-var nodeStates = []wire.State{wire.StateUninitialized, wire.StateRecovering, wire.StateServing, wire.StateRetired, wire.StateFailed}
+var nodeStates = []wire.State{
+	wire.StateUninitialized, wire.StateRecovering, wire.StateServing, wire.StateRetired, wire.StateFailed,
+}
 
 // NewNodeSource reports the result of getStatus.
 func NewNodeSource(getStatus func() wire.NodeStatus) Source {
@@ -22,19 +24,24 @@ func NewNodeSource(getStatus func() wire.NodeStatus) Source {
 				prometheus.Labels{"group": status.Group.String(), "zone": status.Zone}, 1)
 		}
 		if status.Group != 0 && status.State != wire.StateRetired {
-			s.addLabeledGauge("group_tolerated_failures", "Serving members that this node sees, minus a quorum. Negative without a quorum.",
+			s.addLabeledGauge("group_tolerated_failures",
+				"Serving members that this node sees, minus a quorum. Negative without a quorum.",
 				prometheus.Labels{"group": status.Group.String()}, float64(status.ServingMemberCount-quorum.Size))
 		}
 		s.addGauge("node_records", "Names that exist.", float64(status.RecordCount))
 		s.addGauge("node_tombstones", "Deleted names.", float64(status.TombstoneCount))
 		s.addGauge("node_record_bytes", "Size of the records and tombstones.", float64(status.RecordBytes))
-		s.addCounter("node_recovery_received_bytes_total", "Bytes received in recovery.", float64(status.RecoveryReceivedBytes))
+		s.addCounter("node_recovery_received_bytes_total", "Bytes received in recovery.",
+			float64(status.RecoveryReceivedBytes))
 		s.addGauge("node_memory_bytes", "Size of the register table.", float64(status.MemoryBytes))
 		s.addGauge("node_memory_free_bytes", "Remainder of --max-memory-bytes.", float64(status.FreeMemoryBytes))
 		s.addGauge("node_disk_bytes", "Size of the segment files.", float64(status.DiskBytes))
-		s.addGauge("node_disk_free_bytes", "Remainder of --max-disk-bytes or of the volume, whichever is lower.", float64(status.FreeDiskBytes))
-		s.addGauge("node_near_limit", "1 while the node asks coordinators to refuse writes that add data.", convertBool(status.IsNearLimit))
-		s.addGauge("node_sync_p99_seconds", "99th percentile of the time to write and sync one of the recent commits.", status.SyncP99.Seconds())
+		s.addGauge("node_disk_free_bytes", "Remainder of --max-disk-bytes or of the volume, whichever is lower.",
+			float64(status.FreeDiskBytes))
+		s.addGauge("node_near_limit", "1 while the node asks coordinators to refuse writes that add data.",
+			convertBool(status.IsNearLimit))
+		s.addGauge("node_sync_p99_seconds", "99th percentile of the time to write and sync one of the recent commits.",
+			status.SyncP99.Seconds())
 		s.addCounter("node_sync_seconds_total", "Time spent writing and syncing commits.", status.SyncTotal.Seconds())
 		s.addCounter("node_commits_total", "Synced batches.", float64(status.CommitCount))
 		s.addCounter("node_committed_records_total", "Records in synced batches.", float64(status.CommittedRecordCount))
@@ -43,7 +50,9 @@ func NewNodeSource(getStatus func() wire.NodeStatus) Source {
 		s.addCounter("node_store_frames_total", "Store frames received.", float64(status.StoreFrameCount))
 		s.addCounter("node_stores_total", "Records in store frames.", float64(status.StoreCount))
 		s.addCounter("node_refusals_total", "Requests answered with an error.", float64(status.RefusalCount))
-		s.addCounter("node_queue_drops_total", "Replies dropped at a full or closed connection.", float64(status.QueueDropCount))
-		s.addCounter("node_repaired_records_total", "Records copied by background repair.", float64(status.RepairedRecordCount))
+		s.addCounter("node_queue_drops_total", "Replies dropped at a full or closed connection.",
+			float64(status.QueueDropCount))
+		s.addCounter("node_repaired_records_total", "Records copied by background repair.",
+			float64(status.RepairedRecordCount))
 	}
 }

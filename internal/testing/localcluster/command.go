@@ -38,7 +38,8 @@ func (c *Cluster) RunPreparedCommand(command *exec.Cmd) (CommandResult, error) {
 		err = child.Wait()
 	}
 	if err != nil {
-		err = fmt.Errorf("quoreg %s: %w: %s", strings.Join(command.Args[1:], " "), err, strings.TrimSpace(stderr.String()))
+		err = fmt.Errorf("quoreg %s: %w: %s",
+			strings.Join(command.Args[1:], " "), err, strings.TrimSpace(stderr.String()))
 	}
 	return CommandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}, err
 }

@@ -37,7 +37,8 @@ func ReservePortRange(portCount int) (reservation Reservation, err error) {
 			return reservation, nil
 		}
 	}
-	return reservation, fmt.Errorf("no free port from %d to %d: %w", firstReservedPort, firstReservedPort+reservedPortCount-1, err)
+	return reservation,
+		fmt.Errorf("no free port from %d to %d: %w", firstReservedPort, firstReservedPort+reservedPortCount-1, err)
 }
 
 func reserveAddresses(addresses ...string) (Reservation, error) {

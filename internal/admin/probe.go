@@ -16,8 +16,8 @@ import (
 const (
 	// cancellationInterval bounds the delay in noticing a canceled context.
 	cancellationInterval = 100 * time.Millisecond
-	// maxSurveyExtension bounds the time for which the replies of other nodes can extend the wait for one node.
-	maxSurveyExtension = 30 * time.Second
+	// maxProbeExtension bounds the time for which the replies of other nodes can extend the wait for one node.
+	maxProbeExtension = 30 * time.Second
 )
 
 // probe is the outcome of one status request.
@@ -35,30 +35,33 @@ func runProbe(address string, endpoint rpc.Endpoint) *probe {
 	return &probe{address: address, node: reply.Message, err: err}
 }
 
-// survey holds one probe of every seed and member.
-type survey struct {
+// probeRound holds one probe of every seed and member.
+type probeRound struct {
 	// connection is nil if no seed belongs to a cluster. Its directory merges those of the nodes that answered.
 	connection *cluster.Client
 	probes     []*probe
 	byAddress  map[string]*probe
 }
 
-// surveyor collects a survey. Its tasks change nothing but the directory: each returns a function that applies its
-// result, so the survey can end while some still wait.
-type surveyor struct {
+// prober collects a probeRound. Its tasks change nothing but the directory: each returns a function that applies its
+// result, so the round can end while some still wait.
+type prober struct {
 	*Client
-	survey
+	probeRound
 	timeout      time.Duration
 	deadline     time.Duration
 	results      *platform.Inbox[func()]
 	pendingCount int
 }
 
-// surveyNodes probes the seeds, and each member as soon as it learns its address. All probes run concurrently, so any
+// probeNodes probes the seeds, and each member as soon as it learns its address. All probes run concurrently, so any
 // number of silent nodes costs one timeout.
-func (c *Client) surveyNodes(ctx context.Context, timeout time.Duration) (*survey, error) {
+func (c *Client) probeNodes(ctx context.Context, timeout time.Duration) (*probeRound, error) {
 	runtime := c.config.Runtime
-	s := &surveyor{Client: c, survey: survey{byAddress: make(map[string]*probe)}, timeout: timeout, results: platform.NewInbox[func()](runtime)}
+	s := &prober{
+		Client: c, probeRound: probeRound{byAddress: make(map[string]*probe)}, timeout: timeout,
+		results: platform.NewInbox[func()](runtime),
+	}
 	s.startProbes(ctx, c.config.Seeds)
 	var listed *directory.Directory
 	for s.pendingCount > 0 && runtime.Now() < s.deadline && ctx.Err() == nil {
@@ -78,37 +81,41 @@ func (c *Client) surveyNodes(ctx context.Context, timeout time.Duration) (*surve
 		return nil, ctx.Err()
 	}
 	if listed != nil {
-		s.connection = cluster.NewClient(c.pool, c.config.Seeds, listed) // A late sync must not add a member without a probe.
+		// A late sync must not add a member without a probe.
+		s.connection = cluster.NewClient(c.pool, c.config.Seeds, listed)
 	}
-	return &s.survey, s.checkSeeds(c.config.Seeds)
+	return &s.probeRound, s.checkSeeds(c.config.Seeds)
 }
 
-// surveyCluster is surveyNodes for a procedure that needs a cluster.
-func (c *Client) surveyCluster(ctx context.Context, timeout time.Duration) (*survey, error) {
-	s, err := c.surveyNodes(ctx, timeout)
+// probeCluster is probeNodes for a procedure that needs a cluster.
+func (c *Client) probeCluster(ctx context.Context, timeout time.Duration) (*probeRound, error) {
+	s, err := c.probeNodes(ctx, timeout)
 	if err == nil && s.connection == nil {
 		err = fmt.Errorf("%w: every seed that answered is uninitialized", register.ErrUnavailable)
 	}
 	return s, err
 }
 
-func (s *surveyor) startTask(address string, task func(rpc.Endpoint) (applyResult func())) {
-	endpoint := rpc.Endpoint{Peer: s.pool.GetPeer(address), Timeout: s.timeout + maxSurveyExtension}
+func (s *prober) startTask(address string, task func(rpc.Endpoint) (applyResult func())) {
+	endpoint := rpc.Endpoint{Peer: s.pool.GetPeer(address), Timeout: s.timeout + maxProbeExtension}
 	s.pendingCount++
 	s.config.Runtime.Go(func() { s.results.Put(task(endpoint)) })
 }
 
-func (s *surveyor) startProbes(ctx context.Context, addresses []string) {
+func (s *prober) startProbes(ctx context.Context, addresses []string) {
 	for _, address := range addresses {
 		if s.byAddress[address] != nil {
 			continue
 		}
 		started := &probe{address: address, err: fmt.Errorf("%s: %w within %v", address, rpc.ErrTimeout, s.timeout)}
-		s.byAddress[address], s.probes, s.deadline = started, append(s.probes, started), s.config.Runtime.Now()+s.timeout
+		s.byAddress[address] = started
+		s.probes = append(s.probes, started)
+		s.deadline = s.config.Runtime.Now() + s.timeout
 		s.startTask(address, func(endpoint rpc.Endpoint) func() {
 			answer := runProbe(address, endpoint)
 			return func() {
-				if *started = *answer; isInitialized(answer.node) {
+				*started = *answer
+				if isInitialized(answer.node) {
 					started.err = s.mergeDirectory(ctx, address)
 				}
 			}
@@ -117,24 +124,26 @@ func (s *surveyor) startProbes(ctx context.Context, addresses []string) {
 }
 
 // mergeDirectory reads the directory from the first node, and exchanges it with each later one in the background.
-func (s *surveyor) mergeDirectory(ctx context.Context, address string) error {
+func (s *prober) mergeDirectory(ctx context.Context, address string) error {
 	if connection := s.connection; connection != nil {
 		s.startTask(address, func(endpoint rpc.Endpoint) func() {
 			endpoint.Target.Cluster = connection.Directory().Manifest.ClusterID
-			_, _ = rpc.SyncDirectory(endpoint, connection) // A procedure that depends on the outcome uses a quorum instead.
+			// A procedure that depends on the outcome uses a quorum instead.
+			_, _ = rpc.SyncDirectory(endpoint, connection)
 			return func() {}
 		})
 		return nil
 	}
 	connection, err := cluster.Connect(ctx, s.pool, []string{address})
-	if s.deadline = s.config.Runtime.Now() + s.timeout; err == nil {
+	s.deadline = s.config.Runtime.Now() + s.timeout
+	if err == nil {
 		s.connection = connection
 	}
 	return err
 }
 
 // checkSeeds fails if no seed answered, or if the seeds belong to several clusters.
-func (s *survey) checkSeeds(seeds []string) error {
+func (s *probeRound) checkSeeds(seeds []string) error {
 	var failures []error
 	for _, address := range seeds {
 		seed := s.byAddress[address]
@@ -147,13 +156,14 @@ func (s *survey) checkSeeds(seeds []string) error {
 		}
 	}
 	if len(failures) == len(seeds) {
-		return fmt.Errorf("%w: none of %d seeds answered: %w", register.ErrUnavailable, len(seeds), joinFirstErrors(failures))
+		return fmt.Errorf("%w: none of %d seeds answered: %w",
+			register.ErrUnavailable, len(seeds), joinFirstErrors(failures))
 	}
 	return nil
 }
 
 // getSecret returns the cluster secret, which is empty unless the caller has the role admin.
-func (s *survey) getSecret() []byte {
+func (s *probeRound) getSecret() []byte {
 	for _, answer := range s.probes {
 		if answer.node.Cluster == s.connection.Directory().Manifest.ClusterID {
 			return answer.node.Secret
