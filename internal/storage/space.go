@@ -11,9 +11,9 @@ import (
 
 // usage holds the inputs of the space limits and the values derived from them.
 type usage struct {
-	table           table.Stats
-	diskBytes       int64
-	volumeFreeBytes int64
+	table            table.Stats
+	diskBytes        int64
+	volumeFreeBytes  int64
 	largestFileBytes int64
 
 	memoryLimitBytes int64
@@ -25,6 +25,13 @@ type usage struct {
 
 // volumeBytes returns the size that the volume allows the segment files.
 func (u *usage) volumeBytes() int64 { return u.diskBytes + min(u.volumeFreeBytes, unlimitedBytes) }
+
+// computeLimitUsage returns the higher of the used shares of the soft memory limit and of the soft disk limit.
+func (u *usage) computeLimitUsage() float64 {
+	memoryShare := float64(u.table.MemoryBytes) / float64(max(u.memoryLimitBytes, 1))
+	diskShare := float64(u.table.RecordBytes) / float64(max(u.diskLimitBytes*liveDataPercent/100, 1))
+	return max(memoryShare, diskShare) * 100 / softLimitPercent
+}
 
 // recordCapacityBytes returns the size of the records up to which compaction makes progress on the volume. A segment
 // loses one block to its header, and about one to padding.
@@ -79,8 +86,7 @@ func (s *Store) refreshUsage() {
 	size = min(size, options.MaxSegmentBytes, u.diskBudgetBytes()/minSegmentCount)
 	u.segmentBytes = vfs.RoundUpToBlock(max(size, liveBytes/maxLiveSegmentCount, smallestSegmentBytes))
 
-	isNearLimit := 100*u.table.MemoryBytes >= softLimitPercent*u.memoryLimitBytes ||
-		100*liveBytes >= softLimitPercent*(u.diskLimitBytes*liveDataPercent/100)
+	isNearLimit := u.computeLimitUsage() >= 1
 	if isNearLimit != s.isNearLimit.Load() {
 		s.isNearLimit.Store(isNearLimit)
 		s.maintainer.signal.Notify()

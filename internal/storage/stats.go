@@ -19,6 +19,8 @@ type Stats struct {
 	// FreeMemoryBytes is the remainder of MaxMemoryBytes, or over 2^52 if it is unlimited. FreeDiskBytes is the
 	// remainder of MaxDiskBytes or of the volume, whichever is lower, at the last segment rotation.
 	FreeMemoryBytes, FreeDiskBytes int64
+	// LimitUsage is the used share of the memory or disk limit. It is 1 where IsNearLimit becomes true.
+	LimitUsage float64
 	// CommitCount counts the batches synced since Open, and CommittedRecordCount the records of their requests.
 	CommitCount, CommittedRecordCount uint64
 	// SyncP99 is the 99th percentile of the time to write and sync one of the last 1,024 batches. SyncTotal is the sum
@@ -55,6 +57,7 @@ func (s *Store) Stats() Stats {
 		DiskBytes:               s.usage.diskBytes,
 		FreeMemoryBytes:         max(0, s.usage.memoryLimitBytes-s.usage.table.MemoryBytes),
 		FreeDiskBytes:           max(0, s.usage.diskLimitBytes-s.usage.diskBytes),
+		LimitUsage:              s.usage.computeLimitUsage(),
 		CommitCount:             s.metrics.commitCount,
 		CommittedRecordCount:    s.metrics.recordCount,
 		SyncTotal:               s.metrics.syncTotal,
