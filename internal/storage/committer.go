@@ -14,7 +14,7 @@ type committer struct {
 	signal    platform.Signal
 	compactor compactor
 	applier   applier
-	pacer     diskPacer
+	pacer     commitPacer
 	// active is the segment of the last batch, or nil before the first.
 	active *segment
 	// nextBulkTime is the earliest start of the next bulk batch.
@@ -116,21 +116,18 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	if written.endTime == 0 {
 		return false
 	}
-	var interval time.Duration
+	var pause time.Duration
 	if written.isBulk {
-		c.nextBulkTime = written.endTime + c.pacer.computeBulkPause(written.syncDuration, len(written.buffer))
+		c.nextBulkTime = written.endTime + computeBulkPause(written.syncDuration, len(written.buffer))
 	} else {
-		interval = c.pacer.computeCommitInterval(written.syncDuration, len(written.buffer))
+		pause = c.pacer.computePause(written.syncDuration, len(written.buffer))
 	}
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	queue := &c.store.queue
-	if interval > 0 && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
-		queue.earliestStartTime = written.endTime - written.syncDuration + interval
-		queue.latestStartTime = queue.earliestStartTime
-		if queue.earliestStartTime > written.endTime {
-			queue.latestStartTime += min(interval/2, maxTimerSlack)
-		}
+	if pause > 0 && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
+		queue.earliestStartTime = written.endTime + pause
+		queue.latestStartTime = queue.earliestStartTime + pause/2
 	}
 	return queue.getDueTime() <= written.endTime || (len(queue.bulkBatches) > 0 && c.nextBulkTime <= written.endTime)
 }

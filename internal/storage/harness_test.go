@@ -26,6 +26,7 @@ var allHashes = register.HashRange{Last: math.MaxUint64}
 type harness struct {
 	testing.TB
 	disk         *vfstest.MemoryDisk
+	runtime      platform.Runtime
 	options      Options
 	store        *Store
 	random       *rand.Rand
@@ -36,12 +37,20 @@ type harness struct {
 func newHarness(t testing.TB, seed uint64) *harness {
 	h := &harness{
 		TB:           t,
+		runtime:      platform.System{},
 		disk:         vfstest.NewMemoryDisk(seed),
 		options:      Options{Directory: "/data", MaxSegmentBytes: 8 * vfs.BlockBytes},
 		random:       rand.New(rand.NewPCG(seed, 1)),
 		acknowledged: map[string]register.Record{},
 	}
 	t.Cleanup(h.closeStore)
+	return h
+}
+
+// newVirtualClockHarness is newHarness inside synctest.Test.
+func newVirtualClockHarness(t *testing.T, seed uint64) *harness {
+	h := newHarness(t, seed)
+	h.runtime = virtualClockRuntime{}
 	return h
 }
 
@@ -66,7 +75,7 @@ func (h *harness) openStore() (err error) {
 	if options.FileSystem == nil {
 		options.FileSystem = h.disk.Mount()
 	}
-	h.store, err = Open(platform.System{}, options)
+	h.store, err = Open(h.runtime, options)
 	return err
 }
 

@@ -28,23 +28,24 @@ const (
 	// efficientBatchBytes is the size at which a batch no longer waits for further requests. Its 1,800 small records
 	// take about 700 µs of CPU time, against 90 µs for the sync.
 	efficientBatchBytes = 256 << 10
-	// intervalsPerQueueingDelay makes N nodes that share a disk keep about N/intervalsPerQueueingDelay syncs queued.
-	intervalsPerQueueingDelay = 10
-	// maxCommitInterval plus maxTimerSlack plus one sync stays within 10 ms, which is half of a write's latency target.
-	maxCommitInterval = 6 * time.Millisecond
-	// maxTimerSlack exceeds the 2 ms between two flushes of a coordinator or relay under load.
-	maxTimerSlack = 2500 * time.Microsecond
+	// pausesPerSync makes a node wait for its disk a ninth of the time, so N nodes keep about N/9 syncs in its queue.
+	pausesPerSync = 8
+	// pauseSampleCount is the number of recent syncs that dominate the pause.
+	pauseSampleCount = 8
+	// minCommitPause bounds the wakeups on a fast disk. Without a further request a pause lasts 1.5 times as long,
+	// so maxCommitPause and two syncs of 1 ms stay within 10 ms, which is half of the latency target of a write.
+	minCommitPause = time.Millisecond
+	maxCommitPause = 5 * time.Millisecond
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond
-	// baselineWindowLength is the number of writes after which an old minimum of their duration starts to expire.
-	baselineWindowLength = 4096
 
 	// bulkSliceBytes bounds one write of bulk requests, of compaction or of zeros. A commit waits behind at most one
 	// such write of its own node, which takes 1 ms at nominalBytesPerSecond.
 	bulkSliceBytes        = 256 << 10
 	nominalBytesPerSecond = 256 << 20
-	// A bulk writer pauses for pausesPerQueueingDelay times the queueing delay of its last write. maxBulkPause leaves
-	// it about 12 MiB/s.
+	// A bulk writer pauses for pausesPerQueueingDelay times the time by which its last write exceeded its transfer
+	// time and nominalSyncDuration. maxBulkPause leaves it about 10 MiB/s.
+	nominalSyncDuration    = 500 * time.Microsecond
 	pausesPerQueueingDelay = 4
 	maxBulkPause           = 20 * time.Millisecond
 )

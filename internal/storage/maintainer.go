@@ -16,7 +16,6 @@ import (
 type maintainer struct {
 	store  *Store
 	signal platform.Signal
-	pacer  diskPacer
 	// listed and compactedSequence are the content of the next manifest.
 	listed            []*segment
 	compactedSequence uint64
@@ -205,7 +204,7 @@ func (m *maintainer) createSegmentFile(created *segment) error {
 func (m *maintainer) writeZeros(file vfs.File, zeros []byte, offset int64) (int, error) {
 	store, startTime := m.store, m.store.runtime.Now()
 	byteCount, err := file.WriteAt(zeros, offset)
-	pause := m.pacer.computeBulkPause(store.runtime.Now()-startTime, len(zeros))
+	pause := computeBulkPause(store.runtime.Now()-startTime, len(zeros))
 	store.mutex.Lock()
 	isUrgent := len(store.prepared) == 0
 	store.mutex.Unlock()

@@ -1,47 +1,33 @@
 package storage
 
-import (
-	"cmp"
-	"time"
+import "time"
 
-	"github.com/korimo/quoreg/internal/platform"
-)
-
-// diskPacer derives the pace of one task's writes from their queueing delay. Nodes that share a disk see the same
-// delay, so they all write larger batches less often as it nears saturation.
-type diskPacer struct {
-	platform.Pacer
-	// minDurations holds the shortest write of the current and of the previous window, or 0.
-	minDurations [2]time.Duration
-	writeCount   int
+// subtractTransferTime returns the part of the duration of a write of byteCount bytes that is fixed cost or queueing.
+func subtractTransferTime(duration time.Duration, byteCount int) time.Duration {
+	return max(0, duration-time.Duration(byteCount)*time.Second/nominalBytesPerSecond)
 }
 
-// measureQueueingDelay returns the part of duration that a write of byteCount bytes would not take on an idle disk.
-func (p *diskPacer) measureQueueingDelay(duration time.Duration, byteCount int) time.Duration {
-	p.writeCount++
-	if p.writeCount%baselineWindowLength == 0 {
-		p.minDurations = [2]time.Duration{0, p.minDurations[0]}
+// commitPacer is the commit rule: under load, the committer pauses for a multiple of the time that its syncs take.
+// Nodes that share a disk see the same queue, so they all write larger batches less often as it nears saturation.
+type commitPacer struct {
+	// override is Options.CommitInterval.
+	override time.Duration
+	// meanPause is a moving average of the pauses that the recent syncs call for.
+	meanPause time.Duration
+}
+
+// computePause records the write of a batch and returns the least time from its end to the start of the next.
+func (p *commitPacer) computePause(duration time.Duration, byteCount int) time.Duration {
+	if p.override > 0 {
+		return max(0, p.override-duration)
 	}
-	p.minDurations[0] = min(cmp.Or(p.minDurations[0], duration), duration)
-	return max(0, duration-p.getBaseline()-time.Duration(byteCount)*time.Second/nominalBytesPerSecond)
+	pause := min(pausesPerSync*subtractTransferTime(duration, byteCount), maxCommitPause)
+	p.meanPause += (pause - p.meanPause) / pauseSampleCount
+	return max(p.meanPause, minCommitPause)
 }
 
-func (p *diskPacer) getBaseline() time.Duration {
-	return min(p.minDurations[0], cmp.Or(p.minDurations[1], platform.NoTimeout))
-}
-
-// computeCommitInterval records the write of a batch and returns the least time from its start to that of the next.
-func (p *diskPacer) computeCommitInterval(duration time.Duration, byteCount int) time.Duration {
-	if p.Override > 0 {
-		return p.Override
-	}
-	interval := min(intervalsPerQueueingDelay*p.measureQueueingDelay(duration, byteCount), maxCommitInterval)
-	p.RecordQueueingDelay(2 * interval) // The interval of a Pacer is half of its queueing delay.
-	p.RecordFlush(0, p.getBaseline())
-	return p.Interval()
-}
-
-// computeBulkPause records a bulk write and returns the time from its end to the start of the next.
-func (p *diskPacer) computeBulkPause(duration time.Duration, byteCount int) time.Duration {
-	return min(pausesPerQueueingDelay*p.measureQueueingDelay(duration, byteCount), maxBulkPause)
+// computeBulkPause returns the time from the end of a bulk write to the start of the next.
+func computeBulkPause(duration time.Duration, byteCount int) time.Duration {
+	queueingDelay := max(0, subtractTransferTime(duration, byteCount)-nominalSyncDuration)
+	return min(pausesPerQueueingDelay*queueingDelay, maxBulkPause)
 }

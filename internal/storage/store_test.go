@@ -106,12 +106,9 @@ func TestCommitAtOrBelowDurableTagNeedsNoSync(t *testing.T) {
 func TestCommitsArePacedOnlyForConcurrentRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const syncDuration, commitInterval = 300 * time.Microsecond, 2 * time.Millisecond
-		h := newHarness(t, 1)
-		h.options = Options{FileSystem: h.disk.Mount(), Directory: "/data", CommitInterval: commitInterval}
-		var err error
-		h.store, err = Open(virtualClockRuntime{}, h.options)
-		h.requireSuccess(err)
-		h.store.Start()
+		h := newVirtualClockHarness(t, 1)
+		h.options = Options{Directory: "/data", CommitInterval: commitInterval}
+		h.restartStore()
 		synctest.Wait()
 		h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
 			if kind == vfstest.OperationSync {

@@ -154,3 +154,28 @@ func TestRollbackKeepsIdentityAndCopyChangesIt(t *testing.T) {
 		t.Error("ReplaceWithCopy kept the identity of the file")
 	}
 }
+
+func TestF42IdentityToleratesOneChangedAttribute(t *testing.T) {
+	for _, testCase := range []struct {
+		name              string
+		recorded, current [3]uint64
+		expected          bool
+	}{
+		{"unchanged", [3]uint64{1, 2, 3}, [3]uint64{1, 2, 3}, true},
+		{"creation time lost", [3]uint64{1, 2, 0}, [3]uint64{1, 0, 0}, true},
+		{"creation time gained", [3]uint64{1, 0, 0}, [3]uint64{1, 2, 3}, true},
+		{"creation time changed", [3]uint64{1, 2, 3}, [3]uint64{1, 9, 3}, true},
+		{"inode number changed", [3]uint64{1, 2, 3}, [3]uint64{9, 2, 3}, true},
+		{"copy", [3]uint64{1, 0, 0}, [3]uint64{9, 0, 0}, false},
+		{"copy that reuses the inode number", [3]uint64{1, 2, 3}, [3]uint64{1, 8, 9}, false},
+		{"the same without generations", [3]uint64{1, 2, 0}, [3]uint64{1, 8, 9}, false},
+		{"the same without creation times", [3]uint64{1, 0, 3}, [3]uint64{1, 0, 9}, false},
+	} {
+		convert := func(fields [3]uint64) vfs.Identity {
+			return vfs.Identity{Inode: fields[0], CreationTime: int64(fields[1]), Generation: fields[2]}
+		}
+		if actual := convert(testCase.recorded).IsSameFile(convert(testCase.current)); actual != testCase.expected {
+			t.Errorf("%s: IsSameFile() = %t, expected %t", testCase.name, actual, testCase.expected)
+		}
+	}
+}

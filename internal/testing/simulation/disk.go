@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
@@ -15,6 +16,12 @@ const dataDirectory = "/data"
 
 var errInjected = errors.New("injected I/O error")
 
+// openingKinds are the operations that need a descriptor.
+var openingKinds = []vfstest.OperationKind{
+	vfstest.OperationLock, vfstest.OperationList, vfstest.OperationCreate, vfstest.OperationOpen,
+	vfstest.OperationSyncDirectory,
+}
+
 // disk is a vfstest.MemoryDisk whose writes and syncs take virtual time.
 type disk struct {
 	*vfstest.MemoryDisk
@@ -24,6 +31,8 @@ type disk struct {
 	beforeChange func(kind vfstest.OperationKind) error
 	// hasFailed reports that an operation of the current mount has failed.
 	hasFailed bool
+	// lacksDescriptors fails every operation that opens a file or a directory.
+	lacksDescriptors bool
 
 	isStalled    bool
 	stalledSyncs []platform.Signal
@@ -47,6 +56,9 @@ func newDisk(events *scheduler.Scheduler, latency time.Duration) *disk {
 func (d *disk) mount(runtime platform.Runtime) vfs.FileSystem {
 	d.hasFailed = false
 	d.SetHook(func(kind vfstest.OperationKind, _ string) error {
+		if d.lacksDescriptors && slices.Contains(openingKinds, kind) {
+			return syscall.EMFILE
+		}
 		switch kind {
 		case vfstest.OperationSync, vfstest.OperationSyncDirectory:
 			d.awaitSync(runtime)
@@ -189,6 +201,10 @@ func (f *trackedFile) WriteAt(content []byte, offset int64) (int, error) {
 		f.disk.lastBatches, f.hasUnsyncedBatch = append(f.disk.lastBatches, extent{f.path, offset, offset + int64(len(content))}), true
 	}
 	return f.File.WriteAt(content, offset)
+}
+
+func (f *trackedFile) WriteDurably(content []byte, offset int64) error {
+	return vfs.WriteAndSync(f, content, offset)
 }
 
 func (f *trackedFile) Sync() error {

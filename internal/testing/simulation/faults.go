@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
@@ -35,6 +37,8 @@ var crashFaults = []fault{
 	{"power loss of a group", injectIntoNode((*run).losePowerOfGroup)},
 	{"power loss in a file operation", (*run).armPowerLoss},
 	{"I/O error", (*run).armIOError},
+	{"failures to open a file", injectIntoNode((*run).exhaustDescriptors)},
+	{"restart with other space limits", injectIntoNode((*run).changeSpaceLimits)},
 	{"disk stall", injectIntoNode((*run).stallDisk)},
 	{"power loss of a group after a stall", injectIntoNode((*run).stallGroupUntilPowerLoss)},
 }
@@ -113,7 +117,7 @@ func (r *run) shutDownNode(victim *machine) {
 	victim.host.Go(func() {
 		if closed := victim.node; closed != nil {
 			closed.Drain()
-			if err := closed.Close(); !victim.disk.hasFailed {
+			if err := closed.Close(); !victim.disk.hasFailed && !errors.Is(err, syscall.EMFILE) {
 				r.Fail(err)
 			}
 		}

@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/korimo/quoreg/internal/node"
@@ -18,6 +20,7 @@ type machine struct {
 	address     string
 	disk        *disk
 	clockOffset time.Duration
+	limits      spaceLimits
 	// seeds is node.Config.Seeds.
 	seeds []string
 
@@ -48,6 +51,8 @@ func (m *machine) start() {
 	m.host, m.isPoweredOff = host, false
 	config := node.Config{Runtime: host, Network: host, Storage: c.config.storage, Address: m.address, Logger: c.newLogger(m.address)}
 	config.Storage.FileSystem, config.Storage.Directory = m.disk.mount(host), dataDirectory
+	config.Storage.MaxMemoryBytes = cmp.Or(m.limits.memoryBytes, config.Storage.MaxMemoryBytes)
+	config.Storage.MaxDiskBytes = cmp.Or(m.limits.diskBytes, config.Storage.MaxDiskBytes)
 	config.Relay = m.newRelayConfig()
 	config.Host = m.address // The members of a group may share a relay here.
 	config.Seeds = m.seeds
@@ -59,7 +64,7 @@ func (m *machine) start() {
 		switch m.node, err = node.Open(config); {
 		case err == nil:
 			host.Listen(m.node)
-		case errors.Is(err, errInjected):
+		case errors.Is(err, errInjected), errors.Is(err, syscall.EMFILE):
 			m.crash()
 		default:
 			c.Fail(fmt.Errorf("%w: %s does not start: %w", errNoProgress, m.address, err))

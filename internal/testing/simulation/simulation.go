@@ -39,8 +39,8 @@ func Run(seed uint64, trace io.Writer) Result {
 	r := newRun(seed, trace)
 	defer r.Close()
 	for _, runPhase := range []func(){
-		r.formCluster, r.runWithFaults, r.healFaults, r.restoreGroups,
-		r.checkNoWriteIsLost, r.finishCommands, r.checkEveryOperationFinishes, r.checkReplicasConverge,
+		r.formCluster, r.runWithFaults, r.healFaults, r.restoreGroups, r.checkNoWriteIsLost,
+		r.checkLimitsRefuseOnlyGrowth, r.finishCommands, r.checkEveryOperationFinishes, r.checkReplicasConverge,
 	} {
 		if r.Err() == nil && !r.isOver {
 			runPhase()

@@ -1,0 +1,141 @@
+package storage
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+)
+
+// sharedDisk serves the syncs of several stores one at a time, on the clock of testing/synctest.
+type sharedDisk struct {
+	serviceTime time.Duration
+
+	mutex     sync.Mutex
+	idleTime  time.Time
+	syncCount int
+}
+
+func (d *sharedDisk) delaySync(kind vfstest.OperationKind, _ string) error {
+	if kind != vfstest.OperationSync {
+		return nil
+	}
+	d.mutex.Lock()
+	delay := max(time.Until(d.idleTime), 0) + d.serviceTime
+	d.idleTime = time.Now().Add(delay)
+	d.syncCount++
+	d.mutex.Unlock()
+	time.Sleep(delay)
+	return nil
+}
+
+func (d *sharedDisk) startStore(t *testing.T, seed uint64) *harness {
+	h := newVirtualClockHarness(t, seed)
+	h.options.MaxSegmentBytes = 0
+	h.restartStore()
+	h.requireSuccess(h.commitRequests(h.makeRecord("name", 0, 1)))
+	h.waitForPreparedSegments()
+	h.disk.SetHook(d.delaySync)
+	return h
+}
+
+// sendRequests calls commit once per interval for duration, and returns the longest latency.
+func (h *harness) sendRequests(
+	commit func([]byte, func(error)) error, interval, duration time.Duration,
+) (maxLatency time.Duration) {
+	var pending sync.WaitGroup
+	for range duration / interval {
+		startTime := time.Now()
+		pending.Add(1)
+		h.requireSuccess(commit(h.makeRecord("name", 0, 100), func(error) {
+			maxLatency = max(maxLatency, time.Since(startTime))
+			pending.Done()
+		}))
+		time.Sleep(interval)
+	}
+	pending.Wait()
+	h.requireSuccess(h.store.Err())
+	return maxLatency
+}
+
+func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// One sync per request would need three times the capacity of the disk.
+		const storeCount, requestInterval, duration = 30, time.Millisecond, 400 * time.Millisecond
+		disk := sharedDisk{serviceTime: 100 * time.Microsecond}
+		var senders sync.WaitGroup
+		for index := range storeCount {
+			h := disk.startStore(t, uint64(index))
+			senders.Go(func() {
+				time.Sleep(time.Duration(h.random.Int64N(int64(requestInterval))))
+				if latency := h.sendRequests(h.store.Commit, requestInterval, duration); latency > 10*time.Millisecond {
+					t.Errorf("longest latency of store %d = %v, expected at most 10ms", index, latency)
+				}
+			})
+		}
+		senders.Wait()
+		if busyTime := time.Duration(disk.syncCount) * disk.serviceTime; busyTime > duration*9/10 {
+			t.Errorf("disk was busy for %v of %v, expected at most 90%%", busyTime, duration)
+		}
+	})
+}
+
+func TestDeferredRequestsShareSyncsAndDelayNoOtherRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := sharedDisk{serviceTime: 100 * time.Microsecond}
+		h := disk.startStore(t, 1)
+		latency := h.sendRequests(h.store.CommitDeferred, 3*time.Millisecond, 10*deferredCommitDelay)
+		if count := h.store.Stats().CommitCount - 1; count > 10 || latency != deferredCommitDelay+disk.serviceTime {
+			t.Errorf("deferred requests took %d syncs and up to %v, expected at most 10 and one delay", count, latency)
+		}
+		h.requireSuccess(h.store.CommitDeferred(h.makeRecord("deferred", 0, 1), func(error) {}))
+		time.Sleep(deferredCommitDelay / 2)
+		if latency := h.sendRequests(h.store.Commit, time.Second, time.Second); latency != disk.serviceTime {
+			t.Errorf("latency behind a deferred request = %v, expected %v", latency, disk.serviceTime)
+		}
+	})
+}
+
+func TestBulkRequestDelaysOthersByOneSliceAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := sharedDisk{serviceTime: time.Millisecond}
+		h := disk.startStore(t, 1)
+		var records []byte
+		for number := 0; len(records) < 3*bulkSliceBytes; number++ {
+			record := h.makeRecord(formatName(number), 0, 1000)
+			records, h.acknowledged[formatName(number)] = append(records, record...), record
+		}
+		result := make(chan error, 1)
+		h.requireSuccess(h.store.CommitBulk(records, func(err error) { result <- err }))
+		time.Sleep(disk.serviceTime / 2)
+		startTime := time.Now()
+		h.requireSuccess(h.commitRequests(h.makeRecord("small", 0, 1)))
+		if latency := time.Since(startTime); latency > 2*disk.serviceTime || len(result) > 0 {
+			t.Errorf("latency of a small request = %v, expected at most two syncs and before the bulk request", latency)
+		}
+		h.requireSuccess(<-result)
+		h.disk.LosePower()
+		h.restartStore()
+	})
+}
+
+func TestNextSyncOverlapsCallbacksWithoutReorderingThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := sharedDisk{serviceTime: time.Millisecond}
+		h := disk.startStore(t, 1)
+		resume := make(chan struct{})
+		h.requireSuccess(h.store.Commit(h.makeRecord("first", 0, 1), func(error) { <-resume }))
+		synctest.Wait()
+		h.requireSuccess(h.store.Commit(h.makeRecord("second", 0, efficientBatchBytes), func(error) {}))
+		time.Sleep(time.Second)
+		if sequence := h.store.CommitSequence(); sequence != 3 || h.readAllRecords()["second"] != nil {
+			t.Errorf("CommitSequence() during the first callback = %d, expected 3 and the last batch unmerged", sequence)
+		}
+		close(resume)
+		if synctest.Wait(); h.readAllRecords()["second"] == nil {
+			t.Error("second batch is unmerged after the first callback")
+		}
+	})
+}

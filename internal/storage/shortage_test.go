@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+)
+
+// F37: a shortage begins at every file operation in turn, and lasts for several retries.
+func TestF37ShortageAtEveryFileOperationIsTemporary(t *testing.T) {
+	for errno, kinds := range map[syscall.Errno]map[vfstest.OperationKind]bool{
+		syscall.EMFILE: {vfstest.OperationCreate: true, vfstest.OperationOpen: true, vfstest.OperationSyncDirectory: true},
+		syscall.ENOSPC: {
+			vfstest.OperationCreate: true, vfstest.OperationRename: true,
+			vfstest.OperationWrite: true, vfstest.OperationSync: true,
+		},
+	} {
+		for firstIndex := range int64(60) {
+			synctest.Test(t, func(t *testing.T) {
+				h := newVirtualClockHarness(t, uint64(firstIndex))
+				h.requireSuccess(h.openStore())
+				var operationCount atomic.Int64
+				h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
+					if kinds[kind] && uint64(operationCount.Add(1)-firstIndex-1) < 3 {
+						return errno
+					}
+					return nil
+				})
+				h.store.Start()
+				for range workloadStepCount {
+					h.requireSuccess(h.commitRequests(h.makeRandomRecord(), h.makeRandomRecord()))
+					h.requireSuccess(h.store.SetMetadata([]byte("identity")))
+				}
+				time.Sleep(time.Second)
+				h.requireSuccess(errors.Join(h.store.Err(), h.store.Shortage()))
+				if operationCount.Load() < firstIndex+3 {
+					t.Fatalf("%v: operation count = %d, expected at least %d", errno, operationCount.Load(), firstIndex+3)
+				}
+				h.disk.LosePower()
+				h.restartStore()
+			})
+		}
+	}
+}
+
+func TestF39ShortageIsReportedAndDoesNotBlockClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, 1)
+		h.requireSuccess(h.openStore())
+		h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
+			if kind == vfstest.OperationCreate {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		h.store.Start()
+		var result error
+		h.requireSuccess(h.store.Commit(h.makeRandomRecord(), func(err error) { result = err }))
+		time.Sleep(time.Hour)
+		if shortage := h.store.Shortage(); !errors.Is(shortage, syscall.EMFILE) || h.store.Err() != nil {
+			t.Errorf("Shortage() = %v and Err() = %v, expected EMFILE and nil", shortage, h.store.Err())
+		}
+		if err := h.store.Close(); !errors.Is(err, syscall.EMFILE) || !errors.Is(result, syscall.EMFILE) {
+			t.Errorf("Close() = %v and the commit ended with %v, expected EMFILE", err, result)
+		}
+	})
+}
