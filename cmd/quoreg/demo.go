@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -18,10 +17,7 @@ import (
 	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
-const (
-	demoGroupCount = 2
-	demoNodeCount  = demoGroupCount * localcluster.NodesPerGroup
-)
+const demoGroupCount = 2
 
 type demoCommand struct {
 	Records       int           `default:"50000" help:"Number of drivers. Each writes every 4 s and is read 3 times as often, so this is also the operations per second."`
@@ -47,16 +43,12 @@ func (c *demoCommand) Validate() error {
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
-	loadgen.ConfigureGarbageCollector()
 	binary, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Starting %d node processes and writing %d records.\n", demoNodeCount, c.Records)
-	// The nodes divide the cores as "quoreg nodes" does.
-	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", (runtime.GOMAXPROCS(0)+demoNodeCount-1)/demoNodeCount)}
-	options := localcluster.Options{Binary: binary, GroupCount: demoGroupCount, Environment: environment}
-	cluster, err := localcluster.Start(ctx, options)
+	fmt.Fprintf(os.Stderr, "Starting %d node processes and writing %d records.\n", demoGroupCount*localcluster.NodesPerGroup, c.Records)
+	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binary, GroupCount: demoGroupCount})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
