@@ -63,13 +63,15 @@ func (c *compareCommand) Validate() error {
 	cores, err := cpuset.Parse(strings.ReplaceAll(c.Cores, " ", ""))
 	switch {
 	case err != nil || c.CoresPerJob < 1 || cores.IsEmpty() || cores.Size()%c.CoresPerJob != 0:
-		return fmt.Errorf("--cores=%q: expected a CPU list with a multiple of --cores-per-job=%d cores", c.Cores, c.CoresPerJob)
+		return fmt.Errorf("--cores=%q: expected a CPU list with a multiple of --cores-per-job=%d cores", c.Cores,
+			c.CoresPerJob)
 	case len(c.Records) == 0 || slices.Min(c.Records) < minRecordCount:
 		return fmt.Errorf("--records=%v: expected at least %d", c.Records, minRecordCount)
 	case c.Trial <= 0 || c.Phase <= 0:
 		return fmt.Errorf("--trial-duration=%v, --phase-duration=%v: expected positive durations", c.Trial, c.Phase)
 	case c.Repeats < 1 || c.Rate < 0 || c.RateShare <= 0:
-		return fmt.Errorf("--repeats=%d, --rate=%v, --rate-share=%v: expected positive numbers", c.Repeats, c.Rate, c.RateShare)
+		return fmt.Errorf("--repeats=%d, --rate=%v, --rate-share=%v: expected positive numbers", c.Repeats, c.Rate,
+			c.RateShare)
 	}
 	c.coreSets = nil
 	for chunk := range slices.Chunk(cores.List(), c.CoresPerJob) {
@@ -96,7 +98,8 @@ func (c *compareCommand) planKeys() (independent, dependent []results.Key) {
 				systemNames = selected.DefaultSystems
 			}
 			for _, systemName := range systemNames {
-				if system, _ := scenario.FindSystem(systemName); selected.IsQuoregOnly && system.Program != scenario.Quoreg {
+				system, _ := scenario.FindSystem(systemName)
+				if selected.IsQuoregOnly && system.Program != scenario.Quoreg {
 					continue
 				}
 				key := results.Key{Scenario: scenarioName, System: systemName, RecordCount: recordCount}
@@ -148,14 +151,17 @@ func (c *compareCommand) Run() error {
 }
 
 // buildJob takes the rate from the median of earlier throughput searches, and the tuning from the last of them.
-func (c *compareCommand) buildJob(key results.Key, programPaths map[string]string, earlier []results.Result) scenario.Job {
+func (c *compareCommand) buildJob(
+	key results.Key, programPaths map[string]string, earlier []results.Result,
+) scenario.Job {
 	system, _ := scenario.FindSystem(key.System)
 	job := scenario.Job{
 		Key: key, ProgramPath: programPaths[system.Program], Workload: c.Workload, Durations: c.Durations, Rate: c.Rate,
 	}
 	for _, result := range earlier {
 		if result.Key == getSearchKey(key) {
-			job.Rate = c.RateShare * float64(results.GetMedian(results.CollectValues(earlier, result.Key, results.MetricRate)))
+			rates := results.CollectValues(earlier, result.Key, results.MetricRate)
+			job.Rate = c.RateShare * float64(results.GetMedian(rates))
 			job.Tuning = result.Tuning
 		}
 	}

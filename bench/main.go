@@ -23,7 +23,9 @@ func main() {
 		Report  reportCommand  `cmd:"" help:"Write the plots and print the summary of earlier results."`
 		Job     jobCommand     `cmd:"" hidden:""`
 	}
-	parsed := kong.Parse(&commands, kong.Vars{"scenarios": joinNames(scenario.Scenarios), "systems": joinNames(scenario.Systems)})
+	parsed := kong.Parse(&commands, kong.Vars{
+		"scenarios": joinNames(scenario.Scenarios), "systems": joinNames(scenario.Systems),
+	})
 	parsed.FatalIfErrorf(parsed.Run())
 }
 
@@ -53,7 +55,8 @@ func (f outputFlags) publishResults(all []results.Result) error {
 		return err
 	}
 	for name, chart := range results.BuildCharts(all) {
-		if err := os.WriteFile(filepath.Join(f.OutputDirectory, filepath.Base(name)), []byte(chart.FormatSVG()), 0o644); err != nil {
+		err := os.WriteFile(filepath.Join(f.OutputDirectory, filepath.Base(name)), []byte(chart.FormatSVG()), 0o644)
+		if err != nil {
 			return err
 		}
 	}

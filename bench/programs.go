@@ -29,7 +29,8 @@ func (f programFlags) resolvePrograms(keys []results.Key, buildDirectory string)
 	paths = map[string]string{}
 	for _, key := range keys {
 		if system, _ := scenario.FindSystem(key.System); paths[system.Program] == "" {
-			if paths[system.Program], err = resolveProgram(system.Program, givenPaths[system.Program], buildDirectory); err != nil {
+			paths[system.Program], err = resolveProgram(system.Program, givenPaths[system.Program], buildDirectory)
+			if err != nil {
 				return nil, fmt.Errorf("--%s: %w", system.Program, err)
 			}
 		}
@@ -41,7 +42,9 @@ func resolveProgram(name, path, buildDirectory string) (string, error) {
 	if source, isBuildable := sources[name]; path == "" && isBuildable {
 		path = filepath.Join(buildDirectory, name)
 		fmt.Fprintln(os.Stderr, "Building", name)
-		if output, err := exec.Command("go", "build", "-C", source.moduleDirectory, "-buildvcs=false", "-o", path, source.packagePath).CombinedOutput(); err != nil {
+		output, err := exec.Command("go", "build", "-C", source.moduleDirectory, "-buildvcs=false", "-o", path,
+			source.packagePath).CombinedOutput()
+		if err != nil {
 			return "", fmt.Errorf("go build %s: %w\n%s", source.packagePath, err, output)
 		}
 	}

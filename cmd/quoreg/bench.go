@@ -102,11 +102,13 @@ func (c *benchRunCommand) Validate() error {
 	case len(c.WriteGateways) > 0 && len(c.Gateways) == 0:
 		return errors.New("--write-gateways needs --gateways")
 	case len(c.WriteGateways) > 0 && load.Writes.SessionCount < len(c.WriteGateways):
-		return fmt.Errorf("--writers=%d: expected at least one for each of %d --write-gateways", load.Writes.SessionCount, len(c.WriteGateways))
+		return fmt.Errorf("--writers=%d: expected at least one for each of %d --write-gateways",
+			load.Writes.SessionCount, len(c.WriteGateways))
 	case c.Clients < 1:
 		return fmt.Errorf("--clients=%d: expected at least 1", c.Clients)
 	case c.GeneratorCount > 1 && c.StartAt.time.IsZero():
-		return fmt.Errorf("--generator-count=%d needs --start-at, with the same value for every generator", c.GeneratorCount)
+		return fmt.Errorf("--generator-count=%d needs --start-at, with the same value for every generator",
+			c.GeneratorCount)
 	}
 	return cmp.Or(c.validateTraffic(len(c.Gateways) > 0, c.Timestamps), c.buildRunDataset().Validate(), load.Validate())
 }
@@ -123,7 +125,8 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	}
 	config := quoreg.Config{Seeds: c.Seeds, TLS: credentials.ClientConfig(), Timeout: c.Timeout, Zone: c.Zone}
 	var store target.Target = target.RESP{
-		Addresses: c.Gateways, TLS: credentials.GatewayClientConfig(), Password: password, Timeout: c.Timeout, PipelineGets: c.PipelineGets,
+		Addresses: c.Gateways, TLS: credentials.GatewayClientConfig(), Password: password, Timeout: c.Timeout,
+		PipelineGets: c.PipelineGets,
 	}
 	if len(c.Gateways) == 0 {
 		clients, err := target.DialClients(ctx, config, c.Clients)
@@ -152,7 +155,9 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	return errors.Join(c.publishReport(result), context.Cause(ctx))
 }
 
-func (c *benchRunCommand) prepareGenerator(ctx context.Context, config quoreg.Config, store target.Target) (*loadgen.Generator, error) {
+func (c *benchRunCommand) prepareGenerator(
+	ctx context.Context, config quoreg.Config, store target.Target,
+) (*loadgen.Generator, error) {
 	generator, err := loadgen.New(c.buildRunDataset())
 	if err != nil {
 		return nil, err
@@ -170,7 +175,9 @@ func (c *benchRunCommand) prepareGenerator(ctx context.Context, config quoreg.Co
 	})
 }
 
-func (c *benchRunCommand) generateLoad(ctx context.Context, generator *loadgen.Generator, store target.Target) (*report.Report, error) {
+func (c *benchRunCommand) generateLoad(
+	ctx context.Context, generator *loadgen.Generator, store target.Target,
+) (*report.Report, error) {
 	if c.CPUProfile != "" {
 		profile, err := os.Create(c.CPUProfile)
 		if err != nil {
@@ -185,7 +192,8 @@ func (c *benchRunCommand) generateLoad(ctx context.Context, generator *loadgen.G
 	load := c.buildRunLoad()
 	if writeTarget, isRESP := store.(target.RESP); isRESP {
 		for index := range c.WriteGateways {
-			writeTarget.Addresses, writeTarget.PrefersFirstAddress = slices.Concat(c.WriteGateways[index:], c.WriteGateways[:index]), true
+			writeTarget.Addresses = slices.Concat(c.WriteGateways[index:], c.WriteGateways[:index])
+			writeTarget.PrefersFirstAddress = true
 			load.WriteTargets = append(load.WriteTargets, writeTarget)
 		}
 	}

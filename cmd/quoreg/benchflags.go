@@ -50,8 +50,8 @@ type trafficFlags struct {
 	ReadBatchSize    int           `placeholder:"N" help:"Most reads per GetMany, MGET or pipeline (default: 2048 in batch mode, else no batching)."`
 	WriteBatchSize   int           `placeholder:"N" help:"Most writes per PutMany or pipeline (default: 2048 in batch mode, 50 for gateways in modes mixed and groups, else 1)."`
 	BatchDelay       time.Duration `default:"1ms" help:"Longest wait for a batch to fill. It counts as latency."`
-	Readers          int           `placeholder:"N" help:"Reading goroutines or connections (default: 16 in batch mode, else 4096 goroutines or 256 connections)."`
-	Writers          int           `placeholder:"N" help:"Writing goroutines or connections (default: 32 with batching, else as for --readers)."`
+	Readers          int           `placeholder:"N" help:"Reading goroutines or connections (default: 16 in batch mode, 256 in async mode, else 4096 goroutines or 256 connections; 3000 in the acceptance test)."`
+	Writers          int           `placeholder:"N" help:"Writing goroutines or connections (default: 32 with batching, else as for --readers; 500 connections or 16000 goroutines in the acceptance test)."`
 	HotWriters       int           `default:"8" help:"Concurrent writers of each hot record."`
 	HotWriteInterval time.Duration `default:"20ms" help:"Time between two writes of each of those writers."`
 	MaxBacklog       time.Duration `default:"2s" help:"Longest wait for a free goroutine or connection. After it, an operation counts as an error."`
@@ -73,7 +73,10 @@ func (f trafficFlags) buildLoad(recordCount int, usesGateways bool) loadgen.Load
 	if f.Rate != nil {
 		load.Rate = *f.Rate
 	}
-	load.ReadsPerWrite, load.Duration, load.Warmup, load.StartTime = f.ReadsPerWrite, f.Duration, f.Warmup, f.StartAt.time
+	load.ReadsPerWrite = f.ReadsPerWrite
+	load.Duration = f.Duration
+	load.Warmup = f.Warmup
+	load.StartTime = f.StartAt.time
 	load.HotWriterCount, load.HotWriteInterval = f.HotWriters, f.HotWriteInterval
 	load.MaxBacklog, load.RotateSessions = f.MaxBacklog, usesGateways
 	if f.Bursts {
@@ -96,13 +99,15 @@ func (f trafficFlags) buildLoad(recordCount int, usesGateways bool) loadgen.Load
 	if f.Mode == "async" { // A session only collects the callbacks of the calls that were due together.
 		reads.SessionCount, reads.BatchDelay, writes.BatchDelay = asyncSessionCount, 0, 0
 	}
-	reads.BatchSize, writes.BatchSize = cmp.Or(f.ReadBatchSize, reads.BatchSize), cmp.Or(f.WriteBatchSize, writes.BatchSize)
+	reads.BatchSize = cmp.Or(f.ReadBatchSize, reads.BatchSize)
+	writes.BatchSize = cmp.Or(f.WriteBatchSize, writes.BatchSize)
 	if f.Mode == "async" {
 		writes.SessionCount = asyncSessionCount
 	} else if writes.BatchSize > 1 {
 		writes.SessionCount = 32
 	}
-	reads.SessionCount, writes.SessionCount = cmp.Or(f.Readers, reads.SessionCount), cmp.Or(f.Writers, writes.SessionCount)
+	reads.SessionCount = cmp.Or(f.Readers, reads.SessionCount)
+	writes.SessionCount = cmp.Or(f.Writers, writes.SessionCount)
 	return load
 }
 
@@ -114,7 +119,9 @@ func (s *startTime) UnmarshalText(text []byte) error {
 	trimmed := strings.ToUpper(strings.TrimSpace(string(text)))
 	if seconds, err := strconv.ParseUint(trimmed, 10, 32); err == nil {
 		s.time = time.Unix(int64(seconds), 0)
-	} else if s.time, err = time.Parse(time.RFC3339, trimmed); err != nil {
+	} else if parsed, err := time.Parse(time.RFC3339, trimmed); err == nil {
+		s.time = parsed
+	} else {
 		return fmt.Errorf("invalid time %q: expected Unix seconds or RFC 3339, such as 2030-01-31T12:00:00Z", text)
 	}
 	return nil
@@ -127,7 +134,8 @@ type phaseFlag loadgen.Phase
 func (p *phaseFlag) UnmarshalText(text []byte) (err error) {
 	name, start, _ := strings.Cut(string(text), "=")
 	p.Name = strings.TrimSpace(name)
-	if p.Start, err = time.ParseDuration(strings.TrimSpace(start)); err != nil || p.Name == "" {
+	p.Start, err = time.ParseDuration(strings.TrimSpace(start))
+	if err != nil || p.Name == "" {
 		return fmt.Errorf("invalid phase %q: expected NAME=START, such as pause=10s", text)
 	}
 	return nil

@@ -37,7 +37,8 @@ type demoPhase struct {
 // Validate is called by kong after parsing.
 func (c *demoCommand) Validate() error {
 	if c.PauseDuration < time.Second || c.Timeout <= 0 {
-		return fmt.Errorf("--pause-duration=%v, --timeout=%v: expected at least 1s and a positive duration", c.PauseDuration, c.Timeout)
+		return fmt.Errorf("--pause-duration=%v, --timeout=%v: expected at least 1s and a positive duration",
+			c.PauseDuration, c.Timeout)
 	}
 	return loadgen.NewDataset(c.Records).Validate()
 }
@@ -47,7 +48,8 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Starting %d node processes and writing %d records.\n", demoGroupCount*localcluster.NodesPerGroup, c.Records)
+	fmt.Fprintf(os.Stderr, "Starting %d node processes and writing %d records.\n",
+		demoGroupCount*localcluster.NodesPerGroup, c.Records)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binary, GroupCount: demoGroupCount})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -121,7 +123,8 @@ func (c *demoCommand) planPhases(members []*localcluster.Server) []demoPhase {
 func runDemoPhases(ctx context.Context, run *loadgen.Run, phases []demoPhase) error {
 	for index, phase := range phases {
 		if index > 0 {
-			fmt.Fprintf(os.Stderr, "== %s: %s\n", phase.name, strings.Join(localcluster.GetAddresses(phase.nodes), ", "))
+			fmt.Fprintf(os.Stderr, "== %s: %s\n", phase.name,
+				strings.Join(localcluster.GetAddresses(phase.nodes), ", "))
 			run.BeginPhase(phase.name)
 		}
 		for _, node := range phase.nodes {

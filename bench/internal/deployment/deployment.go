@@ -120,7 +120,10 @@ func (d *Deployment) reserveAddresses() (addresses []string, err error) {
 }
 
 // startReplicas runs program five times, each in its own working directory, and waits until checkReady succeeds.
-func (d *Deployment) startReplicas(ctx context.Context, program string, buildArguments func(index int) []string, checkReady func(context.Context) error) error {
+func (d *Deployment) startReplicas(
+	ctx context.Context, program string, buildArguments func(index int) []string,
+	checkReady func(context.Context) error,
+) error {
 	directory, err := process.NewTemporaryDirectory("quoreg-bench-")
 	if err != nil {
 		return err
@@ -160,7 +163,8 @@ func (d *Deployment) startReplicas(ctx context.Context, program string, buildArg
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) || slices.ContainsFunc(children, (*process.Child).HasExited) {
 			log, readErr := os.ReadFile(logFile.Name())
-			return fmt.Errorf("start %s: %w; end of the log:\n%s", program, errors.Join(err, readErr), log[max(0, len(log)-2000):])
+			return fmt.Errorf("start %s: %w; end of the log:\n%s", program, errors.Join(err, readErr),
+				log[max(0, len(log)-2000):])
 		}
 	}
 }

@@ -25,18 +25,22 @@ func StartEtcd(ctx context.Context, d *Deployment, options Options) error {
 	var members []string
 	var clients []*clientv3.Client
 	for index := range replicaCount {
-		client, err := clientv3.New(clientv3.Config{Endpoints: clientAddresses[index : index+1], Logger: zap.NewNop(), MaxCallSendMsgSize: 10 << 20})
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints: clientAddresses[index : index+1], Logger: zap.NewNop(), MaxCallSendMsgSize: 10 << 20,
+		})
 		if err != nil {
 			return err
 		}
-		members, clients = append(members, fmt.Sprintf("member%d=http://%s", index, peerAddresses[index])), append(clients, client)
+		members = append(members, fmt.Sprintf("member%d=http://%s", index, peerAddresses[index]))
+		clients = append(clients, client)
 		d.cleanups = append(d.cleanups, func() { client.Close() })
 	}
 	d.GetTarget = func(options TargetOptions) target.Target { return etcdTarget{clients[options.MemberIndex]} }
 	buildArguments := func(index int) []string {
 		clientURL, peerURL := "http://"+clientAddresses[index], "http://"+peerAddresses[index]
 		return []string{
-			"--name", fmt.Sprint("member", index), "--initial-cluster", strings.Join(members, ","), "--log-level", "error",
+			"--name", fmt.Sprint("member", index), "--initial-cluster", strings.Join(members, ","),
+			"--log-level", "error",
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
 			"--max-txn-ops", "10000", "--max-request-bytes", "10000000", "--quota-backend-bytes", "8000000000",

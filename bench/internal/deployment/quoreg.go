@@ -34,7 +34,10 @@ func StartQuoreg(ctx context.Context, d *Deployment, options Options) (err error
 	if options.HasGateway {
 		gateway, err := d.Cluster.AddGateway(ctx)
 		d.GetTarget = func(options TargetOptions) target.Target {
-			return target.RESP{Addresses: []string{gateway.Address}, TLS: d.Cluster.GatewayTLS, Timeout: operationTimeout, PipelineGets: options.PipelineGets}
+			return target.RESP{
+				Addresses: []string{gateway.Address}, TLS: d.Cluster.GatewayTLS, Timeout: operationTimeout,
+				PipelineGets: options.PipelineGets,
+			}
 		}
 		return err
 	}

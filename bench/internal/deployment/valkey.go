@@ -25,7 +25,8 @@ func StartValkey(ctx context.Context, d *Deployment, options Options) error {
 		host, port, _ := net.SplitHostPort(addresses[index])
 		arguments := []string{
 			"--bind", host, "--port", port, "--appendonly", "yes", "--appendfsync", "always", "--save", "",
-			"--auto-aof-rewrite-percentage", "0", "--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0",
+			"--auto-aof-rewrite-percentage", "0", "--repl-diskless-sync-delay", "0",
+			"--client-output-buffer-limit", "replica 0 0 0",
 		}
 		if _, primaryPort, _ := net.SplitHostPort(addresses[0]); index > 0 {
 			arguments = append(arguments, "--replicaof", host, primaryPort)
@@ -33,7 +34,9 @@ func StartValkey(ctx context.Context, d *Deployment, options Options) error {
 		return arguments
 	}
 	return d.startReplicas(ctx, options.Program, buildArguments, func(ctx context.Context) error {
-		session, err := target.RESP{Addresses: addresses[:1], Timeout: operationTimeout, SyncedReplicaCount: replicaCount - 1}.OpenSession(ctx, 0)
+		session, err := target.RESP{
+			Addresses: addresses[:1], Timeout: operationTimeout, SyncedReplicaCount: replicaCount - 1,
+		}.OpenSession(ctx, 0)
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,8 @@ func BuildCharts(all []Result) map[string]plot.Chart {
 	charts := map[string]plot.Chart{}
 	for _, group := range groupResults(all) {
 		chart := plot.Chart{
-			Title:  fmt.Sprintf("%s, %v records: the higher of read p99 and write p99 (×: over 1%% failed)", group[0].Scenario, Value(group[0].RecordCount)),
+			Title: fmt.Sprintf("%s, %v records: the higher of read p99 and write p99 (×: over 1%% failed)",
+				group[0].Scenario, Value(group[0].RecordCount)),
 			Y:      plot.Axis{Label: "p99 ms", IsLogarithmic: true},
 			LimitY: float64(report.LatencyLimit),
 		}
@@ -30,7 +31,9 @@ func BuildCharts(all []Result) map[string]plot.Chart {
 			case result.Report != nil && len(result.Report.Phases) > 0:
 				chart.X, chart.Markers = plot.Axis{Label: "seconds"}, result.Report.BuildPhaseMarkers()
 				label := fmt.Sprintf("%s at %v/s", result.System, Value(result.Report.OfferedRate))
-				chart.Lines = append(chart.Lines, result.Report.BuildLine(label, func(second *report.Window) float64 { return float64(second.GetWorstP99()) }))
+				chart.Lines = append(chart.Lines, result.Report.BuildLine(label, func(second *report.Window) float64 {
+					return float64(second.GetWorstP99())
+				}))
 			}
 			isShown[result.System] = true
 		}
@@ -45,9 +48,13 @@ func buildLoadLine(result Result) plot.Line {
 	line := plot.Line{Label: result.System}
 	for _, trial := range result.Trials {
 		if trial.Tuning == result.Tuning && trial.OfferedRate < loadgen.MaxRate {
-			line.Points = append(line.Points, plot.Point{X: trial.OfferedRate, Y: float64(max(trial.ReadP99, trial.WriteP99))})
+			line.Points = append(line.Points, plot.Point{
+				X: trial.OfferedRate, Y: float64(max(trial.ReadP99, trial.WriteP99)),
+			})
 		}
 	}
-	slices.SortFunc(line.Points, func(a, b plot.Point) int { return cmp.Or(cmp.Compare(a.X, b.X), cmp.Compare(a.Y, b.Y)) })
+	slices.SortFunc(line.Points, func(a, b plot.Point) int {
+		return cmp.Or(cmp.Compare(a.X, b.X), cmp.Compare(a.Y, b.Y))
+	})
 	return line
 }

@@ -9,7 +9,10 @@ import (
 
 func TestSummaryShowsMediansRangesRatiosAndFailures(t *testing.T) {
 	newResult := func(system string, rate Value, message string) Result {
-		return Result{Key: Key{"throughput", system, 1000}, Error: message, Metrics: []Metric{{MetricRate, rate}, {"p99", Value(math.Inf(1))}}}
+		return Result{
+			Key: Key{"throughput", system, 1000}, Error: message,
+			Metrics: []Metric{{MetricRate, rate}, {"p99", Value(math.Inf(1))}},
+		}
 	}
 	encoded, err := json.Marshal([]Result{
 		newResult("quoreg-batch", 1.2e6, ""), newResult("quoreg-batch", 8e5, ""), newResult("quoreg-batch", 9e5, ""),

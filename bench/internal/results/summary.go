@@ -32,10 +32,12 @@ func WriteSummary(output io.Writer, all []Result, showsRanges bool) {
 		writeTable(output, group, showsRanges)
 		for _, comparison := range comparisons {
 			getMedian := func(system string) Value {
-				return GetMedian(CollectValues(group, Key{"throughput", system, group[0].RecordCount}, comparison.metricName))
+				key := Key{"throughput", system, group[0].RecordCount}
+				return GetMedian(CollectValues(group, key, comparison.metricName))
 			}
 			if own, peer := getMedian(comparison.system), getMedian(comparison.peer); own > 0 && peer > 0 {
-				fmt.Fprintf(output, "%s %s/%s %vx, target %vx\n", comparison.metricName, comparison.system, comparison.peer, own/peer, comparison.targetRatio)
+				fmt.Fprintf(output, "%s %s/%s %vx, target %vx\n", comparison.metricName, comparison.system,
+					comparison.peer, own/peer, comparison.targetRatio)
 			}
 		}
 	}

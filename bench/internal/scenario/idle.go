@@ -11,7 +11,9 @@ import (
 )
 
 // addMedianLatency makes callCount consecutive calls, with pause before each, and adds their p50 in milliseconds.
-func (e *experiment) addMedianLatency(metricName string, callCount int, pause time.Duration, call func(index int) error) error {
+func (e *experiment) addMedianLatency(
+	metricName string, callCount int, pause time.Duration, call func(index int) error,
+) error {
 	var series report.Series
 	for index := range callCount {
 		time.Sleep(pause)
@@ -41,13 +43,16 @@ func (e *experiment) measureIdleLatency(ctx context.Context) error {
 	}{{"", 0}, {"spaced_", 5 * time.Millisecond}} {
 		entries := make([]quoreg.Entry, callCount)
 		for index := range entries {
-			entries[index] = quoreg.Entry{Name: fmt.Sprint("idle/", variant.prefix, index), Value: fmt.Appendf(nil, "%100d", index)}
+			entries[index] = quoreg.Entry{
+				Name: fmt.Sprint("idle/", variant.prefix, index), Value: fmt.Appendf(nil, "%100d", index),
+			}
 		}
 		putEntry := func(index int) error { return session.Write(entries[index : index+1])[0] }
 		getEntry := func(index int) error {
 			result := session.Read([]string{entries[index].Name})[0]
 			if result.Err == nil && !bytes.Equal(result.Value, entries[index].Value) {
-				return fmt.Errorf("name %q has value %q, expected %q", entries[index].Name, result.Value, entries[index].Value)
+				return fmt.Errorf("name %q has value %q, expected %q", entries[index].Name, result.Value,
+					entries[index].Value)
 			}
 			return result.Err
 		}

@@ -62,7 +62,8 @@ func (e *experiment) measureGatewayOperations(ctx context.Context) error {
 		return err
 	}
 	client := redis.NewClient(&redis.Options{
-		Addr: gateway.Address, TLSConfig: e.deployment.Cluster.GatewayTLS, PoolSize: concurrentCallerCount, MaxRetries: -1,
+		Addr: gateway.Address, TLSConfig: e.deployment.Cluster.GatewayTLS, PoolSize: concurrentCallerCount,
+		MaxRetries: -1,
 	})
 	defer client.Close()
 	commands := map[string]string{"create": "QUOREG.CREATE", "lookup": "QUOREG.LOOKUP", "delete": "DEL"}

@@ -191,11 +191,17 @@ func (e *experiment) startDeployment(ctx context.Context) error {
 }
 
 // startLoad starts the main job with tuning. Each of changes may modify the load first.
-func (e *experiment) startLoad(ctx context.Context, tuning results.Tuning, rate float64, duration time.Duration, changes ...func(*loadgen.Load)) (*loadgen.Run, error) {
+func (e *experiment) startLoad(
+	ctx context.Context, tuning results.Tuning, rate float64, duration time.Duration, changes ...func(*loadgen.Load),
+) (*loadgen.Run, error) {
 	load := loadgen.NewLoad(rate)
 	load.Duration, load.Warmup = duration, e.getWarmup()
-	load.Reads.SessionCount, load.Reads.BatchSize, load.Reads.BatchDelay = tuning.ReaderCount, tuning.BatchSize, tuning.BatchDelay
-	load.Writes = loadgen.Shape{SessionCount: tuning.WriterCount, BatchSize: tuning.BatchSize, BatchDelay: tuning.BatchDelay}
+	load.Reads.SessionCount = tuning.ReaderCount
+	load.Reads.BatchSize = tuning.BatchSize
+	load.Reads.BatchDelay = tuning.BatchDelay
+	load.Writes = loadgen.Shape{
+		SessionCount: tuning.WriterCount, BatchSize: tuning.BatchSize, BatchDelay: tuning.BatchDelay,
+	}
 	load.Reads.WakeDelay, load.Writes.WakeDelay = tuning.WakeDelay, tuning.WakeDelay
 	if e.job.Workload.HasBursts {
 		load.GetRateFactor = loadgen.GetBurstFactor
@@ -210,13 +216,17 @@ func (e *experiment) startLoad(ctx context.Context, tuning results.Tuning, rate 
 }
 
 func (e *experiment) getTarget(tuning results.Tuning) target.Target {
-	return e.deployment.GetTarget(deployment.TargetOptions{PipelineGets: tuning.PipelineGets, SendsWait: !tuning.OmitsWait, MemberIndex: e.memberIndex})
+	return e.deployment.GetTarget(deployment.TargetOptions{
+		PipelineGets: tuning.PipelineGets, SendsWait: !tuning.OmitsWait, MemberIndex: e.memberIndex,
+	})
 }
 
 func (e *experiment) getWarmup() time.Duration { return e.job.Durations.Trial / 4 }
 
 // runLoad runs the main job at the job's rate, and keeps its report.
-func (e *experiment) runLoad(ctx context.Context, duration time.Duration, changes ...func(*loadgen.Load)) (*report.Window, error) {
+func (e *experiment) runLoad(
+	ctx context.Context, duration time.Duration, changes ...func(*loadgen.Load),
+) (*report.Window, error) {
 	run, err := e.startLoad(ctx, e.result.Tuning, e.job.Rate, duration, changes...)
 	if err != nil {
 		return nil, err

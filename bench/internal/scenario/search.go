@@ -66,5 +66,6 @@ func (s search) bisectRate(tuning results.Tuning, lowRate, highRate float64) flo
 // probeRate repeats a trial that failed only in its tail, so that one stall does not halve the result.
 func (s search) probeRate(tuning results.Tuning, rate float64) bool {
 	trial := s.runTrial(tuning, rate, s.durations.Trial)
-	return trial.MeetsLimit() || trial.WorstP50 < report.LatencyLimit && s.runTrial(tuning, rate, s.durations.Trial).MeetsLimit()
+	return trial.MeetsLimit() ||
+		trial.WorstP50 < report.LatencyLimit && s.runTrial(tuning, rate, s.durations.Trial).MeetsLimit()
 }

@@ -15,7 +15,9 @@ const (
 	Etcd   = "etcd"
 )
 
-var starters = map[string]deployment.Starter{Quoreg: deployment.StartQuoreg, Valkey: deployment.StartValkey, Etcd: deployment.StartEtcd}
+var starters = map[string]deployment.Starter{
+	Quoreg: deployment.StartQuoreg, Valkey: deployment.StartValkey, Etcd: deployment.StartEtcd,
+}
 
 // System is a store and a way to use it.
 type System struct {
@@ -35,7 +37,8 @@ var (
 		{ReaderCount: 8, WriterCount: 8, BatchSize: 1024, BatchDelay: 4 * time.Millisecond},
 	}
 	unpipelinedTunings = []results.Tuning{
-		{ReaderCount: 128, WriterCount: 256}, {ReaderCount: 16, WriterCount: 128}, {ReaderCount: 256, WriterCount: 512, OmitsWait: true},
+		{ReaderCount: 128, WriterCount: 256}, {ReaderCount: 16, WriterCount: 128},
+		{ReaderCount: 256, WriterCount: 512, OmitsWait: true},
 	}
 )
 
@@ -60,7 +63,9 @@ var Systems = map[string]System{
 		{ReaderCount: 32, WriterCount: 32, BatchSize: 1024, BatchDelay: time.Millisecond},
 		{ReaderCount: 8, WriterCount: 8, BatchSize: 4096, BatchDelay: 2 * time.Millisecond},
 	}},
-	"quoreg-mixed":      {Program: Quoreg, tunings: []results.Tuning{{ReaderCount: 1024, WriterCount: 4096, HasGroups: true}}},
+	"quoreg-mixed": {
+		Program: Quoreg, tunings: []results.Tuning{{ReaderCount: 1024, WriterCount: 4096, HasGroups: true}},
+	},
 	"gateway-pipelined": {Program: Quoreg, hasGateway: true, tunings: pipelinedTunings},
 	"gateway-single":    {Program: Quoreg, hasGateway: true, tunings: unpipelinedTunings},
 	"valkey-pipelined":  {Program: Valkey, tunings: pipelinedTunings},

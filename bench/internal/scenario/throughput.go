@@ -13,15 +13,18 @@ import (
 
 // newSearch returns a search whose trials do nothing after one has stored an error in firstErr.
 func (e *experiment) newSearch(ctx context.Context, firstErr *error) search {
-	return search{e.system.tunings, e.job.Durations, func(tuning results.Tuning, rate float64, duration time.Duration) (trial results.Trial) {
+	runTrial := func(tuning results.Tuning, rate float64, duration time.Duration) (trial results.Trial) {
 		if *firstErr == nil {
 			trial, *firstErr = e.runTrial(ctx, tuning, rate, duration)
 		}
 		return trial
-	}}
+	}
+	return search{e.system.tunings, e.job.Durations, runTrial}
 }
 
-func (e *experiment) runTrial(ctx context.Context, tuning results.Tuning, rate float64, duration time.Duration) (results.Trial, error) {
+func (e *experiment) runTrial(
+	ctx context.Context, tuning results.Tuning, rate float64, duration time.Duration,
+) (results.Trial, error) {
 	run, err := e.startLoad(ctx, tuning, rate, duration, shortenBacklog)
 	if err != nil {
 		return results.Trial{}, err
@@ -31,11 +34,13 @@ func (e *experiment) runTrial(ctx context.Context, tuning results.Tuning, rate f
 	outcome := run.Wait()
 	finalSeconds, finalErr := e.deployment.ReadCPUSeconds()
 	total := &outcome.Total
+	cpuSeconds := finalSeconds - initialSeconds + outcome.CPUSeconds
 	trial := results.Trial{
 		Tuning: tuning, DurationSeconds: duration.Seconds(), OfferedRate: rate, Goodput: total.GetGoodput(),
 		WorstP50: max(total.Reads.GetQuantile(0.5), total.Writes.GetQuantile(0.5)),
-		ReadP99:  total.Reads.GetQuantile(0.99), WriteP99: total.Writes.GetQuantile(0.99), ErrorCount: total.CountErrors(),
-		CPUMicroseconds: (finalSeconds - initialSeconds + outcome.CPUSeconds) * 1e6 / float64(max(1, total.CountSuccesses())),
+		ReadP99:  total.Reads.GetQuantile(0.99), WriteP99: total.Writes.GetQuantile(0.99),
+		ErrorCount:      total.CountErrors(),
+		CPUMicroseconds: cpuSeconds * 1e6 / float64(max(1, total.CountSuccesses())),
 		Client:          outcome.Client,
 	}
 	e.result.Trials = append(e.result.Trials, trial)

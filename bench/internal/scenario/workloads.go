@@ -17,7 +17,9 @@ func addHotRecord(dataset *loadgen.Dataset, _ float64) { dataset.HotRecordCount 
 
 // measureHotRecord compares the other records without and with the hot record's traffic, at the same total rate.
 func (e *experiment) measureHotRecord(ctx context.Context) error {
-	baseline, err := e.runLoad(ctx, e.job.Durations.Phase, func(load *loadgen.Load) { load.HotReadShare, load.HotWriterCount = 0, 0 })
+	baseline, err := e.runLoad(ctx, e.job.Durations.Phase, func(load *loadgen.Load) {
+		load.HotReadShare, load.HotWriterCount = 0, 0
+	})
 	if err != nil {
 		return err
 	}
@@ -37,7 +39,8 @@ func (e *experiment) measureHotRecord(ctx context.Context) error {
 // addLargeValues gives 1% of the records 16 KiB, and 1 MiB to as many as are written in one second, or to one.
 func addLargeValues(dataset *loadgen.Dataset, rate float64) {
 	writeRate := rate / (1 + loadgen.NewLoad(rate).ReadsPerWrite)
-	dataset.LargeValueShare, dataset.MaxSizeRecordCount = 0.01, max(1, int(float64(dataset.RecordCount)/max(writeRate, 1)))
+	dataset.LargeValueShare = 0.01
+	dataset.MaxSizeRecordCount = max(1, int(float64(dataset.RecordCount)/max(writeRate, 1)))
 }
 
 func (e *experiment) measureLargeValues(ctx context.Context) error {
@@ -82,9 +85,11 @@ func (e *experiment) measureOverload(ctx context.Context) error {
 	e.result.Report = run.Stop()
 	overload := &e.result.Report.Phases[1]
 	e.result.AddMetric("goodput_%", 100*overload.GetGoodput()/peak.Goodput)
-	e.result.AddMetric("write_%", 100*float64(overload.Writes.CompletedCount)/float64(max(1, overload.CountCompletions())))
+	e.result.AddMetric("write_%",
+		100*float64(overload.Writes.CompletedCount)/float64(max(1, overload.CountCompletions())))
 	e.addP99Metrics("after", &e.result.Report.Phases[3].Traffic)
-	return errors.Join(e.addMemoryMetric("server_mb", e.deployment.ListPIDs()...), e.addMemoryMetric("client_mb", os.Getpid()))
+	return errors.Join(e.addMemoryMetric("server_mb", e.deployment.ListPIDs()...),
+		e.addMemoryMetric("client_mb", os.Getpid()))
 }
 
 func (e *experiment) addMemoryMetric(name string, pids ...int) error {

@@ -36,7 +36,8 @@ func runToReport(t *testing.T, command *exec.Cmd) (result report.Report, stdout 
 	var stderr strings.Builder
 	command.Stderr = &stderr
 	stdout, _ = command.Output()
-	if err := json.Unmarshal(stdout, &result); err != nil || !result.Verdict.IsCorrect || result.Total.CountErrors() > 0 {
+	if err := json.Unmarshal(stdout, &result); err != nil || !result.Verdict.IsCorrect ||
+		result.Total.CountErrors() > 0 {
 		t.Errorf("%s: error = %v, verdict = %v, first error = %q, expected a correct run without errors:\n%s",
 			command, err, result.Verdict, result.FirstError, &stderr)
 	}

@@ -50,7 +50,8 @@ func (m *machine) pauseZones(ctx context.Context, endTime time.Time) (time.Durat
 	if err != nil {
 		return 0, err
 	}
-	return 0, errors.Join(sendSignal(pids, syscall.SIGSTOP), sleepUntil(ctx, endTime), sendSignal(pids, syscall.SIGCONT))
+	err = errors.Join(sendSignal(pids, syscall.SIGSTOP), sleepUntil(ctx, endTime))
+	return 0, errors.Join(err, sendSignal(pids, syscall.SIGCONT))
 }
 
 // killAndRestart kills pids, which are children of the supervisors of hosts, and restarts them after whileStopped.

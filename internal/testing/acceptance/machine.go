@@ -134,7 +134,7 @@ func (m *machine) prepareCertificates() (err error) {
 // measureNodes is measureWorker for a machine without a generator, which has no answer to check.
 func (m *machine) measureNodes(ctx context.Context) (*report.Report, error) {
 	if lateness := time.Since(m.startTime); lateness > 0 {
-		return nil, fmt.Errorf("--start-at is %v too early for the start of the nodes", lateness.Round(time.Millisecond))
+		return nil, fmt.Errorf("--start-at is %v too early to start the nodes", lateness.Round(time.Millisecond))
 	}
 	return &report.Report{
 		StartTime: m.startTime.UTC(), Verdict: report.Verdict{IsCorrect: true}, Seconds: m.runSchedule(ctx),

@@ -43,7 +43,8 @@ func (m *machine) saveProfiles(ctx context.Context, period loadgen.Period) error
 		m.tasks.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, duration+profileMargin)
 			defer cancel()
-			m.saveEndpoint(ctx, address, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()), name+".pprof")
+			m.saveEndpoint(ctx, address, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()),
+				name+".pprof")
 			m.saveEndpoint(ctx, address, "/metrics", name+".metrics")
 		})
 	}

@@ -26,7 +26,8 @@ func (m *machine) startSupervisor(
 ) (*supervisor, error) {
 	directory := filepath.Join(m.directory, name)
 	arguments := []string{
-		"nodes", fmt.Sprintf("--count=%d", nodes.count), "--data-dir=" + directory, "--advertise=" + nodes.getAddress(0),
+		"nodes", fmt.Sprintf("--count=%d", nodes.count), "--data-dir=" + directory,
+		"--advertise=" + nodes.getAddress(0),
 		fmt.Sprintf("--zone=zone-%d", host.zone), "--host=" + host.name, "--restart-delay=1ms",
 	}
 	help, err := m.runCommand(ctx, "nodes", "--help")

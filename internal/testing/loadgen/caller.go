@@ -66,7 +66,9 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 		read.hasFailed = false
 		switch {
 		case result.Err == nil:
-			c.checker.CheckValue(read.recordIndex, read.floor, result.Value, checker.Interval{Start: int64(startTime), End: int64(endTime)})
+			c.checker.CheckValue(read.recordIndex, read.floor, result.Value, checker.Interval{
+				Start: int64(startTime), End: int64(endTime),
+			})
 		case errors.Is(result.Err, quoreg.ErrNotFound):
 			c.checker.CheckAbsence(read.recordIndex, read.floor)
 		default:

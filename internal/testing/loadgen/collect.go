@@ -61,7 +61,7 @@ func getWindow(windows *[]report.Window, index int) *report.Window {
 }
 
 func (r *Run) collectCells() {
-	for _, current := range r.lanes {
+	for _, current := range r.streams {
 		current.mutex.Lock()
 		cells := current.recorder.takeCells()
 		current.mutex.Unlock()
@@ -79,7 +79,7 @@ func (r *Run) collectCells() {
 
 // recordFinalGaps records an outage that lasts until the end of the run.
 func (r *Run) recordFinalGaps() {
-	for _, current := range r.lanes {
+	for _, current := range r.streams {
 		for class := range classCount {
 			if class == classAll || current.recorder.completions[class].Load() > 0 {
 				current.recorder.recordGap(class, r.timeline.getEndTime())
@@ -95,7 +95,8 @@ func (r *Run) finishSecond(index int) {
 		return
 	}
 	second := getWindow(&r.result.Seconds, index)
-	second.StartSeconds, second.DurationSeconds = float64(index), min(1, r.timeline.getEndTime().Seconds()-float64(index))
+	second.StartSeconds = float64(index)
+	second.DurationSeconds = min(1, r.timeline.getEndTime().Seconds()-float64(index))
 	if r.load.OnSecond != nil {
 		r.load.OnSecond(second)
 	}
@@ -106,7 +107,9 @@ func (r *Run) finishReport() {
 	r.result.Total.Name, r.result.Total.DurationSeconds = "total", endTime.Seconds()
 	for index := len(phases) - 1; index >= 0; index-- {
 		window, startTime := getWindow(&r.result.Phases, index), min(phases[index].Start, endTime)
-		window.Name, window.StartSeconds, window.DurationSeconds = phases[index].Name, startTime.Seconds(), (endTime - startTime).Seconds()
+		window.Name = phases[index].Name
+		window.StartSeconds = startTime.Seconds()
+		window.DurationSeconds = (endTime - startTime).Seconds()
 		endTime = startTime
 	}
 	if message := r.firstError.Load(); message != nil {

@@ -18,7 +18,8 @@ func TestBenchCommand(t *testing.T) {
 	cluster := localcluster.StartForTest(t, localcluster.Options{
 		GroupCount: 2, GatewayCount: 2, TLS: true, GatewayFlags: []string{"--password=secret", "--timeout=30s"},
 	})
-	const bench = "bench --records=2000 --rate=4000 --duration=500ms --warmup=0s --hot-records=1 --timeout=30s --max-backlog=30s --json "
+	const bench = "bench --records=2000 --rate=4000 --duration=500ms --warmup=0s --hot-records=1 --timeout=30s " +
+		"--max-backlog=30s --json "
 	gatewayFlags := "--password=secret --gateways=" + strings.Join(localcluster.GetAddresses(cluster.Gateways), ",")
 	runBench := func(arguments string) (result report.Report, stdout string) {
 		output, err := cluster.RunCommand(t.Context(), strings.Fields(arguments)...)
@@ -26,7 +27,8 @@ func TestBenchCommand(t *testing.T) {
 			err = json.Unmarshal([]byte(output.Stdout), &result)
 		}
 		if err != nil || !result.Verdict.IsCorrect || result.Total.CountErrors() != 0 || result.Total.Reads.Count == 0 {
-			t.Errorf("%s: error = %v, verdict = %v, first error = %q", arguments, err, result.Verdict, result.FirstError)
+			t.Errorf("%s: error = %v, verdict = %v, first error = %q", arguments, err, result.Verdict,
+				result.FirstError)
 		}
 		return result, output.Stdout
 	}
@@ -44,7 +46,8 @@ func TestBenchCommand(t *testing.T) {
 	var generators sync.WaitGroup
 	for index, flags := range []string{"", gatewayFlags + " --readers=8"} {
 		generators.Go(func() {
-			_, stdout := runBench(fmt.Sprintf("%s %s --generator-count=2 --generator-index=%d --start-at=%d --phase=a=0s,b=200ms --affected-groups=%s",
+			_, stdout := runBench(fmt.Sprintf("%s %s --generator-count=2 --generator-index=%d --start-at=%d "+
+				"--phase=a=0s,b=200ms --affected-groups=%s",
 				bench, flags, index, startTime, cluster.Nodes[0].Address))
 			if err := os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), []byte(stdout), 0o600); err != nil {
 				t.Error(err)
@@ -60,7 +63,9 @@ func TestBenchCommand(t *testing.T) {
 		t.Errorf("the HTML report has no plot, error = %v", err)
 	}
 
-	for flags, expected := range map[string]int{"--max-p99=1us": 1, "--zipf=NaN": 2, "--value-size=3": 2, "--phase=x": 2, "--generator-count=2": 2} {
+	for flags, expected := range map[string]int{
+		"--max-p99=1us": 1, "--zipf=NaN": 2, "--value-size=3": 2, "--phase=x": 2, "--generator-count=2": 2,
+	} {
 		if output, err := cluster.RunCommand(t.Context(), strings.Fields(bench+flags)...); output.ExitCode != expected {
 			t.Errorf("%s: exit code = %d (%v), expected %d", flags, output.ExitCode, err, expected)
 		}

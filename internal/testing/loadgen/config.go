@@ -187,11 +187,13 @@ func (l Load) Validate() error {
 		checkRange("hot write interval", l.HotWriteInterval, time.Microsecond, maxDuration),
 		checkRange("warmup", l.Warmup, 0, maxDuration),
 		checkRange("duration", l.Duration, 0, maxDuration),
-		checkRange("maximum backlog", l.MaxBacklog, max(l.Reads.BatchDelay, l.Writes.BatchDelay)+time.Millisecond, maxDuration),
+		checkRange("maximum backlog", l.MaxBacklog, max(l.Reads.BatchDelay, l.Writes.BatchDelay)+time.Millisecond,
+			maxDuration),
 	}
 	var earliest time.Duration
 	for _, phase := range l.Phases {
-		failures = append(failures, checkRange(fmt.Sprintf("start of phase %q", phase.Name), phase.Start, earliest, cmp.Or(l.Duration, maxDuration)))
+		failures = append(failures, checkRange(fmt.Sprintf("start of phase %q", phase.Name), phase.Start, earliest,
+			cmp.Or(l.Duration, maxDuration)))
 		earliest = phase.Start
 	}
 	return errors.Join(failures...)

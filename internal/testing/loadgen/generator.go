@@ -44,7 +44,8 @@ func New(dataset Dataset) (*Generator, error) {
 	}
 	records := newRecordSet(dataset)
 	return &Generator{
-		records: records, checker: checker.New(records.driverCount, dataset.HotRecordCount, dataset.SampleCount, records.getName),
+		records: records,
+		checker: checker.New(records.driverCount, dataset.HotRecordCount, dataset.SampleCount, records.getName),
 	}, nil
 }
 
@@ -73,10 +74,12 @@ func (g *Generator) Preload(ctx context.Context, store target.Target) error {
 // Verify reads every record back, checks the sampled histories, and returns the verdict on all answers since New.
 func (g *Generator) Verify(ctx context.Context, store target.Target) (verdict report.Verdict) {
 	var err error
-	if verdict.ReadBackCount, err = g.sweepRecords(ctx, store, false); err != nil {
+	verdict.ReadBackCount, err = g.sweepRecords(ctx, store, false)
+	if err != nil {
 		verdict.IncompleteChecks = append(verdict.IncompleteChecks, "read-back: "+err.Error())
 	}
-	if verdict.CheckedHistoryCount, err = g.checker.CheckHistories(historyCheckTimeout); err != nil {
+	verdict.CheckedHistoryCount, err = g.checker.CheckHistories(historyCheckTimeout)
+	if err != nil {
 		verdict.IncompleteChecks = append(verdict.IncompleteChecks, err.Error())
 	}
 	verdict.ViolationCount, verdict.Violations = g.checker.GetViolations()

@@ -13,7 +13,7 @@ const latencyResolution = 100 * time.Microsecond
 // cell holds the measurements of one slot.
 type cell [classCount]report.Series
 
-// recorder holds the measurements of a lane until they are collected. The lane's mutex protects it.
+// recorder holds the measurements of a stream until they are collected. The stream's mutex protects it.
 type recorder struct {
 	timeline    *timeline
 	records     *recordSet

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// laneRequestRate is the requests per second above which traffic is divided among lanes, to limit lock contention.
-	laneRequestRate     = 50_000
+	// streamRequestRate is the requests per second above which traffic is divided among streams, to limit lock
+	// contention.
+	streamRequestRate   = 50_000
 	maxBatchBytes       = 8 << 20
 	concurrentOpenCount = 32
 )
@@ -30,7 +31,7 @@ type Run struct {
 	records    *recordSet
 	origin     time.Duration // the start of the measurement on readClock
 	timeline   timeline
-	lanes      []*lane
+	streams    []*stream
 	tasks      sync.WaitGroup
 	firstError atomic.Pointer[string]
 	isFinished chan struct{}
@@ -49,9 +50,9 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	run.timeline.phases.Store(&load.Phases)
 	dataset := g.records.dataset
 	writeShare := 1 / (1 + load.ReadsPerWrite) / float64(dataset.GeneratorCount)
-	run.addWriteLanes(writeShare)
+	run.addWriteStreams(writeShare)
 	if load.ReadsPerWrite > 0 {
-		run.addLanes(false, store, load.Reads, writeShare*load.ReadsPerWrite, g.records.driverCount)
+		run.addStreams(false, store, load.Reads, writeShare*load.ReadsPerWrite, g.records.driverCount)
 	}
 	err := run.openSessions(ctx, g)
 	startTime := time.Now().Add(load.Warmup)
@@ -69,14 +70,14 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 		GeneratorIndex: dataset.GeneratorIndex, GeneratorCount: dataset.GeneratorCount, StartTime: startTime.UTC(),
 		RecordCount: g.records.totalCount, OfferedRate: load.Rate / float64(dataset.GeneratorCount),
 	}
-	for _, current := range run.lanes {
+	for _, current := range run.streams {
 		run.tasks.Go(current.dispatchRequests)
 	}
 	go run.collectResults(ctx)
 	return run, nil
 }
 
-func (r *Run) addWriteLanes(rateShare float64) {
+func (r *Run) addWriteStreams(rateShare float64) {
 	records, stores := r.records, r.load.WriteTargets
 	if len(stores) == 0 {
 		stores = []target.Target{r.store}
@@ -84,9 +85,10 @@ func (r *Run) addWriteLanes(rateShare float64) {
 	for partition, drivers := range records.partitionWriteOrder(len(stores)) {
 		shape := r.load.Writes
 		shape.SessionCount = (shape.SessionCount + partition) / len(stores)
-		lanes := r.addLanes(true, stores[partition], shape, rateShare*float64(len(drivers))/float64(records.driverCount), len(drivers))
-		for index, added := range lanes {
-			added.writeOrder = drivers[len(drivers)*index/len(lanes) : len(drivers)*(index+1)/len(lanes)]
+		streams := r.addStreams(true, stores[partition], shape,
+			rateShare*float64(len(drivers))/float64(records.driverCount), len(drivers))
+		for index, added := range streams {
+			added.writeOrder = drivers[len(drivers)*index/len(streams) : len(drivers)*(index+1)/len(streams)]
 			added.schedule.nextSequence = rand.IntN(len(added.writeOrder)) // Short runs write different drivers.
 		}
 	}
@@ -94,7 +96,7 @@ func (r *Run) addWriteLanes(rateShare float64) {
 		// The writers of a hot record ignore the ranges, so that they compete through different coordinators.
 		for writerIndex := range r.load.HotWriterCount {
 			store := stores[writerIndex%len(stores)]
-			writer := r.addLane(true, store, Shape{SessionCount: 1}, float64(r.load.HotWriteInterval))
+			writer := r.addStream(true, store, Shape{SessionCount: 1}, float64(r.load.HotWriteInterval))
 			writer.writeOrder = []uint32{index}
 			writer.schedule.nextTime = max(writer.schedule.nextTime, float64(r.load.HotPeriod.Start))
 			writer.schedule.endTime = r.load.HotPeriod.End
@@ -102,19 +104,22 @@ func (r *Run) addWriteLanes(rateShare float64) {
 	}
 }
 
-// addLanes divides rateShare and the sessions of shape among at most maxLaneCount lanes.
-func (r *Run) addLanes(isWrite bool, store target.Target, shape Shape, rateShare float64, maxLaneCount int) []*lane {
+// addStreams divides rateShare and the sessions of shape among at most maxStreamCount streams.
+func (r *Run) addStreams(
+	isWrite bool, store target.Target, shape Shape, rateShare float64, maxStreamCount int,
+) []*stream {
 	shape.BatchSize = min(shape.BatchSize, r.records.countFittingValues(maxBatchBytes))
 	requestRate := r.load.Rate * rateShare / float64(max(shape.BatchSize, 1))
-	lanes := make([]*lane, min(max(1, min(int(requestRate/laneRequestRate), runtime.GOMAXPROCS(0)/2)), shape.SessionCount, maxLaneCount))
-	for index := range lanes {
-		laneShape, laneShare := shape, rateShare/float64(len(lanes))
-		laneShape.SessionCount = (shape.SessionCount + index) / len(lanes)
-		lanes[index] = r.addLane(isWrite, store, laneShape, computeSpacing(r.load.Rate*laneShare))
-		lanes[index].rateShare = laneShare
-		lanes[index].schedule.getRateFactor = r.load.GetRateFactor
+	streamCount := max(1, min(int(requestRate/streamRequestRate), runtime.GOMAXPROCS(0)/2))
+	streams := make([]*stream, min(streamCount, shape.SessionCount, maxStreamCount))
+	for index := range streams {
+		streamShape, streamShare := shape, rateShare/float64(len(streams))
+		streamShape.SessionCount = (shape.SessionCount + index) / len(streams)
+		streams[index] = r.addStream(isWrite, store, streamShape, computeSpacing(r.load.Rate*streamShare))
+		streams[index].rateShare = streamShare
+		streams[index].schedule.getRateFactor = r.load.GetRateFactor
 	}
-	return lanes
+	return streams
 }
 
 // computeSpacing returns the nanoseconds between two operations at rate.
@@ -122,13 +127,16 @@ func computeSpacing(rate float64) float64 {
 	return min(float64(time.Second)/rate, float64(maxDuration))
 }
 
-func (r *Run) addLane(isWrite bool, store target.Target, shape Shape, spacing float64) *lane {
-	added := &lane{
+func (r *Run) addStream(isWrite bool, store target.Target, shape Shape, spacing float64) *stream {
+	added := &stream{
 		run: r, isWrite: isWrite, workers: make([]worker, shape.SessionCount),
 		schedule: schedule{
-			shape: shape, nextTime: -float64(r.load.Warmup), spacing: spacing, baseSpacing: spacing, endTime: maxDuration,
+			shape: shape, nextTime: -float64(r.load.Warmup), spacing: spacing, baseSpacing: spacing,
+			endTime: maxDuration,
 		},
-		recorder: recorder{timeline: &r.timeline, records: r.records, completions: &r.readCompletions, cells: map[slot]*cell{}},
+		recorder: recorder{
+			timeline: &r.timeline, records: r.records, completions: &r.readCompletions, cells: map[slot]*cell{},
+		},
 	}
 	if isWrite {
 		added.recorder.completions = &r.writeCompletions
@@ -137,12 +145,12 @@ func (r *Run) addLane(isWrite bool, store target.Target, shape Shape, spacing fl
 		added.workers[index].store = store
 		added.idle = append(added.idle, &added.workers[index])
 	}
-	r.lanes = append(r.lanes, added)
+	r.streams = append(r.streams, added)
 	return added
 }
 
 func (r *Run) listWorkers() (workers []*worker) {
-	for _, current := range r.lanes {
+	for _, current := range r.streams {
 		for index := range current.workers {
 			workers = append(workers, &current.workers[index])
 		}
@@ -188,7 +196,7 @@ func (r *Run) BeginPhase(name string) {
 
 // SetRate changes Load.Rate for the operations scheduled from now on. The backlog remains.
 func (r *Run) SetRate(rate float64) {
-	for _, current := range r.lanes {
+	for _, current := range r.streams {
 		if current.rateShare > 0 {
 			current.mutex.Lock()
 			current.schedule.changeTime = float64(r.getElapsedTime())

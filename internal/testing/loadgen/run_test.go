@@ -24,7 +24,8 @@ func TestMainJobRewritesEachDriverOnceInFourSeconds(t *testing.T) {
 		expectInRange(t, "reported seconds", secondCount, 4, 4)
 		expectInRange(t, "reads", result.Total.Reads.Count, 3750, 3775)
 		expectInRange(t, "p99", result.Total.GetWorstP99(), 1, 1.3)
-		if verdict := generator.Verify(t.Context(), store); !verdict.IsCorrect || verdict.ReadBackCount != 1250 || verdict.CheckedHistoryCount < 128 {
+		verdict := generator.Verify(t.Context(), store)
+		if !verdict.IsCorrect || verdict.ReadBackCount != 1250 || verdict.CheckedHistoryCount < 128 {
 			t.Errorf("verdict = %v, expected a pass with 1250 records and at least 128 histories", verdict)
 		}
 	})
@@ -60,7 +61,8 @@ func TestBatchDelayCountsAsLatency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		generator, store := preloadMemory(t, NewDataset(1000))
 		load := newTestLoad(40_000, time.Second)
-		load.Reads, load.Warmup = Shape{SessionCount: 2, BatchSize: 1000, BatchDelay: 10 * time.Millisecond}, 105*time.Millisecond
+		load.Reads = Shape{SessionCount: 2, BatchSize: 1000, BatchDelay: 10 * time.Millisecond}
+		load.Warmup = 105 * time.Millisecond
 		reads := startRun(t, generator, store, load).Wait().Total.Reads
 		expectInRange(t, "reads", reads.Count, 29_999, 30_001)
 		expectInRange(t, "p50", reads.GetQuantile(0.5), 5.9, 6.4)
@@ -120,15 +122,19 @@ func TestVerifyRejectsFaultyStores(t *testing.T) {
 		"stale read":    func(store *memoryTarget) { store.dropsWrites = true },
 		"lost write":    func(store *memoryTarget) { delete(store.values, "bench/00000100") },
 		"corrupt value": func(store *memoryTarget) { store.values["bench/00000100"][99] ^= 1 },
-		"incomplete":    func(store *memoryTarget) { store.beforeRequest = func(string) error { return quoreg.ErrUnavailable } },
+		"incomplete": func(store *memoryTarget) {
+			store.beforeRequest = func(string) error { return quoreg.ErrUnavailable }
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			dataset, load := NewDataset(100), newTestLoad(400, time.Second)
-			dataset.HotRecordCount, load.HotWriterCount, load.HotReadShare = 1, 0, 0 // Only the read-back reads record 100.
+			// Only the read-back reads record 100.
+			dataset.HotRecordCount, load.HotWriterCount, load.HotReadShare = 1, 0, 0
 			generator, store := preloadMemory(t, dataset)
 			injectFault(store)
 			startRun(t, generator, store, load).Wait()
-			if verdict := generator.Verify(t.Context(), store); verdict.IsCorrect || !strings.Contains(verdict.String(), expected) {
+			verdict := generator.Verify(t.Context(), store)
+			if verdict.IsCorrect || !strings.Contains(verdict.String(), expected) {
 				t.Errorf("verdict = %v, expected a failure with %q", verdict, expected)
 			}
 		})

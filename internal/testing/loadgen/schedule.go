@@ -26,7 +26,7 @@ func (s span) findOffset(previous int, limit time.Duration) int {
 	return min(s.count, max(previous+1, int(math.Ceil((float64(limit)-s.firstTime)/s.spacing))))
 }
 
-// schedule assigns each operation of a lane its send time, whatever the target's speed. The backlog is only the
+// schedule assigns each operation of a stream its send time, whatever the target's speed. The backlog is only the
 // distance between nextTime and the clock, so it takes no memory.
 type schedule struct {
 	shape        Shape
@@ -43,7 +43,8 @@ type schedule struct {
 
 // getReadyTime returns when the next request is full or has waited for BatchDelay.
 func (s *schedule) getReadyTime() time.Duration {
-	return time.Duration(math.Ceil(s.nextTime + min(float64(s.shape.BatchDelay), float64(max(s.shape.BatchSize-1, 0))*s.spacing)))
+	fillTime := float64(max(s.shape.BatchSize-1, 0)) * s.spacing
+	return time.Duration(math.Ceil(s.nextTime + min(float64(s.shape.BatchDelay), fillTime)))
 }
 
 func (s *schedule) hasOperationBefore(limit time.Duration) bool {
@@ -52,6 +53,7 @@ func (s *schedule) hasOperationBefore(limit time.Duration) bool {
 
 // takeOperationsBefore removes up to maxCount operations. It requires hasOperationBefore(limit).
 func (s *schedule) takeOperationsBefore(limit time.Duration, maxCount int) span {
+	limit = min(limit, s.endTime)
 	return s.takeOperations(min(maxCount, int(math.Ceil((float64(limit)-s.nextTime)/s.spacing))))
 }
 

@@ -23,7 +23,9 @@ func (t *timeline) getEndTime() time.Duration { return time.Duration(t.endTime.L
 
 // beginPhase replaces the phases that start after added.
 func (t *timeline) beginPhase(added Phase) {
-	phases := slices.DeleteFunc(slices.Clone(*t.phases.Load()), func(phase Phase) bool { return phase.Start > added.Start })
+	phases := slices.DeleteFunc(slices.Clone(*t.phases.Load()), func(phase Phase) bool {
+		return phase.Start > added.Start
+	})
 	t.phases.Store(new(append(phases, added)))
 }
 

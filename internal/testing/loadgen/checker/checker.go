@@ -21,7 +21,8 @@ const maxReportedViolationCount = 10
 type Floor uint64
 
 type writeState struct {
-	// window holds the last version in its high half. Bit i of its low half is set while that version minus i is in flight.
+	// window holds the last version in its high half. Bit i of its low half is set while that version minus i is in
+	// flight.
 	window atomic.Uint64
 	// unordered has bit (version mod 64) set for each write that may take effect after later ones.
 	unordered      atomic.Uint64
@@ -72,7 +73,8 @@ func (c *Checker) PrefetchState(recordIndex uint32) {
 	c.writes[recordIndex].window.Load()
 }
 
-// BeginWrite appends the record's next value to buffer. The write must be sent after startTime, and be ended by EndWrite.
+// BeginWrite appends the record's next value to buffer. The write must be sent after startTime, and be ended by
+// EndWrite.
 func (c *Checker) BeginWrite(buffer []byte, recordIndex uint32, valueBytes int, startTime int64) ([]byte, Stamp) {
 	state := &c.writes[recordIndex]
 	for {
@@ -122,7 +124,8 @@ func (c *Checker) BeginRead(recordIndex uint32) Floor { return Floor(c.floors[re
 func (c *Checker) CheckValue(recordIndex uint32, floor Floor, value []byte, interval Interval) {
 	stamp, isIntact := c.codec.decodeValue(value, recordIndex)
 	if !isIntact {
-		c.reportViolation(recordIndex, fmt.Sprintf("corrupt value: this run did not write these %d bytes to this name: %.32q", len(value), value))
+		c.reportViolation(recordIndex,
+			fmt.Sprintf("corrupt value: this run did not write these %d bytes to this name: %.32q", len(value), value))
 		return
 	}
 	if floor != Floor(stamp.Version)<<1|1 {
@@ -136,7 +139,8 @@ func (c *Checker) CheckValue(recordIndex uint32, floor Floor, value []byte, inte
 // CheckAbsence checks a read that did not find the record.
 func (c *Checker) CheckAbsence(recordIndex uint32, floor Floor) {
 	if floor != 0 {
-		c.reportViolation(recordIndex, fmt.Sprintf("lost write: the name is absent, expected version %d or later", floor>>1))
+		c.reportViolation(recordIndex,
+			fmt.Sprintf("lost write: the name is absent, expected version %d or later", floor>>1))
 	}
 }
 
@@ -144,14 +148,18 @@ func (c *Checker) checkVersion(recordIndex uint32, floor Floor, stamp Stamp) {
 	state, floorVersion := &c.writes[recordIndex], uint32(floor>>1)
 	switch {
 	case stamp.Version == state.lastNotApplied.Load():
-		c.reportViolation(recordIndex, fmt.Sprintf("refused write: got version %d, which failed as not applied", stamp.Version))
+		c.reportViolation(recordIndex,
+			fmt.Sprintf("refused write: got version %d, which failed as not applied", stamp.Version))
 	case stamp.Version >= floorVersion:
 		c.raiseFloor(recordIndex, uint64(stamp.Base)<<1)
 	case state.unordered.Load()&(1<<(stamp.Version%64)) != 0:
 	case floor&1 != 0:
-		c.reportViolation(recordIndex, fmt.Sprintf("stale read: got version %d after version %d or later was acknowledged", stamp.Version, floorVersion))
+		c.reportViolation(recordIndex,
+			fmt.Sprintf("stale read: got version %d after version %d or later was acknowledged", stamp.Version,
+				floorVersion))
 	default:
-		c.reportViolation(recordIndex, fmt.Sprintf("regressing read: got version %d after version %d or later was read", stamp.Version, floorVersion))
+		c.reportViolation(recordIndex, fmt.Sprintf("regressing read: got version %d after version %d or later was read",
+			stamp.Version, floorVersion))
 	}
 }
 
@@ -166,7 +174,9 @@ func (c *Checker) raiseFloor(recordIndex uint32, floor uint64) {
 
 func (c *Checker) reportConflict(recordIndex, version, conflictingVersion uint32) {
 	if conflictingVersion != 0 {
-		c.reportViolation(recordIndex, fmt.Sprintf("order conflict: versions %d and %d were each observed before the other", conflictingVersion, version))
+		c.reportViolation(recordIndex,
+			fmt.Sprintf("order conflict: versions %d and %d were each observed before the other", conflictingVersion,
+				version))
 	}
 }
 

@@ -21,7 +21,9 @@ type script struct {
 const unsampledIndex, hotIndex = 0, 1000
 
 func newScript(recordIndex uint32) *script {
-	return &script{Checker: New(1000, 1, 1, func(index uint32) string { return fmt.Sprint(index) }), recordIndex: recordIndex}
+	return &script{
+		Checker: New(1000, 1, 1, func(index uint32) string { return fmt.Sprint(index) }), recordIndex: recordIndex,
+	}
 }
 
 func (s *script) advanceTime() int64 {

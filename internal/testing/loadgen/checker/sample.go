@@ -55,7 +55,8 @@ type sample struct {
 }
 
 func (s *sample) findVersion(version uint32) *versionHistory {
-	if index := int((version - 1) % retainedVersionCount); version != 0 && index < len(s.versions) && s.versions[index].version == version {
+	index := int((version - 1) % retainedVersionCount)
+	if version != 0 && index < len(s.versions) && s.versions[index].version == version {
 		return &s.versions[index]
 	}
 	return nil
@@ -68,7 +69,9 @@ func (s *sample) beginWrite(version uint32, startTime int64) {
 	for len(s.versions) <= index {
 		s.versions = append(s.versions, versionHistory{})
 	}
-	s.versions[index] = versionHistory{version: version, outcome: history.OutcomeUnknown, write: Interval{Start: startTime}}
+	s.versions[index] = versionHistory{
+		version: version, outcome: history.OutcomeUnknown, write: Interval{Start: startTime},
+	}
 }
 
 func (s *sample) endWrite(version uint32, outcome history.Outcome, endTime int64) (conflictingVersion uint32) {
@@ -89,14 +92,16 @@ func (s *sample) addRead(version uint32, read Interval) (conflictingVersion uint
 	if entry == nil {
 		return 0
 	}
-	isFirst, isLast := !entry.isRead || read.End < entry.firstRead.End, !entry.isRead || read.Start > entry.lastRead.Start
+	isFirst := !entry.isRead || read.End < entry.firstRead.End
+	isLast := !entry.isRead || read.Start > entry.lastRead.Start
 	if isFirst {
 		entry.firstRead = read
 	}
 	if isLast {
 		entry.lastRead = read
 	}
-	if entry.isRead = true; !isFirst && !isLast {
+	entry.isRead = true
+	if !isFirst && !isLast {
 		return 0
 	}
 	return s.findConflict(entry)
@@ -106,9 +111,11 @@ func (s *sample) addRead(version uint32, read Interval) (conflictingVersion uint
 // and Korach, which also orders concurrent writes.
 func (s *sample) findConflict(entry *versionHistory) uint32 {
 	firstEnd, lastStart := entry.getBounds()
-	for version := max(entry.version, neighborCount) - neighborCount; version <= entry.version+neighborCount; version++ {
+	firstVersion := max(entry.version, neighborCount) - neighborCount
+	for version := firstVersion; version <= entry.version+neighborCount; version++ {
 		if other := s.findVersion(version); other != nil && other != entry {
-			if otherFirstEnd, otherLastStart := other.getBounds(); firstEnd < otherLastStart && otherFirstEnd < lastStart {
+			otherFirstEnd, otherLastStart := other.getBounds()
+			if firstEnd < otherLastStart && otherFirstEnd < lastStart {
 				return version
 			}
 		}
@@ -136,7 +143,8 @@ func buildOperations(name string, versions []versionHistory) (operations []histo
 	for _, entry := range versions {
 		value := "version " + strconv.Itoa(int(entry.version))
 		operations = append(operations, history.Operation{
-			Kind: history.KindPut, Name: name, Value: value, Outcome: entry.outcome, Start: entry.write.Start, End: entry.write.End,
+			Kind: history.KindPut, Name: name, Value: value, Outcome: entry.outcome, Start: entry.write.Start,
+			End: entry.write.End,
 		})
 		if !entry.isRead {
 			continue
@@ -151,13 +159,15 @@ func buildOperations(name string, versions []versionHistory) (operations []histo
 }
 
 // CheckHistories checks the sampled records with porcupine, once no operation is in flight. It returns the number of
-// records checked, and an error if a segment needs more than timeout. A history that is not linearizable is a violation.
+// records checked, and an error if a segment needs more than timeout. A history that is not linearizable is a
+// violation.
 func (c *Checker) CheckHistories(timeout time.Duration) (checkedCount int, err error) {
 	for recordIndex, sampled := range c.samples {
 		versions := sampled.selectVersions()
 		for start := 0; start < len(versions); start += segmentVersionCount {
 			segment := versions[max(0, start-neighborCount):min(start+segmentVersionCount, len(versions))]
-			if err := history.Check(buildOperations(c.getName(recordIndex), segment), timeout); errors.Is(err, history.ErrNotLinearizable) {
+			err := history.Check(buildOperations(c.getName(recordIndex), segment), timeout)
+			if errors.Is(err, history.ErrNotLinearizable) {
 				c.addViolation(err.Error())
 			} else if err != nil {
 				return checkedCount, err

@@ -14,7 +14,9 @@ const (
 	leftEdge, rightEdge, topEdge, bottomEdge = 70, 660, 50, 330
 )
 
-var colors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#56b4e9", "#e69f00", "#000000", "#882255", "#999933", "#777777"}
+var colors = []string{
+	"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#56b4e9", "#e69f00", "#000000", "#882255", "#999933", "#777777",
+}
 
 // Point is a measurement. An infinite Y is drawn as a cross on the top edge.
 type Point struct{ X, Y float64 }

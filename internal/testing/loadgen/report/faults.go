@@ -129,7 +129,8 @@ func (r *Report) judgeFaultImpact() Judgement {
 			worstName, worstRatio = phase.Name, ratio
 		}
 	}
-	detail := fmt.Sprintf("%.2f times the steady p99 in phase %q; the limit is %v", worstRatio, worstName, maxFaultRatio)
+	detail := fmt.Sprintf("%.2f times the steady p99 in phase %q; the limit is %v", worstRatio, worstName,
+		maxFaultRatio)
 	return Judgement{"Fault impact", getStatus(worstRatio <= maxFaultRatio), detail}
 }
 

@@ -40,7 +40,9 @@ func (r *Report) FormatHTML() string {
 	page.WriteString(r.buildRateChart().FormatSVG())
 	page.WriteString(r.buildLatencyChart("all", func(second *Window) *Traffic { return &second.Traffic }).FormatSVG())
 	for _, class := range slices.Sorted(maps.Keys(r.Total.Classes)) {
-		page.WriteString(r.buildLatencyChart(class, func(second *Window) *Traffic { return second.GetClass(class) }).FormatSVG())
+		page.WriteString(r.buildLatencyChart(class, func(second *Window) *Traffic {
+			return second.GetClass(class)
+		}).FormatSVG())
 	}
 	for index := range r.Faults {
 		page.WriteString(r.buildFaultChart(index).FormatSVG())
@@ -52,7 +54,9 @@ func (r *Report) FormatHTML() string {
 func (r *Report) BuildLine(label string, getValue func(second *Window) float64) plot.Line {
 	line := plot.Line{Label: label}
 	for _, second := range r.Seconds {
-		line.Points = append(line.Points, plot.Point{X: second.StartSeconds + second.DurationSeconds/2, Y: getValue(&second)})
+		line.Points = append(line.Points, plot.Point{
+			X: second.StartSeconds + second.DurationSeconds/2, Y: getValue(&second),
+		})
 	}
 	return line
 }
@@ -67,24 +71,29 @@ func (r *Report) BuildPhaseMarkers() (markers []plot.Marker) {
 
 func (r *Report) buildRateChart() plot.Chart {
 	return plot.Chart{
-		Title: "Throughput", X: plot.Axis{Label: "seconds"}, Y: plot.Axis{Label: "operations/s"}, Markers: r.BuildPhaseMarkers(),
+		Title: "Throughput", X: plot.Axis{Label: "seconds"}, Y: plot.Axis{Label: "operations/s"},
+		Markers: r.BuildPhaseMarkers(),
 		Lines: []plot.Line{
 			r.BuildLine("successful", (*Window).GetGoodput),
-			r.BuildLine("failed", func(second *Window) float64 { return divide(float64(second.CountErrors()), second.DurationSeconds) }),
+			r.BuildLine("failed", func(second *Window) float64 {
+				return divide(float64(second.CountErrors()), second.DurationSeconds)
+			}),
 		},
 	}
 }
 
 func (r *Report) buildLatencyChart(class string, getTraffic func(second *Window) *Traffic) plot.Chart {
 	chart := plot.Chart{
-		Title: "Latency of " + class + " records", X: plot.Axis{Label: "seconds"}, Y: plot.Axis{Label: "ms", IsLogarithmic: true},
+		Title: "Latency of " + class + " records", X: plot.Axis{Label: "seconds"},
+		Y:      plot.Axis{Label: "ms", IsLogarithmic: true},
 		LimitY: float64(LatencyLimit), Markers: r.BuildPhaseMarkers(),
 	}
 	for _, percentile := range []float64{99, 50, 99.9} {
 		for _, kind := range []string{"read", "write"} {
-			chart.Lines = append(chart.Lines, r.BuildLine(fmt.Sprintf("%s p%v", kind, percentile), func(second *Window) float64 {
-				return float64(getTraffic(second).GetSeries(kind == "write").GetQuantile(percentile / 100))
-			}))
+			chart.Lines = append(chart.Lines,
+				r.BuildLine(fmt.Sprintf("%s p%v", kind, percentile), func(second *Window) float64 {
+					return float64(getTraffic(second).GetSeries(kind == "write").GetQuantile(percentile / 100))
+				}))
 		}
 	}
 	return chart
@@ -113,7 +122,9 @@ func (r *Report) buildFaultChart(faultIndex int) plot.Chart {
 			buildP99Line("write", func(second *Window) Milliseconds { return second.Writes.GetQuantile(0.99) }),
 			buildP99Line("affected", func(second *Window) Milliseconds { return second.getWorstP99Of(ClassAffected) }),
 			buildP99Line("hot record", func(second *Window) Milliseconds { return second.getWorstP99Of(ClassHot) }),
-			buildP99Line("round trip", func(second *Window) Milliseconds { return second.RoundTrips.GetQuantile(0.99) }),
+			buildP99Line("round trip", func(second *Window) Milliseconds {
+				return second.RoundTrips.GetQuantile(0.99)
+			}),
 		},
 	}
 }

@@ -11,7 +11,8 @@ import (
 func expectStatuses(t *testing.T, result *Report, maxP99 Milliseconds, expected ...Status) {
 	t.Helper()
 	result.Judge(maxP99)
-	if !slices.EqualFunc(result.Judgements, expected, func(j Judgement, status Status) bool { return j.Status == status }) {
+	if !slices.EqualFunc(result.Judgements, expected,
+		func(j Judgement, status Status) bool { return j.Status == status }) {
 		t.Errorf("Judge(%v) = %v, expected %v", maxP99, result.Judgements, expected)
 	}
 	var text strings.Builder
@@ -69,7 +70,8 @@ func TestProcedureIsJudgedOnlyWhileItRuns(t *testing.T) {
 	if page := merged.FormatHTML(); !strings.Contains(page, "roll: FAIL; after roll: PASS") {
 		t.Errorf("the page has no plot with the verdicts of the fault:\n%s", page)
 	}
-	expectStatuses(t, mergeFaultRun(t, fault, 3, 5*time.Millisecond), 20, StatusPass, StatusPass, StatusPass, StatusPass)
+	expectStatuses(t, mergeFaultRun(t, fault, 3, 5*time.Millisecond), 20, StatusPass, StatusPass, StatusPass,
+		StatusPass)
 }
 
 func TestLimitsApplyFromOneSecondAfterAnOverload(t *testing.T) {

@@ -60,7 +60,8 @@ func validateParts(reports []*Report) error {
 			return fmt.Errorf("generator %d has start_time=%v, expected %v: give every generator the same --start-at",
 				index, part.StartTime, first.StartTime)
 		case len(part.Seconds) != len(first.Seconds):
-			return fmt.Errorf("generator %d ran for %d seconds, expected %d", index, len(part.Seconds), len(first.Seconds))
+			return fmt.Errorf("generator %d ran for %d seconds, expected %d", index, len(part.Seconds),
+				len(first.Seconds))
 		case !part.hasScheduleOf(first):
 			return fmt.Errorf("generators %d and %d have different phases", index, first.GeneratorIndex)
 		}

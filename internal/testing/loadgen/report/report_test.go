@@ -46,7 +46,9 @@ func TestMergeCombinesHistogramsAndVerdicts(t *testing.T) {
 	}
 	expectStatuses(t, merged, 20, StatusFail, StatusPass, StatusFail)
 	expectStatuses(t, merged, 51, StatusFail, StatusPass, StatusPass)
-	if page := merged.FormatHTML(); strings.Contains(page, "<b>") || strings.Contains(page, "NaN") || !strings.Contains(page, "&lt;b&gt;stale read") {
+	page := merged.FormatHTML()
+	if strings.Contains(page, "<b>") || strings.Contains(page, "NaN") ||
+		!strings.Contains(page, "&lt;b&gt;stale read") {
 		t.Errorf("page has markup from a name, an invalid coordinate or no violation:\n%s", page)
 	}
 }
@@ -55,7 +57,8 @@ func TestMergeRefusesInconsistentReports(t *testing.T) {
 	first, late, short := newPart(0, 1, 1), newPart(1, 1, 1), newPart(1, 1, 1)
 	late.StartTime, short.Seconds = time.Unix(1, 0), nil
 	for expected, parts := range map[string][]*Report{
-		"generator_count": {first}, "generator_index": {first, first}, "start_time": {first, late}, "seconds": {first, short},
+		"generator_count": {first}, "generator_index": {first, first}, "start_time": {first, late},
+		"seconds": {first, short},
 	} {
 		if _, err := Merge(parts); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Merge() error = %v, expected one with %q", err, expected)

@@ -13,7 +13,8 @@ import (
 // FormatProgress returns one line that describes a second.
 func (w *Window) FormatProgress() string {
 	return fmt.Sprintf("%4.0fs %9.0f ops/s   p50/p99/p99.9 ms: read %-16s write %-16s errors %d",
-		w.StartSeconds+w.DurationSeconds, w.GetGoodput(), w.Reads.formatQuantiles(), w.Writes.formatQuantiles(), w.CountErrors())
+		w.StartSeconds+w.DurationSeconds, w.GetGoodput(), w.Reads.formatQuantiles(), w.Writes.formatQuantiles(),
+		w.CountErrors())
 }
 
 func (s Series) formatQuantiles() string {
@@ -34,7 +35,9 @@ func (r *Report) buildTable() [][]string {
 	if r.IsAcceptanceTest() {
 		return r.buildFaultTable()
 	}
-	rows := [][]string{{"PHASE", "RECORDS", "OPS/S", "READ p50/p99/p99.9 ms", "WRITE p50/p99/p99.9 ms", "GAP ms", "ERRORS"}}
+	rows := [][]string{
+		{"PHASE", "RECORDS", "OPS/S", "READ p50/p99/p99.9 ms", "WRITE p50/p99/p99.9 ms", "GAP ms", "ERRORS"},
+	}
 	for _, window := range append(slices.Clone(r.Phases), r.Total) {
 		appendRow := func(class string, traffic *Traffic) {
 			rows = append(rows, []string{
@@ -54,18 +57,23 @@ func (r *Report) buildTable() [][]string {
 
 func (r *Report) buildNotes() []string {
 	notes := []string{
-		fmt.Sprintf("Offered %.0f ops/s on %d records for %.1f s.", r.OfferedRate, r.RecordCount, r.Total.DurationSeconds),
-		fmt.Sprintf("Generator and client CPU: %.2f us per operation.", divide(r.CPUSeconds*1e6, float64(r.Total.CountSuccesses()))),
+		fmt.Sprintf("Offered %.0f ops/s on %d records for %.1f s.", r.OfferedRate, r.RecordCount,
+			r.Total.DurationSeconds),
+		fmt.Sprintf("Generator and client CPU: %.2f us per operation.",
+			divide(r.CPUSeconds*1e6, float64(r.Total.CountSuccesses()))),
 	}
 	if r.Client != (ClientStats{}) {
 		notes = append(notes, fmt.Sprintf("Client: %.2f%% one-round reads, %.4f frames per operation, %d hedges.",
 			100*r.Client.GetOneRoundShare(), r.Client.GetFramesPerOperation(), r.Client.HedgeCount))
 	}
 	if droppedCount := r.Total.Reads.DroppedCount + r.Total.Writes.DroppedCount; droppedCount > 0 {
-		notes = append(notes, fmt.Sprintf("%d of the errors are operations that exceeded the backlog limit before they were sent.", droppedCount))
+		notes = append(notes,
+			fmt.Sprintf("%d of the errors are operations that exceeded the backlog limit before they were sent.",
+				droppedCount))
 	}
 	if r.Total.RoundTrips.Count > 0 {
-		notes = append(notes, fmt.Sprintf("Network round trip p50/p99/p99.9: %s ms.", r.Total.RoundTrips.formatQuantiles()))
+		notes = append(notes,
+			fmt.Sprintf("Network round trip p50/p99/p99.9: %s ms.", r.Total.RoundTrips.formatQuantiles()))
 	}
 	if r.IsAcceptanceTest() {
 		notes = append(notes, faultTableLegend)

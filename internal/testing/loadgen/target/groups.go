@@ -33,7 +33,8 @@ func BuildGroupFilter(ctx context.Context, config quoreg.Config, groups []string
 			}
 		}
 		if !isKnown {
-			return nil, fmt.Errorf("%w: %q is neither the ID nor a member's address of a group that owns shards", quoreg.ErrInvalidArgument, text)
+			return nil, fmt.Errorf("%w: %q is neither the ID nor a member's address of a group that owns shards",
+				quoreg.ErrInvalidArgument, text)
 		}
 	}
 	return func(name string) bool {

@@ -32,7 +32,8 @@ type RESP struct {
 	PrefersFirstAddress bool
 	// PipelineGets reads several names with one GET each, instead of one MGET.
 	PipelineGets bool
-	// SyncedReplicaCount, if positive, ends each pipeline of writes with a WAITAOF for the primary and that many replicas.
+	// SyncedReplicaCount, if positive, ends each pipeline of writes with a WAITAOF for the primary and that many
+	// replicas.
 	SyncedReplicaCount int
 	// SendsWait precedes that WAITAOF with a WAIT. A Valkey replica answers the first request for its offsets before
 	// it syncs, so a WAITAOF alone ends only at another client's request, or after up to 1 s.

@@ -43,7 +43,10 @@ func TestWriteRepliesMapToOutcomes(t *testing.T) {
 		replies            string
 		expected           []history.Outcome
 	}{
-		{0, "-OVERLOADED x\r\n-UNAVAILABLE x\r\n-UNKNOWNOUTCOME x\r\n+OK\r\n", []history.Outcome{notApplied, notApplied, unknown, success, unknown}},
+		{
+			0, "-OVERLOADED x\r\n-UNAVAILABLE x\r\n-UNKNOWNOUTCOME x\r\n+OK\r\n",
+			[]history.Outcome{notApplied, notApplied, unknown, success, unknown},
+		},
 		{2, "+OK\r\n*2\r\n:1\r\n:3\r\n", []history.Outcome{success}},
 		{2, "+OK\r\n*2\r\n:1\r\n:1\r\n", []history.Outcome{unknown}},
 	} {
@@ -55,6 +58,14 @@ func TestWriteRepliesMapToOutcomes(t *testing.T) {
 		if !slices.Equal(actual, testCase.expected) {
 			t.Errorf("outcomes of %q = %v, expected %v", testCase.replies, actual, testCase.expected)
 		}
+	}
+}
+
+func TestSetAtReplyDistinguishesSupersededWrites(t *testing.T) {
+	session := openScriptedSession(t, RESP{}, ":1\r\n:0\r\n")
+	actual := session.Write(slices.Repeat([]quoreg.Entry{{Timestamp: time.Now()}}, 2))
+	if expected := []error{nil, quoreg.ErrSuperseded}; !slices.Equal(actual, expected) {
+		t.Fatalf("errors = %v, expected %v", actual, expected)
 	}
 }
 
