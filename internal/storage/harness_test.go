@@ -13,6 +13,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestMain(m *testing.M) {
@@ -50,7 +51,7 @@ func newHarness(t testing.TB, seed uint64) *harness {
 // newVirtualClockHarness is newHarness inside synctest.Test.
 func newVirtualClockHarness(t *testing.T, seed uint64) *harness {
 	h := newHarness(t, seed)
-	h.runtime = virtualClockRuntime{}
+	h.runtime = testkit.VirtualClockRuntime{}
 	return h
 }
 

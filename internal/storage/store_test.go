@@ -137,8 +137,3 @@ func TestCommitsArePacedOnlyForConcurrentRequests(t *testing.T) {
 		checkSequentialLatency()
 	})
 }
-
-// virtualClockRuntime keeps Now positive on the clock of testing/synctest.
-type virtualClockRuntime struct{ platform.System }
-
-func (virtualClockRuntime) Now() time.Duration { return time.Duration(time.Now().UnixNano()) }
