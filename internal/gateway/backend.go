@@ -31,6 +31,7 @@ type ClusterBackend struct {
 
 // Connect tries the seeds until one answers or ctx ends. config.Timeout limits each attempt.
 func (b *ClusterBackend) Connect(ctx context.Context, config coordinator.Config, logger *slog.Logger) {
+	config.Logger = logger
 	for attempts := rate.NewLimiter(rate.Every(connectRetryInterval), 1); attempts.Wait(ctx) == nil; {
 		attemptCtx, cancel := context.WithTimeout(ctx, config.Timeout)
 		connected, err := coordinator.Connect(attemptCtx, config)
