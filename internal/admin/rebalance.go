@@ -19,7 +19,7 @@ const (
 	minStepsPerCluster = 64
 	// One step moves at most 1/minStepsPerGroup of an average group's shards, so it fits in the destination's reserve.
 	minStepsPerGroup = 16
-	// stepDelay separates the directory changes of two steps, each of which makes clients repeat their pending stores.
+	// stepDelay lets clients merge the directory change that ends one step before the next step changes it again.
 	stepDelay = 10 * time.Millisecond
 )
 

@@ -17,8 +17,9 @@ type pendingStore struct {
 	// snapshot is the state under which the node admitted the frame at arrivalTime.
 	snapshot    *replica.Snapshot
 	arrivalTime time.Duration
-	recordCount int
-	mismatches  []byte
+	// shards holds the shard of each record.
+	shards     []uint16
+	mismatches []byte
 	// callback is the method value of finish. It is allocated once, and reused with the pendingStore.
 	callback func(error)
 }
@@ -47,10 +48,9 @@ func (n *Node) handleStore(r request, body []byte) error {
 	}
 	n.storeFrameCount.Add(1)
 	n.storeCount.Add(uint64(store.RecordCount))
-	records, mismatches := selectMatchingRecords(store, snapshot.Directory)
 	pending := acquirePendingStore()
 	pending.request, pending.snapshot, pending.arrivalTime = r, snapshot, n.config.Runtime.Now()
-	pending.recordCount, pending.mismatches = store.RecordCount, mismatches
+	records := pending.selectMatchingRecords(store)
 	switch {
 	case r.header.Flags&wire.FlagBulk != 0:
 		return n.replica.Store.CommitBulk(records, pending.callback)
@@ -60,24 +60,38 @@ func (n *Node) handleStore(r request, body []byte) error {
 	return n.replica.Store.Commit(records, pending.callback)
 }
 
-// selectMatchingRecords returns the records of store whose placement is that of current, and the body of the reply.
-// The other records are not stored, because they may depend on a sweep that this node has not applied (R28).
-func selectMatchingRecords(store wire.Store, current *directory.Directory) (records, mismatches []byte) {
-	records = store.Records
-	index, offset := 0, 0
+// selectMatchingRecords returns the records of store whose placement is that of p.snapshot, and notes the others.
+// Those are not stored, because they may depend on a sweep that this node has not applied (R28).
+func (p *pendingStore) selectMatchingRecords(store wire.Store) []byte {
+	current, records, offset := p.snapshot.Directory, store.Records, 0
 	for record := range register.Records(store.Records) {
-		if current.GetFingerprint(register.HashName(record.Name())) != store.GetFingerprint(index) {
-			if mismatches == nil {
-				records, mismatches = bytes.Clone(records[:offset]), make([]byte, store.RecordCount)
+		hash, index := register.HashName(record.Name()), len(p.shards)
+		if current.GetFingerprint(hash) != store.GetFingerprint(index) {
+			if p.mismatches == nil {
+				records, p.mismatches = bytes.Clone(records[:offset]), make([]byte, store.RecordCount)
 			}
-			mismatches[index] = 1
-		} else if mismatches != nil {
+			p.mismatches[index] = 1
+		} else if p.mismatches != nil {
 			records = append(records, record...)
 		}
-		index++
+		p.shards = append(p.shards, uint16(current.GetShard(hash)))
 		offset += len(record)
 	}
-	return records, mismatches
+	return records
+}
+
+// addLateMismatches notes the records whose placement has changed since their admission (R9). The other records are
+// acknowledged, so that a move does not make coordinators repeat the stores of the shards that stay.
+func (p *pendingStore) addLateMismatches(current *directory.Directory) {
+	for index, shard := range p.shards {
+		if current.GetPlacement(int(shard)) == p.snapshot.Directory.GetPlacement(int(shard)) {
+			continue
+		}
+		if p.mismatches == nil {
+			p.mismatches = make([]byte, len(p.shards))
+		}
+		p.mismatches[index] = 1
+	}
 }
 
 // finish queues the reply. It runs on the commit task, which then calls flushStoreReplies.
@@ -90,8 +104,7 @@ func (p *pendingStore) finish(err error) {
 	}
 	n.replica.RecordAcknowledgement()
 	if !n.replica.Directory().SharesPlacements(p.snapshot.Directory) {
-		// Placements change rarely and a repeated store needs no sync, so the unaffected records are not singled out.
-		p.mismatches = bytes.Repeat([]byte{1}, p.recordCount)
+		p.addLateMismatches(n.replica.Directory())
 		n.replica.DropForeignShards()
 	}
 	p.reply(p.snapshot, wire.StatusOK, p.mismatches)
@@ -105,7 +118,7 @@ func (n *Node) flushStoreReplies() {
 		if finished.header.Flags&(wire.FlagBulk|wire.FlagDeferred) == 0 {
 			n.storeLatency.record(finished.arrivalTime, now)
 		}
-		*finished = pendingStore{callback: finished.callback}
+		*finished = pendingStore{callback: finished.callback, shards: finished.shards[:0]}
 		pendingStorePool.Put(finished)
 	}
 	n.finishedStores = n.finishedStores[:0]

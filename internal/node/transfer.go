@@ -82,8 +82,8 @@ func (n *Node) applyLiveStore(current *replica.Snapshot, body []byte) {
 	if err != nil {
 		return
 	}
-	matching, _ := selectMatchingRecords(store, current.Directory)
-	_ = n.replica.Store.Commit(matching, func(error) {
+	pending := pendingStore{snapshot: current}
+	_ = n.replica.Store.CommitDeferred(pending.selectMatchingRecords(store), func(error) {
 		if !n.replica.Directory().SharesPlacements(current.Directory) {
 			n.replica.DropForeignShards()
 		}
