@@ -85,10 +85,13 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	var backend gateway.ClusterBackend
 	defer backend.Close()
-	server := gateway.Serve(listener.(*net.TCPListener), gateway.Config{
+	server, err := gateway.Serve(listener.(*net.TCPListener), gateway.Config{
 		Backend: &backend, TLS: credentials.ServerConfig(clientAuth), Password: password, Timeout: c.Timeout,
 		MaxConnectionCount: c.MaxConnections, MaxOutputBytes: int(c.MaxOutputBytes), Version: getVersion(), Logger: logger,
 	})
+	if err != nil {
+		return err
+	}
 	stopHTTP, err := c.startHTTP(metrics.Config{
 		CheckReady:  func() error { return errors.Join(backend.CheckReady(), context.Cause(ctx)) },
 		Credentials: credentials,

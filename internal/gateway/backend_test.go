@@ -60,14 +60,13 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 	defer call.Done()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	var resultBytes int64
 	for _, index := range rand.Perm(len(call.Operations)) {
 		operation := &call.Operations[index]
 		name := strings.Clone(operation.Name)
 		value, isFound := b.values[name]
 		switch operation.Found, operation.Err = isFound, injectedErrors[name]; {
 		case operation.Err != nil:
-		case isWriteKind(operation.Kind) && call.IsAbandoned(false):
+		case isPlainWriteKind(operation.Kind) && call.IsAbandoned(false):
 			operation.Err = register.ErrUnavailable
 		case operation.Kind == coordinator.KindPut:
 			b.values[name] = string(operation.Value)
@@ -78,11 +77,10 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 		case operation.Kind == coordinator.KindLookup:
 			operation.Location = &coordinator.Location{Shard: 7, Group: "g", Replicas: []string{"r"}}
 		case operation.Kind == coordinator.KindExists:
-		case len(value) > maxSmallValueBytes && call.ResultLimitBytes > 0 && resultBytes > call.ResultLimitBytes:
+		case len(value) > maxSmallValueBytes && !call.ReserveResult(len(value)):
 			operation.Err = coordinator.ErrResultLimit
 		default:
 			operation.Value = append(operation.Value[:0], value...)
-			resultBytes += int64(len(value))
 		}
 	}
 }
@@ -108,7 +106,8 @@ func startServer(t testing.TB, config Config) *Server {
 		config.Backend = newMemoryBackend()
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
-	server := Serve(listener, config)
+	server, err := Serve(listener, config)
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return server
 }

@@ -2,16 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"time"
 	"unsafe"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
-
-// maxSmallValueBytes is the size up to which a value is copied into the arena of each batch that needs it. A larger
-// value has its own immutable allocation, which batches share.
-const maxSmallValueBytes = 1 << 10
 
 // command is a request that awaits its reply.
 type command struct {
@@ -26,11 +23,13 @@ type command struct {
 type access struct {
 	kind       coordinator.Kind
 	isDone     bool
-	isFound    bool
-	isRunnable bool // The access is first in its name's queue and is not submitted. Guarded by scheduler.mutex.
+	isFound    bool // The name existed. For a PutAt, the name took its version.
+	isRunnable bool // The access is first in its name's queue and is not submitted.
+	ownsResult bool // value is counted in the result budget.
 	nameHash   uint32
 	name       string
 	value      []byte // The argument of a Put, the result of a Get, or the JSON result of a Lookup.
+	timestamp  uint64 // The version of a PutAt, in Unix microseconds.
 	err        error
 	batch      *batch
 	next       *access // The connection's next access to name.
@@ -40,11 +39,15 @@ type access struct {
 // batch holds consecutive commands of one connection. Its accesses are in command order, and do not move once the
 // batch is scheduled.
 type batch struct {
-	commands []command
-	accesses []access
-	arena    []byte // Names, small values and encoded replies. Growth leaves earlier slices valid.
-	readTime time.Duration
-	deadline time.Duration
+	commands       []command
+	accesses       []access
+	arena          []byte // Names, small values and encoded replies. Growth leaves earlier slices valid.
+	readTime       time.Duration
+	deadline       time.Duration
+	pauseCount     uint64 // The number of pauses of the process before readTime.
+	invocationTime uint64 // The wall clock of R2 and R24, in Unix microseconds.
+	reservedBytes  int    // The usage of the command budget.
+	next           *batch
 	observation
 }
 
@@ -68,14 +71,16 @@ func (b *batch) retainValue(value []byte) []byte {
 	return b.copyBytes(value)
 }
 
-func (b *batch) addAccess(kind coordinator.Kind, name, value []byte) {
+// addAccess returns the new access, which is valid until the next call.
+func (b *batch) addAccess(kind coordinator.Kind, name, value []byte) *access {
 	name = b.copyBytes(name)
-	b.accesses = append(b.accesses, access{})
+	b.accesses = slices.Grow(b.accesses, 1)[:len(b.accesses)+1] // release has cleared the element.
 	added := &b.accesses[len(b.accesses)-1]
 	added.kind, added.name, added.batch = kind, unsafe.String(unsafe.SliceData(name), len(name)), b
-	if kind == coordinator.KindPut {
+	if kind == coordinator.KindPut || kind == coordinator.KindPutAt {
 		added.value = b.copyBytes(value)
 	}
+	return added
 }
 
 func (b *batch) release() {
@@ -84,6 +89,6 @@ func (b *batch) release() {
 	}
 	clear(b.commands)
 	clear(b.accesses)
-	b.commands, b.accesses, b.arena = b.commands[:0], b.accesses[:0], b.arena[:0]
+	*b = batch{commands: b.commands[:0], accesses: b.accesses[:0], arena: b.arena[:0]}
 	batchPool.put(b)
 }

@@ -22,6 +22,7 @@ type commandSpec struct {
 	kind                  coordinator.Kind
 	reply                 replyKind
 	allowsUnauthenticated bool
+	isBlocking            bool
 }
 
 // commandSpecs is searched in order, so the most frequent commands are first.
@@ -38,7 +39,7 @@ func init() {
 		{name: "exists", minArgumentCount: 1, maxArgumentCount: unlimited, kind: coordinator.KindExists, reply: replyFoundCount},
 		{name: "quoreg.create", minArgumentCount: 1, maxArgumentCount: 1, kind: coordinator.KindCreate, reply: replyOK},
 		{name: "quoreg.lookup", minArgumentCount: 1, maxArgumentCount: 1, kind: coordinator.KindLookup, reply: replyValue},
-		{name: "scan", minArgumentCount: 1, maxArgumentCount: unlimited, handle: (*connection).handleScan},
+		{name: "scan", minArgumentCount: 1, maxArgumentCount: unlimited, handle: (*connection).handleScan, isBlocking: true},
 		{name: "ping", maxArgumentCount: 1, handle: (*connection).handlePing},
 		{name: "echo", minArgumentCount: 1, maxArgumentCount: 1, handle: (*connection).handlePing},
 		{name: "hello", maxArgumentCount: unlimited, handle: (*connection).handleHello, allowsUnauthenticated: true},
@@ -117,6 +118,10 @@ func (c *connection) runHandler(spec *commandSpec, arguments [][]byte) error {
 	texts := make([]string, len(arguments))
 	for index, argument := range arguments {
 		texts[index] = string(argument)
+	}
+	if spec.isBlocking {
+		c.runBlocking(func() ([]byte, error) { return spec.handle(c, texts) })
+		return nil
 	}
 	reply, err := spec.handle(c, texts)
 	if err == nil {

@@ -1,234 +1,202 @@
 package gateway
 
 import (
-	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/gateway/resp"
-	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
+
+// connectionPhase is the stage in the life of a connection. It only increases.
+type connectionPhase uint8
 
 const (
-	// maxQueuedBatchCount is the number of unanswered batches at which a connection stops reading.
-	maxQueuedBatchCount = 8
-	// maxBatchLength is the number of commands or accesses at which a batch is submitted without waiting for more.
-	maxBatchLength = 2048
+	phaseNew       connectionPhase = iota // The connection has had no turn.
+	phaseOpen                             // Commands are read.
+	phaseAnswering                        // The input has ended, and some commands are not answered.
+	phaseFlushing                         // Every reply is encoded, and some are in the backlog.
+	phaseLingering                        // The FIN is sent, and input is discarded.
+	phaseClosed
 )
 
-var (
-	authenticatedLimits = resp.Limits{
-		MaxArgumentCount: register.MaxNamesPerRequest,
-		MaxArgumentBytes: register.MaxValueBytes,
-		MaxCommandBytes:  10 << 20, // Enough for MaxNamesPerRequest names of MaxNameBytes.
-	}
-	unauthenticatedLimits = resp.Limits{MaxArgumentCount: 64, MaxArgumentBytes: MaxPasswordBytes, MaxCommandBytes: 16 << 10}
-)
-
-// input is the parsing state. A connection holds one only while it parses or has an incomplete command.
-type input struct {
-	parser     resp.Parser
-	incomplete bytes.Buffer
-}
-
-var inputPool pool[input]
-
-// connection is the state of one client.
+// connection is the state of one client. It has no goroutine: the dispatcher gives it a turn for its events, in which
+// it does all work that is possible without blocking.
 type connection struct {
 	server                      *Server
 	id                          uint64
 	remoteAddress, localAddress net.Addr
-	socket                      *socket
-	stream                      net.Conn // socket, or TLS over it.
+	accepted                    *net.TCPConn // It is open only until the handshake ends.
+	descriptor                  int
 	handshakeTimer              *time.Timer
-	scheduler                   scheduler
-	batches                     chan *batch // From the receiver to the responder.
-	unansweredBatches           sync.WaitGroup
-	responderMutex              sync.Mutex
-	hasResponder                bool
+	events                      atomic.Uint32
+	isPeerClosed                atomic.Bool // A FIN or a reset has arrived, or the phase is phaseClosed.
+	lastPollTime                atomic.Int64
 
-	// Only the receiver uses the remaining fields.
-	input       *input
-	openBatch   *batch
-	currentSpec *commandSpec // addCommand moves it into the command.
+	// Only the current turn uses the remaining fields, apart from their atomic members.
+	stream        *rawsocket.Stream
+	phase         connectionPhase
+	now           time.Duration // The start of the turn.
+	retryTimer    *time.Timer
+	retryTime     time.Duration
+	lingerEndTime time.Duration
+	heldBack      heldBackInput
+	receiver
+	scheduler
+	responder
 	session
 }
 
-func newConnection(server *Server, conn *net.TCPConn, id uint64) *connection {
-	config := &server.config
-	socket := newSocket(conn, &server.outputBudget)
-	return &connection{
-		server:         server,
-		id:             id,
-		remoteAddress:  conn.RemoteAddr(),
-		localAddress:   conn.LocalAddr(),
-		socket:         socket,
-		stream:         socket,
-		handshakeTimer: time.AfterFunc(config.HandshakeTimeout, socket.abort),
-		scheduler: scheduler{
-			backend:     config.Backend,
-			timeout:     config.Timeout,
-			isAbandoned: socket.checkDisconnected,
-			progress:    platform.System{}.NewSignal(),
-		},
-		batches: make(chan *batch, maxQueuedBatchCount-1), // The responder holds one more.
+// newConnection takes the number of pauses that are known to have ended before the client connected.
+func newConnection(server *Server, accepted *net.TCPConn, id, pauseCount uint64) *connection {
+	c := &connection{
+		server:        server,
+		id:            id,
+		remoteAddress: accepted.RemoteAddr(),
+		localAddress:  accepted.LocalAddr(),
+		accepted:      accepted,
+		stream:        rawsocket.NewStream(accepted, server.config.MaxOutputBytes+2*chunkBytes),
+		heldBack:      heldBackInput{pauseCount: pauseCount},
 	}
+	c.events.Store(eventScheduled)
+	c.handshakeTimer = time.AfterFunc(server.config.HandshakeTimeout, c.abort)
+	return c
 }
 
-// start runs the TLS handshake and then starts a new goroutine, which does not inherit the handshake's large stack.
+// start runs the TLS handshake, which blocks, and passes the connection to the dispatcher.
 func (c *connection) start() {
-	var state tls.ConnectionState
-	var err error
-	if c.server.config.TLS != nil {
-		stream := tls.Server(c.socket, c.server.config.TLS)
-		c.stream = stream
-		err = stream.Handshake()
-		state = stream.ConnectionState()
-	}
-	if err == nil {
-		err = c.startSession(state)
-	}
+	err := c.runHandshake()
 	if err != nil {
 		c.server.authenticationFailureCount.Add(1)
 		c.server.logWarning("TLS handshake failed", c.remoteAddress, err)
-		c.close()
+		c.closeAccepted()
 		return
 	}
+	c.descriptor, err = detachSocket(c.accepted)
+	if err != nil {
+		if !errors.Is(err, net.ErrClosed) {
+			c.server.logWarning("accept failed", c.remoteAddress, err)
+		}
+		c.closeAccepted()
+		return
+	}
+	c.stream.SetDescriptor(uintptr(c.descriptor))
+	c.stream.RecordArrivalTimes()
 	if c.isAuthenticated {
 		c.handshakeTimer.Stop()
 	}
-	go c.receiveCommands()
+	c.server.dispatcher.addConnection(c)
+}
+
+func (c *connection) runHandshake() error {
+	config := c.server.config.TLS
+	if config == nil {
+		return c.startSession(tls.ConnectionState{})
+	}
+	wrapTLS := func(inner net.Conn) *tls.Conn { return tls.Server(inner, config) }
+	state, err := c.stream.Handshake(context.Background(), wrapTLS)
+	if err != nil {
+		return err
+	}
+	return c.startSession(state)
 }
 
 // abort closes the connection and discards its pending replies. Any goroutine may call it.
-func (c *connection) abort() { c.socket.abort() }
+func (c *connection) abort() {
+	_ = c.accepted.Close() // This ends a handshake. Afterwards it has no effect.
+	c.notify(eventAbort)
+}
 
-// runBlocking adds the result of task as the reply of the current command. The task may block. It runs after all
-// earlier commands of the connection have ended and before any later one starts.
-func (c *connection) runBlocking(task func() (reply []byte, err error)) {
-	c.submitBatch()
-	c.unansweredBatches.Wait()
-	if reply, err := task(); err != nil {
-		c.addError(err)
-	} else {
-		c.addReply(reply)
+// stopReceiving closes the connection once the commands that have started are answered. Any goroutine may call it.
+func (c *connection) stopReceiving() {
+	_ = c.accepted.Close()
+	c.notify(eventStop)
+}
+
+// notify makes sure that a later turn receives events. Any goroutine may call it.
+func (c *connection) notify(events eventSet) {
+	if c.addEvents(events) {
+		c.server.dispatcher.enqueueConnection(c)
 	}
 }
 
-func (c *connection) close() {
-	_ = c.stream.Close() // No caller can act on a failure to close.
-	c.handshakeTimer.Stop()
-	c.server.removeConnection(c)
+func (c *connection) addEvents(events eventSet) (needsTurn bool) {
+	return c.events.Or(events|eventScheduled)&eventScheduled == 0
 }
 
-// receiveCommands is the receiver goroutine.
-func (c *connection) receiveCommands() {
-	if c.server.config.TLS != nil {
-		c.socket.receiveDecrypted(c.stream, c.consumeInput)
-	} else {
-		c.socket.receive(c.consumeInput)
+// runTurn handles the current events. Later ones wait for the next round, so that no connection delays the others.
+func (c *connection) runTurn() {
+	c.applyEvents(c.events.Swap(eventScheduled))
+	c.applyResults()
+	c.sendReplies()
+	if c.receiveCommands() {
+		c.sendReplies()
 	}
-	c.queueBatch(nil)
-	c.scheduler.progress.Notify()
-}
-
-// consumeInput submits the commands that data completes, and reports whether the connection accepts more.
-func (c *connection) consumeInput(data []byte) bool {
-	if c.input == nil {
-		c.input = inputPool.get()
+	c.advanceClosing()
+	c.checkTimeouts()
+	if c.phase == phaseClosed && c.callCount == 0 {
+		c.releaseMemory()
 	}
-	incomplete := &c.input.incomplete
-	if incomplete.Len() == 0 {
-		incomplete.Write(data[c.parseCommands(data):])
-	} else {
-		incomplete.Write(data)
-		incomplete.Next(c.parseCommands(incomplete.Bytes()))
-	}
-	if incomplete.Len() == 0 && c.input.parser.IsIdle() {
-		if incomplete.Cap() <= maxPooledBytes {
-			inputPool.put(c.input)
-		}
-		c.input = nil
-	}
-	c.submitBatch()
-	return !c.isQuitting
-}
-
-// parseCommands handles the complete commands of data and returns their size.
-func (c *connection) parseCommands(data []byte) (offset int) {
-	for offset < len(data) && !c.isQuitting && !c.socket.isAborted.Load() {
-		limits := &unauthenticatedLimits
-		if c.isAuthenticated {
-			limits = &authenticatedLimits
-		}
-		arguments, consumedBytes, err := c.input.parser.Parse(data[offset:], limits)
-		offset += consumedBytes
-		switch {
-		case len(arguments) > 0:
-			c.handleCommand(arguments[0], arguments[1:])
-		case err != nil:
-			c.handleParseError(err)
-		case consumedBytes == 0:
-			return offset
-		}
-	}
-	return offset
-}
-
-func (c *connection) handleParseError(err error) {
-	if errors.Is(err, resp.ErrProtocol) {
-		c.server.protocolErrorCount.Add(1)
-		c.server.logWarning("closing connection", c.socket.RemoteAddr(), err)
-		c.isQuitting = true
-	} else if !c.isAuthenticated {
-		err = errNotAuthenticated
-	}
-	c.addError(err)
-}
-
-// getOpenBatch returns the batch that receives the next command.
-func (c *connection) getOpenBatch() *batch {
-	if c.openBatch == nil {
-		c.openBatch = batchPool.get()
-		c.openBatch.readTime = platform.System{}.Now()
-		c.openBatch.deadline = c.scheduler.computeDeadline()
-	}
-	return c.openBatch
-}
-
-// addCommand appends a command whose accesses are already in the open batch.
-func (c *connection) addCommand(added command) {
-	open := c.getOpenBatch()
-	added.spec, c.currentSpec = c.currentSpec, nil
-	open.commands = append(open.commands, added)
-	if max(len(open.commands), len(open.accesses)) >= maxBatchLength || len(added.encodedReply) > maxSmallValueBytes {
-		c.submitBatch()
+	if !c.events.CompareAndSwap(eventScheduled, 0) {
+		c.server.dispatcher.enqueueConnection(c)
 	}
 }
 
-func (c *connection) addReply(encoded []byte) {
-	c.addCommand(command{reply: replyEncoded, encodedReply: c.getOpenBatch().retainValue(encoded)})
-}
-
-func (c *connection) addError(err error) { c.addReply(c.server.appendError(nil, err, false)) }
-
-// submitBatch passes the open batch to the responder and the scheduler.
-func (c *connection) submitBatch() {
-	submitted := c.openBatch
-	if submitted == nil {
+func (c *connection) applyEvents(events eventSet) {
+	if c.phase == phaseClosed {
 		return
 	}
-	c.openBatch = nil
-	hasAccesses := len(submitted.accesses) > 0 // The responder may release a batch without accesses at once.
-	c.unansweredBatches.Add(1)
-	c.queueBatch(submitted)
-	if hasAccesses {
-		c.scheduler.scheduleBatch(submitted)
-	} else {
-		c.scheduler.progress.Notify()
+	var pauseCount uint64
+	c.now, pauseCount = c.server.pauses.observeTime()
+	if pauseCount != c.heldBack.pauseCount {
+		// A client cannot send the commands that it has queued until its handshake ends.
+		wasInHandshake := c.phase == phaseNew && c.server.config.TLS != nil
+		mayHaveBlocked := c.heldBack.mayHaveBlocked || wasInHandshake
+		c.heldBack = heldBackInput{pauseCount: pauseCount, isActive: true, mayHaveBlocked: mayHaveBlocked}
 	}
+	if events&eventPeerClosed != 0 {
+		c.isPeerClosed.Store(true)
+	}
+	if events&(eventReadable|eventPeerClosed) != 0 || c.heldBack.isActive {
+		c.isReadable = true
+		c.stream.MarkReadable(c.isPeerClosed.Load())
+	}
+	if c.phase == phaseNew {
+		c.phase = phaseOpen
+		if err := c.server.dispatcher.poller.addSocket(c.descriptor); err != nil {
+			c.closeWithWarning(err)
+		}
+	}
+	if events&eventStop != 0 {
+		c.phase = max(c.phase, phaseAnswering)
+	}
+	if events&eventAbort != 0 {
+		c.close()
+	}
+}
+
+// scheduleRetry gives the connection another turn within retryInterval.
+func (c *connection) scheduleRetry() {
+	if c.now < c.retryTime {
+		return
+	}
+	c.retryTime = c.now + retryInterval
+	if c.retryTimer == nil {
+		c.retryTimer = time.AfterFunc(retryInterval, func() { c.notify(eventProgress) })
+	} else {
+		c.retryTimer.Reset(retryInterval)
+	}
+}
+
+// waitForMemory follows a failed reservation, and reports whether the connection repeats it in a later turn.
+// waitStartTime is the time of the first failure, which the caller resets to 0 after a success.
+func (c *connection) waitForMemory(waitStartTime *time.Duration) bool {
+	if *waitStartTime == 0 {
+		*waitStartTime = c.now
+	}
+	c.scheduleRetry()
+	return c.now-*waitStartTime < c.server.config.Timeout
 }

@@ -2,9 +2,6 @@ package gateway
 
 import "sync"
 
-// maxPooledBytes is the capacity above which a buffer is left to the garbage collector.
-const maxPooledBytes = 1 << 20
-
 // pool is a typed sync.Pool whose new items are zero values.
 type pool[Item any] struct{ items sync.Pool }
 

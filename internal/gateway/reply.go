@@ -18,41 +18,18 @@ const (
 	replyFoundCount
 )
 
+// appendResult encodes the replies of a fixed size. The responder encodes those that can be large.
 func appendResult(buffer []byte, answered *command, accesses []access) []byte {
-	switch answered.reply {
-	case replyEncoded:
-		return append(buffer, answered.encodedReply...)
-	case replyOK:
+	if answered.reply == replyOK {
 		return append(buffer, resp.OK...)
-	case replyFoundCount:
-		foundCount := 0
-		for index := range accesses {
-			if accesses[index].isFound {
-				foundCount++
-			}
-		}
-		return resp.AppendInteger(buffer, foundCount)
-	case replyValueArray:
-		buffer = resp.AppendArrayHeader(buffer, len(accesses))
-	case replyValue:
 	}
+	foundCount := 0
 	for index := range accesses {
 		if accesses[index].isFound {
-			buffer = resp.AppendBulk(buffer, accesses[index].value)
-		} else {
-			buffer = answered.version.AppendNull(buffer)
+			foundCount++
 		}
 	}
-	return buffer
-}
-
-func findFailure(accesses []access) *access {
-	for index := range accesses {
-		if accesses[index].err != nil {
-			return &accesses[index]
-		}
-	}
-	return nil
+	return resp.AppendInteger(buffer, foundCount)
 }
 
 // mayHaveWritten reports whether a failed command may have an effect: a DEL can fail for one name and not another.

@@ -13,8 +13,12 @@ import (
 // (R7). The whole run therefore takes effect, in order, at the operation's linearization point.
 //
 // A run that starts with a Put determines the register's state, so it includes the reads and writes that follow, and
-// its operation stores only the final state. Any other run consists of accesses of one kind.
-type run struct{ first, last *access }
+// its operation stores only the final state. timestamped.go describes the runs of PutAt. Any other run consists of
+// accesses of one kind.
+type run struct {
+	first, last *access
+	queueEnd    *access // For a PutAt that runs alone, this is the last access for which its query is valid.
+}
 
 // registerState is the state of a register between two accesses of a run.
 type registerState struct {
@@ -34,28 +38,51 @@ func (s *registerState) applyAccess(applied *access) {
 	}
 }
 
-// planRun returns the longest run that starts at first, and the kind and value of its operation.
-func planRun(first *access) (planned run, kind coordinator.Kind, value []byte) {
-	last := first
-	if first.kind != coordinator.KindPut {
+// planRun returns the longest run that starts at first, and the inputs of its operation.
+func planRun(first *access) (planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
+	switch first.kind {
+	case coordinator.KindPut:
+		return planPutRun(first)
+	case coordinator.KindPutAt:
+		planned = run{first: first, last: first, queueEnd: findTimestampedQueueEnd(first)}
+		return planned, first.kind, first.value, first.timestamp
+	default:
+		last := first
 		for last.next != nil && last.next.kind == first.kind {
 			last = last.next
 		}
-		return run{first, last}, first.kind, nil
+		return run{first: first, last: last}, first.kind, nil, last.batch.invocationTime
 	}
-	state := registerState{exists: true, value: first.value}
-	for last.next != nil && last.next.kind != coordinator.KindLookup {
-		last = last.next
-		state.applyAccess(last)
-	}
-	if !state.exists {
-		return run{first, last}, coordinator.KindDelete, nil
-	}
-	return run{first, last}, coordinator.KindPut, state.value
 }
 
-// setResults completes the accesses of r from its ended operation, and returns the total of their largeResultBytes.
-func (r run) setResults(operation *coordinator.Operation) (resultBytes int) {
+func planPutRun(first *access) (planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
+	planned = run{first: first, last: first}
+	state := registerState{exists: true, value: first.value}
+	timestamp = first.batch.invocationTime
+	for next := first.next; next != nil && state.determinesResult(next.kind); next = next.next {
+		planned.last = next
+		state.applyAccess(next)
+		if isPlainWriteKind(next.kind) {
+			timestamp = next.batch.invocationTime
+		}
+	}
+	if !state.exists {
+		return planned, coordinator.KindDelete, nil, timestamp
+	}
+	return planned, coordinator.KindPut, state.value, timestamp
+}
+
+// determinesResult reports whether an access of kind can be answered from s. A Get of a large value is not, because
+// only an operation reserves memory for its result.
+func (s *registerState) determinesResult(kind coordinator.Kind) bool {
+	if kind == coordinator.KindGet {
+		return len(s.value) <= maxSmallValueBytes
+	}
+	return kind != coordinator.KindLookup && kind != coordinator.KindPutAt
+}
+
+// setResults completes the accesses of r from its ended operation.
+func (r run) setResults(operation *coordinator.Operation) {
 	state, err := registerState{exists: operation.Found, value: operation.Value}, operation.Err
 	if operation.Kind == coordinator.KindLookup && err == nil {
 		state.value, err = json.Marshal(operation.Location)
@@ -64,23 +91,19 @@ func (r run) setResults(operation *coordinator.Operation) (resultBytes int) {
 		current.isDone, current.isFound, current.err = true, state.exists, err
 		if err == nil && state.exists && (current.kind == coordinator.KindGet || current.kind == coordinator.KindLookup) {
 			current.value = current.batch.retainValue(state.value)
-			resultBytes += current.largeResultBytes()
 		}
 		if current == r.last {
-			return resultBytes
+			return
 		}
 		state.applyAccess(current)
 	}
 }
 
-// largeResultBytes returns the size of the access's result if it counts toward maxResultBytes, and otherwise 0.
-func (a *access) largeResultBytes() int {
-	if a.kind == coordinator.KindGet && len(a.value) > maxSmallValueBytes {
-		return len(a.value)
-	}
-	return 0
+// isPlainWriteKind reports whether kind takes its version from the time at which it runs, so that R24 applies to it.
+func isPlainWriteKind(kind coordinator.Kind) bool {
+	return kind == coordinator.KindPut || kind == coordinator.KindDelete
 }
 
 func isWriteKind(kind coordinator.Kind) bool {
-	return kind == coordinator.KindPut || kind == coordinator.KindDelete || kind == coordinator.KindCreate
+	return isPlainWriteKind(kind) || kind == coordinator.KindPutAt || kind == coordinator.KindCreate
 }

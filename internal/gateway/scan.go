@@ -24,7 +24,6 @@ type scanOptions struct {
 	includesStrings bool // Every value has the Redis type string.
 }
 
-// handleScan blocks the receiver, which orders the command after all earlier ones and before all later ones.
 func (c *connection) handleScan(arguments []string) ([]byte, error) {
 	options, err := parseScanOptions(arguments)
 	if err != nil {
@@ -32,8 +31,6 @@ func (c *connection) handleScan(arguments []string) ([]byte, error) {
 	}
 	var page coordinator.ScanPage
 	if options.includesStrings {
-		c.submitBatch()
-		c.unansweredBatches.Wait()
 		ctx, cancel := context.WithTimeout(context.Background(), c.server.config.Timeout)
 		defer cancel()
 		page, err = c.server.config.Backend.ScanPage(ctx, coordinator.ScanRequest{

@@ -2,64 +2,38 @@ package gateway
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-const (
-	// maxResultBytes limits the large values that one call fetches, and those that a connection holds before it
-	// postpones further reads. A few bytes of request can ask for 1 MiB of reply.
-	maxResultBytes = 4 << 20
-	// maxResumedReadCount is the number of postponed reads that run at once when their replies are due.
-	maxResumedReadCount = 16
-)
-
-// call is a coordinator.Call with one run for each operation.
-type call struct {
-	coordinator.Call
-	runs          []run
-	resultBuffers [][]byte // Reusable buffers for small results, by operation index.
-	isWrite       bool
-	isRetry       bool
-	hasSuccessor  bool          // Some run had a later access waiting for it when the call was submitted.
-	fullDeadline  time.Duration // Call.Deadline may be earlier; see submitCalls.
-	scheduler     *scheduler
-	nextEnded     *call
-}
-
-var callPool pool[call]
-
-// scheduler runs the accesses of one connection concurrently across names and in order per name. The unfinished
-// accesses to a name form a queue, of which only the first run is submitted.
+// scheduler is the part of a connection that runs its accesses concurrently across names and in order per name. The
+// unfinished accesses to a name form a queue, of which only the first run is submitted.
 type scheduler struct {
-	backend     Backend
-	timeout     time.Duration
-	isAbandoned func() bool
-	progress    platform.Signal      // Wakes the responder.
-	endedCalls  atomic.Pointer[call] // A stack linked by nextEnded.
-	resultBytes atomic.Int64         // The total largeResultBytes of the accesses that are done and not yet encoded.
+	names      *nameTable           // It is nil while every access is done.
+	openCalls  []*call              // The calls that are not yet submitted.
+	callCount  int                  // The submitted calls whose results are not yet applied.
+	endedCalls atomic.Pointer[call] // A stack linked by nextEnded.
 
-	mutex     sync.Mutex
-	names     *nameTable // Nil while every access is done.
-	openCalls []*call    // Calls under construction; empty while mutex is free.
+	resultBytes         atomic.Int64 // The usage of the result budget.
+	lastResultBytes     int          // The size of the last large result, which predicts the next ones.
+	resultWaitStartTime time.Duration
 }
 
 // scheduleBatch queues the accesses of added, and starts those whose names have no earlier unfinished access.
-func (s *scheduler) scheduleBatch(added *batch) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.names == nil {
-		s.names = nameTablePool.get()
-	}
+func (c *connection) scheduleBatch(added *batch) {
 	// All accesses are linked before any starts, so that runs are as long as possible.
 	for index := range added.accesses {
 		current := &added.accesses[index]
-		if previous := s.names.swapLast(current); previous != nil {
+		if current.isDone {
+			continue
+		}
+		if c.names == nil {
+			c.names = nameTablePool.get()
+		}
+		if previous := c.names.swapLast(current); previous != nil {
 			previous.next = current
 		} else {
 			current.isRunnable = true
@@ -67,167 +41,118 @@ func (s *scheduler) scheduleBatch(added *batch) {
 	}
 	for index := range added.accesses {
 		if current := &added.accesses[index]; current.isRunnable {
-			s.startOrPostponeRun(current, added.deadline)
+			c.startOrPostponeRun(current, added.deadline)
 		}
 	}
-	s.submitCalls()
+	c.submitCalls()
 }
 
 // applyResults completes the accesses of the calls that have ended, and starts their successors.
-func (s *scheduler) applyResults() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var readDeadline time.Duration
-	for ended := s.endedCalls.Swap(nil); ended != nil; ended = ended.release() {
-		ended.runs[0].first.batch.recordCall(&ended.Call)
-		for index, endedRun := range ended.runs {
-			operation := &ended.Operations[index]
-			if ended.Deadline < ended.fullDeadline && errors.Is(operation.Err, register.ErrUnavailable) {
-				s.startRun(endedRun.first, ended.fullDeadline).isRetry = true
-				continue
-			}
-			successor := s.finishRun(endedRun, operation)
-			if successor == nil {
-				continue
-			}
-			deadline := successor.batch.deadline
-			// A call ends with its slowest operation. A read of an available name gets a new timeout, so that it does
-			// not fail because its predecessor shared a call with an unavailable name.
-			if operation.Err == nil && !isWriteKind(successor.kind) {
-				if readDeadline == 0 {
-					readDeadline = s.computeDeadline()
-				}
-				deadline = readDeadline
-			}
-			s.startOrPostponeRun(successor, deadline)
-		}
-	}
-	s.submitCalls()
-	if s.names != nil && s.names.entryCount == 0 {
-		nameTablePool.put(s.names)
-		s.names = nil
-	}
-}
-
-// finishRun records the result of operation, and returns the access that waited for it, or nil.
-func (s *scheduler) finishRun(ended run, operation *coordinator.Operation) *access {
-	if errors.Is(operation.Err, coordinator.ErrResultLimit) {
-		ended.first.isRunnable = true
-		return nil
-	}
-	if resultBytes := ended.setResults(operation); resultBytes > 0 {
-		s.resultBytes.Add(int64(resultBytes))
-	}
-	if ended.last.next == nil {
-		s.names.removeEntry(ended.last)
-	}
-	return ended.last.next
-}
-
-// resumeReads starts the first postponed reads among accesses if accesses[0], whose reply is due, is one of them.
-func (s *scheduler) resumeReads(accesses []access) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !accesses[0].isRunnable {
+func (c *connection) applyResults() {
+	if c.endedCalls.Load() == nil {
 		return
 	}
-	deadline := s.computeDeadline()
-	for index, readCount := 0, 0; index < len(accesses) && readCount < maxResumedReadCount; index++ {
-		if accesses[index].isRunnable {
-			s.startRun(&accesses[index], deadline).ResultLimitBytes = 0
-			readCount++
+	for ended := c.endedCalls.Swap(nil); ended != nil; ended = ended.release() {
+		c.callCount--
+		if c.phase != phaseClosed {
+			c.finishCall(ended)
 		}
+		c.addResultBytes(-int(ended.reservedBytes.Swap(0)))
 	}
-	s.submitCalls()
+	c.submitCalls()
+	if c.names != nil && c.names.entryCount == 0 {
+		nameTablePool.put(c.names)
+		c.names = nil
+	}
 }
 
-func (s *scheduler) computeDeadline() time.Duration { return platform.System{}.Now() + s.timeout }
+func (c *connection) finishCall(ended *call) {
+	ended.runs[0].first.batch.recordCall(&ended.Call)
+	for index, endedRun := range ended.runs {
+		switch operation := &ended.Operations[index]; {
+		case operation.Kind == coordinator.KindPutAt:
+			c.finishTimestampedRun(endedRun, operation.Err)
+		case operation.Err == nil:
+			c.finishRun(endedRun, operation)
+		case ended.Deadline < ended.fullDeadline && errors.Is(operation.Err, register.ErrUnavailable):
+			c.startRun(endedRun.first, ended.fullDeadline).isRetry = true
+		case errors.Is(operation.Err, coordinator.ErrResultLimit):
+			endedRun.first.isRunnable = true
+		default:
+			c.finishRun(endedRun, operation)
+		}
+	}
+}
 
-func (s *scheduler) startOrPostponeRun(first *access, deadline time.Duration) {
-	if first.kind == coordinator.KindGet && s.resultBytes.Load() > maxResultBytes {
+func (c *connection) finishRun(ended run, operation *coordinator.Operation) {
+	ended.setResults(operation)
+	if operation.Kind == coordinator.KindGet && len(ended.last.value) > maxSmallValueBytes {
+		c.retainResult(ended.last)
+	}
+	c.startSuccessor(ended.last)
+}
+
+// startSuccessor starts the access that waited for done, if there is one.
+func (c *connection) startSuccessor(done *access) {
+	successor := done.next
+	if successor == nil {
+		c.names.removeEntry(done)
+		return
+	}
+	deadline := successor.batch.deadline
+	// A call ends with its slowest operation. If the name is available, an access that is harmless when it is late gets
+	// a new timeout, so that it does not fail because its predecessor shared a call with an unavailable name.
+	if done.err == nil && (!isWriteKind(successor.kind) || successor.kind == coordinator.KindPutAt) {
+		deadline = c.computeDeadline()
+	}
+	c.startOrPostponeRun(successor, deadline)
+}
+
+func (c *connection) computeDeadline() time.Duration { return c.now + c.server.config.Timeout }
+
+func (c *connection) startOrPostponeRun(first *access, deadline time.Duration) {
+	if first.kind == coordinator.KindGet && c.resultBytes.Load() >= maxResultBytes {
 		first.isRunnable = true
-		s.progress.Notify()
 		return
 	}
-	s.startRun(first, deadline)
+	c.startRun(first, deadline)
 }
 
 // startRun adds the run that starts at first to an open call, which it returns.
-func (s *scheduler) startRun(first *access, deadline time.Duration) *call {
+func (c *connection) startRun(first *access, deadline time.Duration) *call {
 	first.isRunnable = false
-	planned, kind, value := planRun(first)
-	open := s.getOpenCall(isWriteKind(kind), deadline)
-	if index := len(open.runs); kind == coordinator.KindGet && index < len(open.resultBuffers) {
-		value = open.resultBuffers[index]
-	}
-	open.runs = append(open.runs, planned)
-	open.hasSuccessor = open.hasSuccessor || planned.last.next != nil
-	open.Operations = append(open.Operations, coordinator.Operation{})
-	operation := &open.Operations[len(open.Operations)-1]
-	operation.Kind, operation.Name, operation.Value = kind, first.name, value
+	open := c.getOpenCall(first, deadline)
+	open.addOperation(planRun(first))
 	return open
 }
 
 // getOpenCall keeps reads and writes in separate calls, so that the successor of a read does not wait for a sync.
-func (s *scheduler) getOpenCall(isWrite bool, deadline time.Duration) *call {
-	for _, open := range s.openCalls {
-		if open.isWrite == isWrite && open.fullDeadline == deadline {
+func (c *connection) getOpenCall(first *access, deadline time.Duration) *call {
+	isWrite := isWriteKind(first.kind)
+	for _, open := range c.openCalls {
+		if open.isWrite == isWrite && open.fullDeadline == deadline && (!isWrite || open.readTime == first.batch.readTime) {
 			return open
 		}
 	}
-	open := callPool.get()
-	if open.Done == nil {
-		open.Done = open.notifyScheduler
-	}
-	open.scheduler, open.Deadline, open.fullDeadline = s, deadline, deadline
-	open.isWrite, open.isRetry, open.hasSuccessor = isWrite, false, false
-	open.IsAbandoned, open.ResultLimitBytes = func(bool) bool { return s.isAbandoned() }, maxResultBytes
-	s.openCalls = append(s.openCalls, open)
+	open := newCall(callOptions{
+		connection: c, isWrite: isWrite, fullDeadline: deadline,
+		readTime: first.batch.readTime, pauseCount: first.batch.pauseCount,
+	})
+	c.openCalls = append(c.openCalls, open)
 	return open
 }
 
-// submitCalls first gives reads with successors only a part of the timeout, and applyResults retries those that fail.
+// submitCalls first gives reads with successors only a part of the timeout, and finishCall retries those that fail.
 // Otherwise one unavailable name would hold the call until the writes that wait for its other names had timed out.
-func (s *scheduler) submitCalls() {
-	for index, open := range s.openCalls {
+func (c *connection) submitCalls() {
+	for index, open := range c.openCalls {
 		if open.hasSuccessor && !open.isWrite && !open.isRetry && len(open.runs) > 1 {
-			open.Deadline -= s.timeout / 4 * 3
+			open.Deadline -= c.server.config.Timeout / 4 * 3
 		}
-		s.openCalls[index] = nil
-		s.backend.Submit(&open.Call)
+		c.openCalls[index] = nil
+		c.callCount++
+		c.server.dispatcher.activeCallCount.Add(1)
+		c.server.config.Backend.Submit(&open.Call)
 	}
-	s.openCalls = s.openCalls[:0]
-}
-
-// notifyScheduler takes no lock, because the coordinator may call it inside Submit.
-func (c *call) notifyScheduler() {
-	owner := c.scheduler
-	for {
-		c.nextEnded = owner.endedCalls.Load()
-		if owner.endedCalls.CompareAndSwap(c.nextEnded, c) {
-			owner.progress.Notify()
-			return
-		}
-	}
-}
-
-// release returns c to the pool, and returns the next ended call.
-func (c *call) release() *call {
-	for index := range c.Operations {
-		if index == len(c.resultBuffers) {
-			c.resultBuffers = append(c.resultBuffers, nil)
-		}
-		if operation := &c.Operations[index]; operation.Kind == coordinator.KindGet {
-			c.resultBuffers[index] = operation.Value[:0]
-			if cap(operation.Value) > maxSmallValueBytes { // The accesses own a large result.
-				c.resultBuffers[index] = nil
-			}
-		}
-	}
-	next := c.nextEnded
-	clear(c.Operations)
-	clear(c.runs)
-	c.Operations, c.runs, c.scheduler, c.IsAbandoned, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil, nil
-	callPool.put(c)
-	return next
+	c.openCalls = c.openCalls[:0]
 }

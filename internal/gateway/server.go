@@ -1,8 +1,9 @@
 // Package gateway serves the registers to Redis clients over RESP.
 //
-// An active connection has two goroutines. The receiver parses the bytes of one read into a batch of commands and submits
-// it. The responder applies the results, starts the commands that waited for them, and writes the replies in order.
-// Buffers come from pools, and an idle connection holds none.
+// A connection has no goroutine of its own. The dispatcher polls all sockets together and gives a turn to each
+// connection that has an event. In a turn, the receiver parses the bytes of one read into a batch of commands, the
+// scheduler submits their operations in order per name, and the responder writes the replies that are ready. Buffers
+// come from pools, and an idle connection holds none.
 package gateway
 
 import (
@@ -10,7 +11,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -22,7 +22,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 // Defaults for the zero fields of Config.
@@ -32,8 +32,6 @@ const (
 	DefaultMaxConnectionCount = 50_000
 	DefaultMaxOutputBytes     = 64 << 20
 )
-
-const acceptRetryInterval = 50 * time.Millisecond
 
 // Config configures a Server. Only Backend is required.
 type Config struct {
@@ -69,14 +67,18 @@ type Stats struct {
 
 // Server accepts RESP connections.
 type Server struct {
-	config       Config
-	passwordHash [sha256.Size]byte
-	listener     *net.TCPListener
-	startTime    time.Time
-	logLimiter   *rate.Limiter
-	outputBudget outputBudget
-	acceptTask   sync.WaitGroup
-	openSockets  sync.WaitGroup
+	config          Config
+	passwordHash    [sha256.Size]byte
+	listener        *net.TCPListener
+	startTime       time.Time
+	logLimiter      *rate.Limiter
+	budgets         *budgets
+	dispatcher      *dispatcher
+	pauses          pauseDetector
+	stopHeartbeat   context.CancelFunc
+	backgroundTasks sync.WaitGroup
+	acceptTask      sync.WaitGroup
+	openSockets     sync.WaitGroup
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -86,23 +88,35 @@ type Server struct {
 }
 
 // Serve accepts connections on listener in the background until Shutdown.
-func Serve(listener *net.TCPListener, config Config) *Server {
+func Serve(listener *net.TCPListener, config Config) (*Server, error) {
+	if err := rawsocket.EnableArrivalTimes(listener); err != nil {
+		return nil, fmt.Errorf("enable receive timestamps on %v: %w", listener.Addr(), err)
+	}
+	dispatcher, err := newDispatcher()
+	if err != nil {
+		return nil, fmt.Errorf("create the poller for client connections: %w", err)
+	}
+	heartbeatCtx, stopHeartbeat := context.WithCancel(context.Background())
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	config.MaxConnectionCount = cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)
 	config.MaxOutputBytes = cmp.Or(config.MaxOutputBytes, DefaultMaxOutputBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	server := &Server{
-		config:       config,
-		passwordHash: sha256.Sum256([]byte(config.Password)),
-		listener:     listener,
-		startTime:    time.Now(),
-		logLimiter:   rate.NewLimiter(1, 10),
-		outputBudget: outputBudget{maxConnectionBytes: config.MaxOutputBytes},
-		connections:  make(map[*connection]struct{}),
+		config:        config,
+		passwordHash:  sha256.Sum256([]byte(config.Password)),
+		listener:      listener,
+		startTime:     time.Now(),
+		logLimiter:    rate.NewLimiter(1, 10),
+		budgets:       newBudgets(config.MaxOutputBytes),
+		dispatcher:    dispatcher,
+		stopHeartbeat: stopHeartbeat,
+		connections:   make(map[*connection]struct{}),
 	}
+	server.backgroundTasks.Go(dispatcher.run)
+	server.backgroundTasks.Go(func() { server.pauses.runHeartbeat(heartbeatCtx, server.handlePause) })
 	server.acceptTask.Go(server.acceptConnections)
-	return server
+	return server, nil
 }
 
 // Shutdown stops accepting connections and reading commands, answers the commands already read, and closes every
@@ -112,15 +126,18 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.acceptTask.Wait()
 	connections := s.listConnections()
 	for _, connection := range connections {
-		connection.socket.stopReceiving()
+		connection.stopReceiving()
 	}
 	stop := context.AfterFunc(ctx, func() {
 		for _, connection := range connections {
-			connection.socket.abort()
+			connection.abort()
 		}
 	})
 	defer stop()
 	s.openSockets.Wait()
+	s.stopHeartbeat()
+	s.dispatcher.stop()
+	s.backgroundTasks.Wait()
 }
 
 // Stats returns the current counters.
@@ -149,35 +166,7 @@ func (s *Server) countConnections() int {
 	return len(s.connections)
 }
 
-func (s *Server) acceptConnections() {
-	for {
-		conn, err := s.listener.AcceptTCP()
-		switch {
-		case errors.Is(err, net.ErrClosed):
-			return
-		case err != nil: // For example, the process has no free file descriptor.
-			s.logWarning("accept failed", s.listener.Addr(), err)
-			time.Sleep(acceptRetryInterval)
-		case s.countConnections() >= s.config.MaxConnectionCount:
-			s.refuseConnection(conn)
-		default:
-			s.addConnection(conn)
-		}
-	}
-}
-
-func (s *Server) refuseConnection(conn *net.TCPConn) {
-	s.refusedConnectionCount.Add(1)
-	err := fmt.Errorf("the gateway is at its limit of %d connections", s.config.MaxConnectionCount)
-	s.logWarning("connection refused", conn.RemoteAddr(), err)
-	if s.config.TLS == nil {
-		_, _ = conn.Write(resp.AppendError(nil, "OVERLOADED "+err.Error())) // The send buffer is empty: no blocking.
-	}
-	_ = conn.Close()
-}
-
-func (s *Server) addConnection(conn *net.TCPConn) {
-	connection := newConnection(s, conn, s.acceptedConnectionCount.Add(1))
+func (s *Server) addConnection(connection *connection) {
 	s.openSockets.Add(1)
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
@@ -186,6 +175,7 @@ func (s *Server) addConnection(conn *net.TCPConn) {
 }
 
 func (s *Server) removeConnection(connection *connection) {
+	connection.handshakeTimer.Stop()
 	s.mutex.Lock()
 	delete(s.connections, connection)
 	s.mutex.Unlock()

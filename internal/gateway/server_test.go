@@ -76,10 +76,10 @@ func TestOutputOfAllConnectionsIsBounded(t *testing.T) {
 	backend := newMemoryBackend()
 	backend.values["a"] = strings.Repeat("v", register.MaxValueBytes)
 	server := startServer(t, Config{Backend: backend, MaxOutputBytes: maxOutputBytes})
-	otherConnectionsBytes := server.outputBudget.totalBytes.Add(totalOutputFactor * maxOutputBytes)
+	otherConnectionsBytes := server.budgets.output.usedBytes.Add(outputBudgetFactor * maxOutputBytes)
 	connectClient(t, server).SendBytes(strings.Repeat("GET a\n", 30)) // Below the limit of one connection.
 	waitUntil(t, "the connection is closed and its bytes are returned", func() bool {
-		return server.Stats().OutputLimitCount == 1 && server.outputBudget.totalBytes.Load() == otherConnectionsBytes
+		return server.Stats().OutputLimitCount == 1 && server.budgets.output.usedBytes.Load() == otherConnectionsBytes
 	})
 }
 

@@ -62,7 +62,7 @@ func (c *connection) authenticateUser(username, password string) error {
 	isMatch := c.server.config.Password == "" || subtle.ConstantTimeCompare(hash[:], c.server.passwordHash[:]) == 1
 	if !isMatch || username != defaultUsername {
 		c.server.authenticationFailureCount.Add(1)
-		c.server.logWarning("authentication failed", c.socket.RemoteAddr(), errInvalidPassword)
+		c.server.logWarning("authentication failed", c.remoteAddress, errInvalidPassword)
 		c.authenticationFailureCount++
 		c.isQuitting = c.authenticationFailureCount >= maxFailureCount
 		return errInvalidPassword
@@ -133,7 +133,7 @@ func (c *connection) handleClient(arguments []string) ([]byte, error) {
 		return resp.AppendInteger(nil, int(c.id)), nil
 	case subcommand == "INFO" && argumentCount == 0:
 		return c.version.AppendText(nil, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
-			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.clientName, defaultUsername, c.version)), nil
+			c.id, c.remoteAddress, c.localAddress, c.clientName, defaultUsername, c.version)), nil
 	default:
 		return nil, fmt.Errorf("unknown subcommand %.64q with %d arguments; CLIENT supports ID, INFO, GETNAME, "+
 			"SETNAME name and SETINFO attribute value", arguments[0], argumentCount)

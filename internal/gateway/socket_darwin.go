@@ -1,6 +1,19 @@
 package gateway
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // pollPeerClosed is the poll event for a received FIN.
 const pollPeerClosed = unix.POLLHUP
+
+// getRoundTrip returns the kernel's estimate of the round-trip time of a TCP socket, or 0 if there is none.
+func getRoundTrip(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Srtt) * time.Millisecond
+}

@@ -1,6 +1,20 @@
 package gateway
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // pollPeerClosed is the poll event for a received FIN, even behind unread data.
 const pollPeerClosed = unix.POLLRDHUP
+
+// getRoundTrip returns the kernel's estimate of the round-trip time of a TCP socket, or 0 if there is none.
+func getRoundTrip(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	// The smoothed estimate includes delayed acknowledgements, and the minimum is 2^32-1 before the first sample.
+	return time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond
+}

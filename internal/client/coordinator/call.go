@@ -8,7 +8,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/abd"
 )
 
-// ErrResultLimit is the error of a Get whose value exceeded Call.ResultLimitBytes. It may be submitted again.
+// ErrResultLimit is the error of a Get whose value Call.ReserveResult refused. It may be submitted again.
 var ErrResultLimit = errors.New("result limit of the call exceeded")
 
 type (
@@ -41,9 +41,9 @@ type Call struct {
 	// that the query found a counter above Operation.Timestamp. If it returns true, the write fails as not applied.
 	// It must not block or call the Coordinator.
 	IsAbandoned func(hasLaterWrite bool) bool
-	// ResultLimitBytes, if positive, bounds the memory of the results: once the values above 1 KiB have reached it,
-	// further such Gets fail with ErrResultLimit.
-	ResultLimitBytes int64
+	// ReserveResult, if set, is called once for each Get of a value above 1 KiB, before the value is copied. If it
+	// returns false, the Get fails with ErrResultLimit. It must not block or call the Coordinator.
+	ReserveResult func(valueBytes int) bool
 	// Done is called once, when every operation has ended, with no lock held. It must not block. It is called inside
 	// Submit only if no operation of this call could start.
 	Done func()

@@ -21,7 +21,7 @@ const (
 	operationOverheadBytes = 256
 	// maxInboxOperationCount bounds the operations that a loop has not yet put into a queue.
 	maxInboxOperationCount = maxQueuedBytes / operationOverheadBytes
-	// unmeteredValueBytes is the size up to which values do not count toward Call.ResultLimitBytes.
+	// unmeteredValueBytes is the size up to which values are not passed to Call.ReserveResult.
 	unmeteredValueBytes = 1 << 10
 	// maxFreeTaskCount bounds the tasks, of 48 bytes each, that a loop keeps for reuse.
 	maxFreeTaskCount = 1 << 16

@@ -20,7 +20,6 @@ type pendingCall struct {
 	// index is the position in loop.calls.
 	index          int
 	remainingCount int
-	resultBytes    int64
 	// isAborted prevents reuse, because queues and batches still point to the tasks.
 	isAborted bool
 
@@ -49,7 +48,7 @@ func (l *loop) admitCall(call *Call) {
 	pending := l.allocateCall()
 	count := len(call.Operations)
 	pending.call, pending.tasks = call, slices.Grow(pending.tasks[:0], count)[:count]
-	pending.index, pending.remainingCount, pending.resultBytes = len(l.calls), count, 0
+	pending.index, pending.remainingCount = len(l.calls), count
 	pending.submitTime, pending.firstSendTime, pending.queryEndTime = call.submitTime, 0, 0
 	pending.deadline = cmp.Or(call.Deadline, call.submitTime+l.config.Timeout)
 	call.pending.Store(pending)
@@ -133,13 +132,12 @@ func (l *loop) finishCall(finished *pendingCall) {
 	}
 }
 
-// reserveResult reports whether a value of valueLength bytes is within Call.ResultLimitBytes.
+// reserveResult reports whether a value of valueLength bytes may become the result of t.
 func (t *task) reserveResult(valueLength int) bool {
 	if valueLength <= unmeteredValueBytes || t.isMetered || t.operation.Kind != KindGet {
 		return true
 	}
-	previousBytes, limitBytes := t.call.resultBytes, t.call.call.ResultLimitBytes
 	t.isMetered = true
-	t.call.resultBytes += int64(valueLength)
-	return limitBytes <= 0 || previousBytes < limitBytes
+	reserve := t.call.call.ReserveResult
+	return reserve == nil || reserve(valueLength)
 }

@@ -26,6 +26,9 @@ func AppendArrayHeader(buffer []byte, elementCount int) []byte {
 	return appendHeader(buffer, '*', elementCount)
 }
 
+// AppendBulkHeader starts a binary-safe string. The caller appends length bytes and CRLF.
+func AppendBulkHeader(buffer []byte, length int) []byte { return appendHeader(buffer, '$', length) }
+
 // AppendBulk appends a binary-safe string.
 func AppendBulk[Text string | []byte](buffer []byte, text Text) []byte {
 	return append(append(appendHeader(buffer, '$', len(text)), text...), '\r', '\n')

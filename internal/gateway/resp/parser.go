@@ -110,6 +110,15 @@ func (p *Parser) resolveSpans(buffer []byte) [][]byte {
 	return p.arguments
 }
 
+// SkipCommand discards the incomplete command without buffering its remainder. consumedBytes is as for Parse. An inline
+// command cannot be skipped: canContinue is then false, and the caller must close the connection.
+func (p *Parser) SkipCommand() (consumedBytes int, canContinue bool) {
+	if p.remainingArgumentCount == 0 {
+		return 0, false
+	}
+	return p.startSkipping(), true
+}
+
 func (p *Parser) startSkipping() (consumedBytes int) {
 	consumedBytes, p.offset, p.isSkipping = p.offset, 0, true
 	return consumedBytes

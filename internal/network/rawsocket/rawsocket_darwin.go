@@ -11,3 +11,9 @@ func Read(descriptor uintptr, buffer []byte) (int, error) {
 func Write(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Write(int(descriptor), buffer)
 }
+
+// readWithArrivalTime is Read, because macOS records arrival times only for datagrams.
+func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arrivalTime uint64, err error) {
+	byteCount, err = Read(descriptor, buffer)
+	return byteCount, 0, err
+}

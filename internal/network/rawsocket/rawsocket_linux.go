@@ -23,3 +23,20 @@ func transferBytes(trap, descriptor uintptr, buffer []byte) (int, error) {
 	}
 	return int(byteCount), nil
 }
+
+// readWithArrivalTime is Read that also returns when the last byte arrived, in Unix microseconds, or 0.
+func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arrivalTime uint64, err error) {
+	var control struct {
+		_    syscall.Cmsghdr // SO_TIMESTAMP is the only option that adds a control message.
+		time syscall.Timeval
+	}
+	vector := syscall.Iovec{Base: unsafe.SliceData(buffer)}
+	vector.SetLen(len(buffer))
+	message := syscall.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	result, _, errno := syscall.RawSyscall(syscall.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&message)), 0)
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	return int(result), uint64(control.time.Nano() / 1000), nil
+}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// priority is the number of quarters of a budget up to which a reservation succeeds.
+type priority int64
+
+const (
+	// priorityLow is for work that a connection does ahead of its next reply.
+	priorityLow priority = 2
+	// priorityNormal is for work without which a connection cannot continue.
+	priorityNormal priority = 3
+	// priorityHigh is for small requests, which therefore continue while large ones wait.
+	priorityHigh priority = 4
+)
+
+// budget counts one kind of memory over all connections.
+type budget struct {
+	purpose    string
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// budgets holds the budget of each stage of a command.
+type budgets struct{ input, commands, results, output budget }
+
+func newBudgets(maxOutputBytes int) *budgets {
+	return &budgets{
+		input:    budget{purpose: "incomplete commands", limitBytes: inputBudgetBytes},
+		commands: budget{purpose: "commands in progress", limitBytes: commandBudgetBytes},
+		results:  budget{purpose: "large values", limitBytes: resultBudgetBytes},
+		output:   budget{purpose: "unread replies", limitBytes: outputBudgetFactor * int64(maxOutputBytes)},
+	}
+}
+
+func (b *budget) tryReserve(byteCount int, level priority) bool {
+	if b.usedBytes.Add(int64(byteCount)) <= b.limitBytes/int64(priorityHigh)*int64(level) {
+		return true
+	}
+	b.addUsage(-byteCount)
+	return false
+}
+
+// addUsage changes the usage regardless of the limit. A negative deltaBytes releases memory.
+func (b *budget) addUsage(deltaBytes int) {
+	if deltaBytes != 0 {
+		b.usedBytes.Add(int64(deltaBytes))
+	}
+}
+
+func (b *budget) isExhausted() bool { return b.usedBytes.Load() >= b.limitBytes }
+
+func (b *budget) newError() error {
+	return fmt.Errorf("%w: the gateway's %d bytes for %s are in use", register.ErrOverloaded, b.limitBytes, b.purpose)
+}

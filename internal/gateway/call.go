@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+)
+
+// call is a coordinator.Call with one run for each operation.
+type call struct {
+	coordinator.Call
+	callOptions
+	runs          []run
+	resultBuffers [][]byte     // Reusable buffers for small results, by operation index.
+	reservedBytes atomic.Int64 // The usage of the result budget.
+	nextEnded     *call
+}
+
+// callOptions holds the fields of a call that are set anew for each use.
+type callOptions struct {
+	connection     *connection
+	isWrite        bool
+	isRetry        bool
+	hasSuccessor   bool          // Some run had a later access waiting for it when the call was submitted.
+	hasReservation bool          // The memory for the result was reserved before the call was submitted.
+	fullDeadline   time.Duration // Call.Deadline may be earlier; see submitCalls.
+	// The first accesses of the runs of a write call were all read at readTime, after pauseCount pauses.
+	readTime   time.Duration
+	pauseCount uint64
+}
+
+var callPool pool[call]
+
+func newCall(options callOptions) *call {
+	c := callPool.get()
+	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
+		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyConnection, c.checkAbandoned, c.reserveResult
+	}
+	c.callOptions, c.Deadline = options, options.fullDeadline
+	return c
+}
+
+// addOperation adds the operation that answers planned. It sets only the inputs, since Submit resets the other fields.
+func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
+	index := len(c.runs)
+	if kind == coordinator.KindGet && index < len(c.resultBuffers) {
+		value = c.resultBuffers[index]
+	}
+	c.runs = append(c.runs, planned)
+	c.hasSuccessor = c.hasSuccessor || planned.last.next != nil
+	c.Operations = slices.Grow(c.Operations, 1)[:index+1]
+	operation := &c.Operations[index]
+	operation.Kind, operation.Name, operation.Value, operation.Timestamp = kind, planned.first.name, value, timestamp
+}
+
+// notifyConnection is the coordinator.Call.Done of c.
+func (c *call) notifyConnection() {
+	owner := c.connection
+	owner.server.dispatcher.activeCallCount.Add(-1)
+	for {
+		c.nextEnded = owner.endedCalls.Load()
+		if owner.endedCalls.CompareAndSwap(c.nextEnded, c) {
+			owner.notify(eventProgress)
+			return
+		}
+	}
+}
+
+// release returns c to the pool, and returns the next ended call.
+func (c *call) release() *call {
+	for index := range c.Operations {
+		operation := &c.Operations[index]
+		if operation.Kind == coordinator.KindGet {
+			c.keepResultBuffer(index, operation.Value)
+		}
+		operation.Name, operation.Value, operation.Err = "", nil, nil
+	}
+	next := c.nextEnded
+	clear(c.runs)
+	c.Operations, c.runs, c.connection, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil
+	callPool.put(c)
+	return next
+}
+
+func (c *call) keepResultBuffer(index int, buffer []byte) {
+	for index >= len(c.resultBuffers) {
+		c.resultBuffers = append(c.resultBuffers, nil)
+	}
+	if cap(buffer) > maxSmallValueBytes { // The accesses own a large result.
+		buffer = nil
+	}
+	c.resultBuffers[index] = buffer[:0]
+}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+var errHeldBack = fmt.Errorf("%w: the write was not applied, because a pause of the gateway for over %v delayed it",
+	register.ErrUnavailable, maxWriteDelay)
+
+// heldBackInput tracks which input of a connection a pause of the gateway may have delayed (R24). That is all input
+// until the socket is empty. If the socket had filled, it also includes what waited in the client's send buffer.
+type heldBackInput struct {
+	pauseCount          uint64 // The pauses that the other fields account for.
+	isActive            bool
+	includesNextCommand bool // The next command began while isActive was true.
+	mayHaveBlocked      bool // The client may have been unable to send during the pause.
+	byteCount           int
+	waitStartTime       time.Duration // The time of the last read if that emptied the socket, and otherwise 0.
+	totalWaitTime       time.Duration
+}
+
+// recordRead accounts for a read of byteCount bytes.
+func (h *heldBackInput) recordRead(byteCount int, isDrained bool, now time.Duration) {
+	h.byteCount += byteCount
+	h.mayHaveBlocked = h.mayHaveBlocked || h.byteCount >= minReceiveWindowBytes
+	if h.waitStartTime != 0 {
+		waitTime := now - h.waitStartTime
+		if !isDrained || byteCount >= minReceiveWindowBytes {
+			waitTime = min(waitTime, maxBusyWaitTime)
+		}
+		h.totalWaitTime += waitTime
+	}
+	h.waitStartTime = 0
+	if isDrained {
+		h.waitStartTime = now
+	}
+}
+
+// hasCaughtUp reports whether all input from before the end of the pause has been read. It adds up the waits and does
+// not require one long wait, which a client that sends continuously would never allow.
+func (h *heldBackInput) hasCaughtUp(roundTrip time.Duration) bool {
+	isSenderEmpty := !h.mayHaveBlocked || h.totalWaitTime >= catchUpTime+catchUpRoundTripCount*roundTrip
+	return (h.waitStartTime != 0 && isSenderEmpty) || h.byteCount > maxHeldBackBytes
+}
+
+// updateHeldBackInput follows each read, and the parsing of its commands, while heldBack is active.
+func (c *connection) updateHeldBackInput(byteCount int, isDrained bool) {
+	c.heldBack.recordRead(byteCount, isDrained, c.now)
+	if !c.hasUnparsedCommands && c.heldBack.hasCaughtUp(getRoundTrip(c.descriptor)) {
+		c.heldBack = heldBackInput{pauseCount: c.heldBack.pauseCount, includesNextCommand: c.input != nil}
+	}
+}
+
+// refuseHeldBackWrites fails the accesses of the command that was just parsed, if it is a delayed SET or DEL.
+func (c *connection) refuseHeldBackWrites(accesses []access) {
+	c.heldBack.includesNextCommand = false
+	for index := range accesses {
+		if current := &accesses[index]; isPlainWriteKind(current.kind) {
+			current.isDone, current.err = true, errHeldBack
+		}
+	}
+}
+
+// advanceInvocationTime returns the invocation time of a new batch. A write is invoked when it reaches the machine, so
+// even a short pause cannot hide a later write. Unless the wall clock was set back, the time increases with each batch,
+// so that the connection's own earlier writes do not appear to be later.
+func (c *connection) advanceInvocationTime() uint64 {
+	arrivalTime := c.stream.GetArrivalTime()
+	c.invocationTime = min(max(arrivalTime, c.invocationTime+1), arrivalTime+uint64(maxWriteDelay.Microseconds()))
+	return c.invocationTime
+}
+
+// checkAbandoned is the coordinator.Call.IsAbandoned of c. It runs on a goroutine of the coordinator.
+func (c *call) checkAbandoned(hasLaterWrite bool) bool {
+	now, pauseCount := c.connection.server.pauses.observeTime()
+	if pauseCount != c.pauseCount {
+		return true
+	}
+	return (hasLaterWrite || now-c.readTime > maxWriteDelay) && c.connection.checkDisconnected(now)
+}
+
+// checkDisconnected reports whether the connection shows a FIN or a reset. It asks the kernel, because the dispatcher
+// may not have polled since. Any goroutine may call it.
+func (c *connection) checkDisconnected(now time.Duration) bool {
+	if !c.isPeerClosed.Load() && now-time.Duration(c.lastPollTime.Load()) > disconnectionPollInterval {
+		// If the descriptor is closed concurrently, isPeerClosed is true whatever this poll reports.
+		if hasPollEvent(c.descriptor, pollPeerClosed) {
+			c.isPeerClosed.Store(true)
+		}
+		c.lastPollTime.Store(int64(now))
+	}
+	return c.isPeerClosed.Load()
+}

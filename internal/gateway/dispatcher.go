@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+)
+
+// eventSet holds the reasons for which a connection needs a turn.
+type eventSet = uint32
+
+const (
+	// eventScheduled is set from when a connection is queued until its turn ends, so its turns never overlap.
+	eventScheduled eventSet = 1 << iota
+	// eventProgress reports an ended call or task, free space in the socket, or the expiry of the timer.
+	eventProgress
+	eventReadable
+	eventPeerClosed
+	eventStop
+	eventAbort
+)
+
+// waitState tells how to wake the dispatcher.
+type waitState uint8
+
+const (
+	notWaiting waitState = iota
+	waitingForSockets
+	waitingForCalls
+)
+
+// dispatcher gives turns to the connections that have events. It works in rounds: it polls all sockets with one system
+// call and serves every ready connection. Only a long round is shared with other goroutines, so that a moderate load
+// wakes one thread for many requests and a high load uses every core.
+type dispatcher struct {
+	poller          *poller
+	signal          platform.Signal
+	activeCallCount atomic.Int64
+	meanTurnTime    time.Duration
+
+	mutex sync.Mutex
+	queue []*connection
+	// connections is keyed by descriptor. An entry of added moves into it between two polls, so that it receives no
+	// event of a closed socket that had the same descriptor.
+	connections map[int]*connection
+	added       []*connection
+	state       waitState
+	isStopped   bool
+}
+
+func newDispatcher() (*dispatcher, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	return &dispatcher{poller: poller, signal: platform.System{}.NewSignal(), connections: map[int]*connection{}}, nil
+}
+
+// addConnection gives the first turn to added, which must have eventScheduled.
+func (d *dispatcher) addConnection(added *connection) {
+	d.mutex.Lock()
+	d.added = append(d.added, added)
+	d.queue = append(d.queue, added)
+	d.unlockAndWake()
+}
+
+// removeConnection must precede the closing of the descriptor.
+func (d *dispatcher) removeConnection(removed *connection) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.connections, removed.descriptor)
+}
+
+// enqueueConnection gives a turn to ready, whose eventScheduled the caller has set.
+func (d *dispatcher) enqueueConnection(ready *connection) {
+	d.mutex.Lock()
+	d.queue = append(d.queue, ready)
+	d.unlockAndWake()
+}
+
+func (d *dispatcher) stop() {
+	d.mutex.Lock()
+	d.isStopped = true
+	d.unlockAndWake()
+}
+
+func (d *dispatcher) unlockAndWake() {
+	state := d.state
+	d.state = notWaiting
+	d.mutex.Unlock()
+	switch state {
+	case waitingForSockets:
+		d.poller.interruptWait()
+	case waitingForCalls:
+		d.signal.Notify()
+	case notWaiting:
+	}
+}
+
+func (d *dispatcher) run() {
+	defer d.poller.close()
+	var ready []*connection
+	for {
+		state, isStopped := d.chooseWaitState()
+		if isStopped {
+			return
+		}
+		if state == waitingForCalls {
+			d.poller.setWakeups(false)
+			d.signal.Wait(maxPollDelay)
+		}
+		ready = d.takeReadyConnections(d.poller.pollEvents(state == waitingForSockets), ready[:0])
+		d.serveRound(ready)
+		clear(ready)
+	}
+}
+
+func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case len(d.queue) > 0:
+		d.state = notWaiting
+	case d.activeCallCount.Load() >= busyCallCount:
+		d.state = waitingForCalls
+	default:
+		d.state = waitingForSockets
+	}
+	return d.state, d.isStopped
+}
+
+// takeReadyConnections returns the queued connections and those with polled events. spare becomes the new queue.
+func (d *dispatcher) takeReadyConnections(eventCount int, spare []*connection) []*connection {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	ready := d.queue
+	d.queue, d.state = spare, notWaiting
+	for index := range eventCount {
+		descriptor, events := d.poller.getEvent(index)
+		if polled := d.connections[descriptor]; polled != nil && polled.addEvents(events) {
+			ready = append(ready, polled)
+		}
+	}
+	for _, added := range d.added {
+		d.connections[added.descriptor] = added
+	}
+	d.added = nil
+	return ready
+}
+
+// serveRound returns when every connection of ready has begun its turn. It does not wait for the other workers.
+func (d *dispatcher) serveRound(ready []*connection) {
+	startTime := platform.System{}.Now()
+	turnCount := len(ready)
+	if workerCount := d.countWorkers(len(ready)); workerCount > 1 {
+		shared := &sharedRound{connections: slices.Clone(ready)}
+		for range workerCount - 1 {
+			go shared.serveConnections()
+		}
+		turnCount = shared.serveConnections()
+	} else {
+		for _, current := range ready {
+			current.runTurn()
+		}
+	}
+	if turnCount > 0 {
+		const smoothingFactor = 8
+		turnTime := min((platform.System{}.Now()-startTime)/time.Duration(turnCount), minWorkerTime)
+		d.meanTurnTime += (turnTime - d.meanTurnTime) / smoothingFactor
+	}
+}
+
+func (d *dispatcher) countWorkers(turnCount int) int {
+	if usefulCount := int(time.Duration(turnCount) * d.meanTurnTime / minWorkerTime); usefulCount > 1 {
+		return min(usefulCount, runtime.GOMAXPROCS(0))
+	}
+	return 1
+}
+
+// sharedRound divides the turns of a round among goroutines.
+type sharedRound struct {
+	connections []*connection
+	takenCount  atomic.Int64
+}
+
+func (r *sharedRound) serveConnections() (turnCount int) {
+	for ; ; turnCount++ {
+		index := int(r.takenCount.Add(1)) - 1
+		if index >= len(r.connections) {
+			return turnCount
+		}
+		r.connections[index].runTurn()
+	}
+}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/network/rawsocket"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// Limits of one connection.
+const (
+	// maxQueuedBatchCount is the number of unanswered batches at which a connection stops reading.
+	maxQueuedBatchCount = 8
+	// maxBatchLength is the number of commands or accesses at which a batch is submitted without waiting for more.
+	maxBatchLength = 2048
+	// maxSmallValueBytes is the size up to which a value is copied into the arena of each batch that needs it. A larger
+	// value has its own immutable allocation, which batches share.
+	maxSmallValueBytes = 1 << 10
+	// maxResultBytes limits the large values that a connection fetches before their replies are due. A few bytes of
+	// request can ask for 1 MiB of reply.
+	maxResultBytes = 4 << 20
+	// chunkBytes is the size of one read, and of the buffer in which replies are encoded.
+	chunkBytes = rawsocket.ChunkBytes
+	// flushBytes is the size at which replies are written without waiting for more. The remaining 2 KiB of a chunk
+	// hold the last reply, of up to maxSmallValueBytes, and the headers of 4 TLS records.
+	flushBytes = chunkBytes - 2*maxSmallValueBytes
+	// minInputBytes is the size of a read, and of an incomplete command, that is allowed while memory is short.
+	minInputBytes = 4 << 10
+	// maxPooledBytes is the capacity above which a buffer is left to the garbage collector.
+	maxPooledBytes = 1 << 20
+)
+
+var (
+	authenticatedLimits = resp.Limits{
+		MaxArgumentCount: register.MaxNamesPerRequest,
+		MaxArgumentBytes: register.MaxValueBytes,
+		MaxCommandBytes:  10 << 20, // This is enough for MaxNamesPerRequest names of MaxNameBytes.
+	}
+	unauthenticatedLimits = resp.Limits{
+		MaxArgumentCount: 64,
+		MaxArgumentBytes: MaxPasswordBytes,
+		MaxCommandBytes:  16 << 10,
+	}
+)
+
+// Memory limits of all connections together. Each stage of a command has its own budget, so a command that waits for
+// the memory of one stage never waits for a command in an earlier stage.
+const (
+	// inputBudgetBytes is for bytes that are read and not yet parsed.
+	inputBudgetBytes = 256 << 20
+	// commandBudgetBytes is for parsed commands. It admits 400,000 names at argumentOverheadBytes each, which is 200 ms
+	// of 2 million operations per second.
+	commandBudgetBytes = 512 << 20
+	// resultBudgetBytes is for the results above maxSmallValueBytes.
+	resultBudgetBytes = 256 << 20
+	// outputBudgetFactor times Config.MaxOutputBytes is for the replies that wait for their clients to read.
+	outputBudgetFactor = 4
+	// argumentOverheadBytes is reserved for each argument: a small result, whose size is not known in advance, and the
+	// access and the operation.
+	argumentOverheadBytes = maxSmallValueBytes + 320
+	// smallRequestBytes is the usage up to which a connection has priorityHigh. An MGET of 45 names stays below it.
+	smallRequestBytes = 64 << 10
+)
+
+// Timeouts of one connection.
+const (
+	// retryInterval is the period at which a connection checks its timeouts, and repeats a failed reservation.
+	retryInterval = 50 * time.Millisecond
+	// stallTimeout is how long a client above a memory limit may take to read or to send more.
+	stallTimeout = time.Second
+	// flushStallTimeout is how long the client of a closing connection may take to read more.
+	flushStallTimeout = 10 * time.Second
+	// lingerTimeout is how long a closing connection discards input. Closing with unread input sends a reset, which can
+	// destroy replies that the client has not read.
+	lingerTimeout = 250 * time.Millisecond
+)
+
+// Limits of the dispatcher.
+const (
+	// busyCallCount is the number of calls in progress from which a new request wakes no thread. One of these calls
+	// ends soon, and the dispatcher then reads all requests that have arrived.
+	busyCallCount = 8
+	// maxPollDelay bounds the time for which such a request waits.
+	maxPollDelay = time.Millisecond
+	// minWorkerTime is the work that justifies one more goroutine in a round. Waking a thread costs about 20 us.
+	minWorkerTime = 250 * time.Microsecond
+	// maxEventCount is the number of sockets that one poll reports.
+	maxEventCount = 1024
+)
+
+// Limits of R24.
+const (
+	// maxWriteDelay is the length of a pause, and the age of a disconnected client's write, above which a write fails.
+	maxWriteDelay = 200 * time.Millisecond
+	// heartbeatInterval is the period at which an idle gateway records that it runs.
+	heartbeatInterval = 25 * time.Millisecond
+	// disconnectionPollInterval is how long the kernel's report of an open connection stays valid. A client needs
+	// longer to close its connection and complete a write elsewhere.
+	disconnectionPollInterval = 50 * time.Microsecond
+	// minReceiveWindowBytes is a quarter of the initial TCP window. Less unread input cannot have blocked the sender.
+	minReceiveWindowBytes = 16 << 10
+	// maxHeldBackBytes exceeds the largest socket buffers of Linux, 4 MiB to send and 32 MiB to receive.
+	maxHeldBackBytes = 64 << 20
+	// A blocked sender has emptied its buffer once the gateway has waited for it for catchUpTime, which includes one
+	// retransmission timeout of 200 ms, and for catchUpRoundTripCount round trips, which carry 4 MiB at 64 KiB each.
+	catchUpTime           = 250 * time.Millisecond
+	catchUpRoundTripCount = 64
+	// maxBusyWaitTime is what a wait counts for if much input follows it, because the gateway may have been late.
+	maxBusyWaitTime = catchUpTime / catchUpRoundTripCount
+)

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+)
+
+// pauseDetector counts the periods of over maxWriteDelay in which the process did not run (R24). It uses only the
+// monotonic clock, so a step of the wall clock is not a pause.
+type pauseDetector struct {
+	mutex       sync.Mutex // It serializes the updates of the other fields.
+	lastRunTime atomic.Int64
+	pauseCount  atomic.Uint64
+}
+
+// observeTime returns the current time and the number of pauses before it. Every caller checks for a pause itself,
+// because it may run before the heartbeat when the process resumes.
+func (d *pauseDetector) observeTime() (now time.Duration, pauseCount uint64) {
+	now = platform.System{}.Now()
+	if now-time.Duration(d.lastRunTime.Load()) > heartbeatInterval/2 {
+		d.recordRun(now)
+	}
+	return now, d.pauseCount.Load()
+}
+
+func (d *pauseDetector) recordRun(now time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	lastRunTime := time.Duration(d.lastRunTime.Load())
+	if lastRunTime != 0 && now-lastRunTime > maxWriteDelay {
+		d.pauseCount.Add(1)
+	}
+	d.lastRunTime.Store(int64(max(now, lastRunTime)))
+}
+
+// runHeartbeat keeps idle time from counting as a pause, and calls handlePause after each pause, until ctx ends.
+func (d *pauseDetector) runHeartbeat(ctx context.Context, handlePause func()) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	var handledCount uint64
+	for {
+		if _, pauseCount := d.observeTime(); pauseCount != handledCount {
+			handledCount = pauseCount
+			handlePause()
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller reports edge-triggered readiness of sockets. Its methods are documented in poller_linux.go.
+type poller struct {
+	descriptor int
+	events     [maxEventCount]unix.Kevent_t
+}
+
+func newPoller() (*poller, error) {
+	descriptor, err := unix.Kqueue()
+	if err != nil {
+		return nil, os.NewSyscallError("kqueue", err)
+	}
+	p := &poller{descriptor: descriptor}
+	// The identifier of the interrupt is the descriptor of the queue, which no socket can have.
+	interrupt := unix.Kevent_t{Ident: uint64(descriptor), Filter: unix.EVFILT_USER, Flags: unix.EV_ADD | unix.EV_CLEAR}
+	if err := p.applyChanges(interrupt); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *poller) applyChanges(changes ...unix.Kevent_t) error {
+	_, err := unix.Kevent(p.descriptor, changes, nil, nil)
+	return os.NewSyscallError("kevent", err)
+}
+
+func (p *poller) addSocket(descriptor int) error {
+	return p.applyChanges(
+		unix.Kevent_t{Ident: uint64(descriptor), Filter: unix.EVFILT_READ, Flags: unix.EV_ADD | unix.EV_CLEAR},
+		unix.Kevent_t{Ident: uint64(descriptor), Filter: unix.EVFILT_WRITE, Flags: unix.EV_ADD | unix.EV_CLEAR})
+}
+
+func (p *poller) pollEvents(shouldWait bool) int {
+	timeout := &unix.Timespec{}
+	if shouldWait {
+		timeout = nil
+	}
+	eventCount, _ := unix.Kevent(p.descriptor, nil, p.events[:], timeout) // After EINTR, the caller polls again.
+	return max(eventCount, 0)
+}
+
+func (p *poller) getEvent(index int) (descriptor int, events eventSet) {
+	event := &p.events[index]
+	if event.Filter == unix.EVFILT_READ {
+		events |= eventReadable
+	}
+	if event.Flags&unix.EV_EOF != 0 {
+		events |= eventPeerClosed
+	}
+	return int(event.Ident), events | eventProgress
+}
+
+// setWakeups does nothing, because an event wakes a thread only inside pollEvents.
+func (p *poller) setWakeups(bool) {}
+
+func (p *poller) interruptWait() {
+	// It fails only after close.
+	_ = p.applyChanges(unix.Kevent_t{Ident: uint64(p.descriptor), Filter: unix.EVFILT_USER, Fflags: unix.NOTE_TRIGGER})
+}
+
+func (p *poller) close() { _ = unix.Close(p.descriptor) }

@@ -1,0 +1,137 @@
+package rawsocket
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+)
+
+// ErrDrained is the error of Stream.Read when no further input is available. It is a temporary net.Error, after which
+// crypto/tls keeps an incomplete record and can continue.
+var ErrDrained error = syscall.EAGAIN
+
+// Stream is a TCP connection with optional TLS whose reads and writes never block. Its owner waits for readiness, and
+// keeps the descriptor open during each call. One goroutine may read while another writes.
+type Stream struct {
+	socket  socket
+	tlsConn *tls.Conn
+}
+
+// NewStream returns a Stream on which the caller calls Handshake, if it uses TLS, and then SetDescriptor. A write
+// fails if the backlog already has maxBacklogBytes.
+func NewStream(conn net.Conn, maxBacklogBytes int) *Stream {
+	return &Stream{socket: socket{Conn: conn, backlog: backlog{maxBytes: maxBacklogBytes}}}
+}
+
+// Handshake enables TLS. Unlike the other methods, it blocks.
+func (s *Stream) Handshake(ctx context.Context, wrapTLS func(net.Conn) *tls.Conn) (tls.ConnectionState, error) {
+	s.tlsConn = wrapTLS(&s.socket)
+	err := s.tlsConn.HandshakeContext(ctx)
+	return s.tlsConn.ConnectionState(), err
+}
+
+// SetDescriptor makes all later calls use descriptor, which is that of the connection or a duplicate of it.
+func (s *Stream) SetDescriptor(descriptor uintptr) {
+	s.socket.descriptor = descriptor
+	s.socket.hasDescriptor = true
+}
+
+// MarkReadable reports a readiness event. If isPeerClosed is true, Read continues until it returns the FIN or reset.
+func (s *Stream) MarkReadable(isPeerClosed bool) {
+	s.socket.isDrained = false
+	s.socket.isPeerClosed = isPeerClosed
+}
+
+// Read fills buffer with the available input. The error is nil only if buffer is full, and any error may come with
+// data. After ErrDrained, Read makes no system call until MarkReadable.
+func (s *Stream) Read(buffer []byte) (totalBytes int, err error) {
+	var reader io.Reader = &s.socket
+	if s.tlsConn != nil {
+		reader = s.tlsConn
+	}
+	for totalBytes < len(buffer) && err == nil {
+		var byteCount int
+		byteCount, err = reader.Read(buffer[totalBytes:])
+		totalBytes += byteCount
+	}
+	return totalBytes, err
+}
+
+// Write sends as much of data as the kernel accepts, and copies the remainder into the backlog.
+func (s *Stream) Write(data []byte) error {
+	if s.tlsConn != nil {
+		if _, err := s.tlsConn.Write(data); err != nil {
+			return err
+		}
+		return s.Flush()
+	}
+	if s.BacklogBytes() == 0 {
+		byteCount, err := writeAvailable(s.socket.descriptor, data)
+		if err != nil || byteCount == len(data) {
+			return err
+		}
+		data = data[byteCount:]
+	}
+	return s.socket.backlog.appendBytes(data)
+}
+
+// Flush sends as much of the backlog as the kernel accepts.
+func (s *Stream) Flush() error { return s.socket.backlog.flush(s.socket.descriptor) }
+
+// BacklogBytes returns the size of the output that the kernel has not accepted yet.
+func (s *Stream) BacklogBytes() int { return int(s.socket.backlog.byteCount.Load()) }
+
+// EndOutput adds the closing alert of TLS to the backlog. Without TLS it does nothing.
+func (s *Stream) EndOutput() error {
+	if s.tlsConn == nil {
+		return nil
+	}
+	return s.tlsConn.CloseWrite()
+}
+
+// socket is the net.Conn below TLS. Until it has a descriptor, it passes all calls to the blocking connection.
+type socket struct {
+	net.Conn
+	descriptor    uintptr
+	hasDescriptor bool
+	isDrained     bool
+	isPeerClosed  bool
+	backlog       backlog
+
+	recordsArrivalTimes bool
+	arrivalTime         uint64
+}
+
+// Read takes a short read as proof that the socket is empty, which saves the read that would return EAGAIN.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if !s.hasDescriptor {
+		return s.Conn.Read(buffer)
+	}
+	if s.isDrained {
+		return 0, ErrDrained
+	}
+	byteCount, err := s.readAvailable(buffer)
+	switch {
+	case err != nil:
+		s.isDrained = errors.Is(err, ErrDrained)
+		return 0, err
+	case byteCount == 0:
+		return 0, io.EOF
+	}
+	s.isDrained = byteCount < len(buffer) && !s.isPeerClosed
+	return byteCount, nil
+}
+
+// Write collects TLS records in the backlog, so that several leave in one system call.
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.hasDescriptor {
+		return s.Conn.Write(data)
+	}
+	if err := s.backlog.appendBytes(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
