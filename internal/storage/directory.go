@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
@@ -122,7 +123,10 @@ func (d *dataDirectory) writeAndRename(name string, content []byte) error {
 // fileReader reads durable file content into one reused buffer.
 type fileReader struct {
 	directory *dataDirectory
+	runtime   platform.Runtime
 	buffer    []byte
+	// sliceBytes is the size of the next read.
+	sliceBytes int
 }
 
 // readFile syncs a file (R21) and returns up to maxBytes from its start. The content is valid until the next call.
@@ -142,12 +146,29 @@ func (r *fileReader) readFile(name string, maxBytes int64) (content []byte, info
 	if length > len(r.buffer) {
 		r.buffer = vfs.NewAlignedBuffer(max(length, 2*len(r.buffer)))
 	}
-	byteCount, err := file.ReadAt(r.buffer[:length], 0)
+	byteCount, err := r.readInSlices(file, length)
 	// After the end of a file of unaligned size, a direct read reports EINVAL on some file systems instead of EOF.
 	if errors.Is(err, io.EOF) || (byteCount > 0 && int64(byteCount) == info.Size) {
 		err = nil
 	}
 	return r.buffer[:byteCount], info, err
+}
+
+// readInSlices fills buffer[:length] from file. Its reads shrink while they are slow, so that nodes that start together
+// do not fill the queue of a disk on which others commit.
+func (r *fileReader) readInSlices(file vfs.File, length int) (offset int, err error) {
+	for offset < length && err == nil {
+		var byteCount int
+		startTime := r.runtime.Now()
+		byteCount, err = file.ReadAt(r.buffer[offset:min(offset+r.sliceBytes, length)], int64(offset))
+		offset += byteCount
+		if duration := r.runtime.Now() - startTime; duration > maxReadDuration {
+			r.sliceBytes = max(r.sliceBytes/2, minReadBytes)
+		} else if duration < maxReadDuration/2 && byteCount == r.sliceBytes {
+			r.sliceBytes = min(r.sliceBytes*2, maxReadBytes)
+		}
+	}
+	return offset, err
 }
 
 // readEnvelope returns the payload of a file that is one envelope. It is valid until the next call.
