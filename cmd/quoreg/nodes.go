@@ -27,9 +27,6 @@ import (
 const (
 	maxLocalNodeCount  = 1000
 	listenPollInterval = 50 * time.Millisecond
-	// coresPerRelayThread is the number of cores of the nodes for each further thread of the relay. Idle threads cost
-	// CPU time, because they look for work at every wakeup.
-	coresPerRelayThread = 16
 )
 
 type nodesCommand struct {
@@ -82,9 +79,6 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 	}
 	if c.Pprof && c.HTTP == "" && c.RelayHTTP == "" {
 		return newUsageError("--pprof needs --http or --relay-http")
-	}
-	if c.NoRelay && (c.RelayPort != 0 || c.RelayHTTP != "") {
-		return newUsageError("--no-relay excludes --relay-port and --relay-http")
 	}
 	credentials, err := c.normalize()
 	if err != nil {
@@ -261,7 +255,7 @@ func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global
 	return childProcess{
 		command: "relay", address: relay.ListenAddress, pidFile: relay.PIDFile,
 		arguments:   append(arguments, "--socket="+socketPath),
-		environment: c.buildEnvironment(1 + runtime.GOMAXPROCS(0)/coresPerRelayThread),
+		environment: c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
 	}
 }
 

@@ -90,9 +90,8 @@ func TestRelayFlags(t *testing.T) {
 	}
 	s.expectExit(1, "--relay-port="+nodePort, buildArguments("--relay-port="+nodePort)...)
 	s.expectExit(2, "--relay-port", buildArguments("--relay-port=65536")...)
-	s.expectExit(2, "--no-relay excludes", buildArguments("--no-relay --relay-port="+relayPort)...)
-	for flags, expectedPort := range map[string]string{"--no-relay": "0", "--relay-port=" + relayPort: relayPort} {
-		supervisor, _ := startServer[relayedNodesOutput](s, buildArguments(flags)...)
+	for flags, expectedPort := range map[string]string{"--no-relay": "0", "": relayPort} {
+		supervisor, _ := startServer[relayedNodesOutput](s, buildArguments(flags+" --relay-port="+relayPort)...)
 		status, err := fetchStatus(nodeAddress, wire.Target{})
 		if err != nil || strconv.Itoa(status.RelayPort) != expectedPort {
 			t.Errorf("%s: relay port = %d, %v; expected %s", flags, status.RelayPort, err, expectedPort)
