@@ -64,14 +64,15 @@ func describeNodeProblem(node admin.NodeReport) string {
 }
 
 func printGroupReports(output io.Writer, groups []admin.GroupReport) {
-	fmt.Fprintln(output, "GROUP\tSTATE\tSHARDS\tSERVING\tTOLERATED FAILURES\tSLOW MEMBERS")
+	fmt.Fprintln(output, "GROUP\tSTATE\tSHARDS\tSERVING\tTOLERATED FAILURES\tSLOW MEMBERS\tTOMBSTONES\tCYCLES")
 	for _, group := range groups {
 		tolerance := "no quorum"
 		if group.HasQuorum {
 			tolerance = strconv.Itoa(group.ToleratedFailureCount)
 		}
-		fmt.Fprintf(output, "%v\t%s\t%d\t%d of %d\t%s\t%d\n", group.Group, group.State, group.ShardCount,
-			group.ServingMemberCount, quorum.MemberCount, tolerance, group.SlowMemberCount)
+		fmt.Fprintf(output, "%v\t%s\t%d\t%d of %d\t%s\t%d\t%d\t%d\n", group.Group, group.State, group.ShardCount,
+			group.ServingMemberCount, quorum.MemberCount, tolerance, group.SlowMemberCount,
+			group.TombstoneCount, group.ReclamationCycleCount)
 	}
 }
 

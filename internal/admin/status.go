@@ -56,6 +56,10 @@ type GroupReport struct {
 	ToleratedFailureCount int `json:"tolerated_failure_count"`
 	// SlowMemberCount counts serving members. Above ToleratedFailureCount, every quorum includes one of them.
 	SlowMemberCount int `json:"slow_member_count"`
+	// TombstoneCount is the highest count of a serving member. ReclamationCycleCount is the sum of the cycles that the
+	// serving members have completed since they started.
+	TombstoneCount        int64  `json:"tombstone_count"`
+	ReclamationCycleCount uint64 `json:"reclamation_cycle_count"`
 }
 
 // GetStatus asks every node, and measures its round trip.
@@ -106,6 +110,8 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 			continue
 		}
 		report.ServingMemberCount++
+		report.TombstoneCount = max(report.TombstoneCount, answer.node.TombstoneCount)
+		report.ReclamationCycleCount += answer.node.ReclamationCycleCount
 		if answer.isSlow {
 			report.SlowMemberCount++
 		}

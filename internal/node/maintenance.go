@@ -125,6 +125,7 @@ func (n *Node) runMaintenance() {
 			n.startAnnouncements()
 		} else {
 			n.startHeartbeats(current, now)
+			n.startTask(&n.reclamation.isRunning, "reclamation", n.reclaimIfDue)
 		}
 		if wasRecovering && !isRecovering { // Clients and other groups learn new addresses from the seeds.
 			n.startSeedCalls("gossip", n.syncDirectory)
@@ -232,8 +233,9 @@ func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest 
 	}
 }
 
-func (n *Node) countServingPeers() (count int) {
-	for memberIndex := range n.peers {
+// countServingPeers counts the serving peers whose member index is below endIndex.
+func (n *Node) countServingPeers(endIndex int) (count int) {
+	for memberIndex := range endIndex {
 		lastServingTime := time.Duration(n.peers[memberIndex].lastServingTime.Load())
 		if lastServingTime != 0 && n.config.Runtime.Now()-lastServingTime < servingTimeout {
 			count++

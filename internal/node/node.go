@@ -23,10 +23,11 @@ import (
 
 // Config configures a Node.
 type Config struct {
-	Runtime platform.Runtime
-	Network platform.Network
-	Storage storage.Options
-	Relay   RelayConfig
+	Runtime     platform.Runtime
+	Network     platform.Network
+	Storage     storage.Options
+	Relay       RelayConfig
+	Reclamation ReclamationConfig
 	// Address is the address at which other processes reach the node.
 	Address, Zone, Host string
 	// Seeds are nodes of any group, through which the node finds peers whose recorded addresses no longer answer.
@@ -54,9 +55,10 @@ type Node struct {
 	isDraining       atomic.Bool
 	isClosed         atomic.Bool
 
-	peers    [quorum.MemberCount]peerState
-	repair   repairState
-	hotNames hotNameSampler
+	peers       [quorum.MemberCount]peerState
+	repair      repairState
+	reclamation reclamationState
+	hotNames    hotNameSampler
 	// finishedStores holds the stores of the current commit whose replies are queued. It belongs to the commit task.
 	finishedStores []*pendingStore
 
@@ -127,6 +129,7 @@ func (n *Node) Close() error {
 	n.closeSignal.Notify()
 	n.joins.Wake()
 	n.pool.Close()
+	n.reclamation.stop()
 	n.link.Close()
 	n.lifecycleEnded.Wait(platform.NoTimeout)
 	return n.replica.Store.Close()
@@ -152,7 +155,7 @@ func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
 		Member: n.replica.Member, Target: current.Target, NodeID: current.Metadata.NodeID, State: n.getState(current),
 		Version: n.config.Version, StartID: n.startID, IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
-		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(),
+		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(quorum.MemberCount),
 		ReplacedAddress: current.Metadata.ReplacedAddress, RelayPort: n.config.Relay.Port,
 
 		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
@@ -161,6 +164,7 @@ func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
 		QueryFrameCount: n.queryFrameCount.Load(), QueryCount: n.queryCount.Load(),
 		StoreFrameCount: n.storeFrameCount.Load(), StoreCount: n.storeCount.Load(),
 		RefusalCount: n.refusalCount.Load(), QueueDropCount: n.queueDropCount.Load(), RepairedRecordCount: n.repairedRecordCount.Load(),
+		ReclaimedTombstoneCount: stats.ReclaimedTombstoneCount, ReclamationCycleCount: n.reclamation.cycleCount.Load(),
 		RecordBytes: store.Table().Stats().RecordBytes, RecoveryReceivedBytes: n.recoveryReceivedBytes.Load(),
 	}
 	if status.State == wire.StateServing {

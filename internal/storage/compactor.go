@@ -6,7 +6,7 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// compactor empties the oldest segments in passes. A pass sweeps the table for the records that those segments hold
+// compactor empties the oldest segments in passes. A pass scans the table for the records that those segments hold
 // and adds them to the batches being committed anyway. It reads no segment, does no work per overwritten record, and
 // cannot restore a dropped record. It belongs to the committer.
 type compactor struct {
@@ -16,7 +16,7 @@ type compactor struct {
 	// The current pass covers full[:passSegmentCount], of passBytes in total.
 	passSegmentCount int
 	passBytes        int64
-	sweep            table.Sweep
+	pass             table.CompactionPass
 	// debtBytes is the size of the segment data that should have been compacted by now.
 	debtBytes int64
 	// lastCleanupGeneration is the newest segment that existed at the last request. Cleanup stops after it, so an idle
@@ -83,7 +83,7 @@ func (c *compactor) startPass(maxBytes int64) {
 		c.passSegmentCount++
 		c.passBytes += next.fileBytes
 	}
-	c.sweep = table.Sweep{Through: c.full[c.passSegmentCount-1].tableGeneration}
+	c.pass = table.CompactionPass{Through: c.full[c.passSegmentCount-1].tableGeneration}
 }
 
 // copyLiveRecords advances the current pass until the debt is paid or it has added about maxBytes to current, which
@@ -91,22 +91,22 @@ func (c *compactor) startPass(maxBytes int64) {
 func (c *compactor) copyLiveRecords(
 	source *table.Table, current *commitBatch, generation table.Generation, maxBytes int,
 ) {
-	// The last copy exceeds the limit of a sweep, so half a block is left for it.
+	// The last copy exceeds the limit of a step, so half a block is left for it.
 	maxLength := len(current.buffer) + maxBytes - vfs.BlockBytes/2
 	partitionBytes := c.passBytes/table.PartitionCount + 1
 	appendRecord := func(record register.Record) { current.appendRecords(record) }
-	for c.passSegmentCount > 0 && !c.sweep.IsComplete() && c.debtBytes > 0 && len(current.buffer) < maxLength {
+	for c.passSegmentCount > 0 && !c.pass.IsComplete() && c.debtBytes > 0 && len(current.buffer) < maxLength {
 		remainingBytes := maxLength - len(current.buffer)
 		partitionCount := min(c.debtBytes, int64(remainingBytes))/partitionBytes + 1
-		source.AdvanceSweep(&c.sweep, generation, int(partitionCount), remainingBytes, appendRecord)
+		source.AdvancePass(&c.pass, generation, int(partitionCount), remainingBytes, appendRecord)
 		c.debtBytes -= partitionCount * partitionBytes
 	}
 }
 
-// takeCompactedSegments ends the pass if its sweep is complete, and returns its segments. The caller has made every
+// takeCompactedSegments ends the pass if it is complete, and returns its segments. The caller has made every
 // copy durable (R22).
 func (c *compactor) takeCompactedSegments() (compacted []*segment) {
-	if c.passSegmentCount == 0 || !c.sweep.IsComplete() {
+	if c.passSegmentCount == 0 || !c.pass.IsComplete() {
 		return nil
 	}
 	compacted, c.full = c.full[:c.passSegmentCount], c.full[c.passSegmentCount:]

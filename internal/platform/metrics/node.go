@@ -54,5 +54,9 @@ func NewNodeSource(getStatus func() wire.NodeStatus) Source {
 			float64(status.QueueDropCount))
 		s.addCounter("node_repaired_records_total", "Records copied by background repair.",
 			float64(status.RepairedRecordCount))
+		s.addCounter("node_reclamation_cycles_total", "Reclamation cycles that this node has completed.",
+			float64(status.ReclamationCycleCount))
+		s.addCounter("node_reclaimed_tombstones_total", "Tombstones removed from this node.",
+			float64(status.ReclaimedTombstoneCount))
 	}
 }

@@ -69,6 +69,10 @@ type NodeStatus struct {
 	RefusalCount         uint64        `json:"refusal_count"`
 	QueueDropCount       uint64        `json:"queue_drop_count"`
 	RepairedRecordCount  uint64        `json:"repaired_record_count"`
+	// ReclamationCycleCount counts the cycles that this node has completed (R29). ReclaimedTombstoneCount counts the
+	// tombstones that it has removed, whoever ran their cycle.
+	ReclamationCycleCount   uint64 `json:"reclamation_cycle_count"`
+	ReclaimedTombstoneCount int64  `json:"reclaimed_tombstone_count"`
 	// RecoveryReceivedBytes is the size of the summaries and chunks that recovery has received since the process started.
 	RecoveryReceivedBytes uint64 `json:"recovery_received_bytes"`
 }

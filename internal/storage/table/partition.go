@@ -32,7 +32,7 @@ type partition struct {
 	slots       []slot
 	digest      uint64
 	recordCount int
-	// oldestGeneration is at or before the generation of every record. It lets a sweep skip the partition.
+	// oldestGeneration is at or before the generation of every record. It lets compaction skip the partition.
 	oldestGeneration Generation
 }
 

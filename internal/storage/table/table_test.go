@@ -39,7 +39,7 @@ type modelTest struct {
 	table      *Table
 	model      map[modelKey]modelEntry
 	generation Generation
-	sweep      Sweep
+	pass       CompactionPass
 }
 
 // makeCollidingNames returns 16-byte names with one xxhash64: the second word cancels the state after the first.
@@ -138,22 +138,22 @@ func (m *modelTest) checkVisitRange() {
 }
 
 func (m *modelTest) advanceSweep() {
-	m.table.AdvanceSweep(&m.sweep, m.generation, m.random.IntN(2000), m.random.IntN(1<<20), func(record register.Record) {
+	m.table.AdvancePass(&m.pass, m.generation, m.random.IntN(2000), m.random.IntN(1<<20), func(record register.Record) {
 		stored := m.model[makeModelKey(record)]
-		if !bytes.Equal(record, stored.record) || stored.generation != m.sweep.Through {
-			m.Fatalf("sweep through generation %d visited %q of generation %d", m.sweep.Through, record.Name(), stored.generation)
+		if !bytes.Equal(record, stored.record) || stored.generation != m.pass.Through {
+			m.Fatalf("pass through generation %d visited %q of generation %d", m.pass.Through, record.Name(), stored.generation)
 		}
 		m.model[makeModelKey(record)] = modelEntry{stored.record, m.generation}
 	})
-	if !m.sweep.IsComplete() {
+	if !m.pass.IsComplete() {
 		return
 	}
 	for key, stored := range m.model {
-		if stored.generation == m.sweep.Through {
-			m.Fatalf("complete sweep through generation %d omitted %q", m.sweep.Through, key.name)
+		if stored.generation == m.pass.Through {
+			m.Fatalf("complete pass through generation %d omitted %q", m.pass.Through, key.name)
 		}
 	}
-	m.sweep, m.generation = Sweep{Through: m.sweep.Through + 1}, m.generation+1
+	m.pass, m.generation = CompactionPass{Through: m.pass.Through + 1}, m.generation+1
 }
 
 func (m *modelTest) checkLookups() {
@@ -208,7 +208,7 @@ func TestTableMatchesModel(t *testing.T) {
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			m := modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), names: names, table: New(), model: map[modelKey]modelEntry{}}
-			m.sweep.Through, m.generation = math.MaxUint16-6, math.MaxUint16-4
+			m.pass.Through, m.generation = math.MaxUint16-6, math.MaxUint16-4
 			for step := range 300 {
 				m.mergeRandomRecords()
 				if m.random.IntN(20) == 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -26,7 +27,8 @@ type clusterConfig struct {
 	// relayCount, unless 0, is the number of hosts among which the nodes are divided. Each host has a relay.
 	relayCount int
 	// storage lacks the file system and the directory.
-	storage storage.Options
+	storage     storage.Options
+	reclamation node.ReclamationConfig
 	// awaitsEveryPeer makes recovery hear from every peer: no address refuses connections, and the grace period never ends.
 	awaitsEveryPeer bool
 	// trace receives a description of every event, unless it is nil.

@@ -55,7 +55,7 @@ func (m *machine) start() {
 	config.Storage.MaxDiskBytes = cmp.Or(m.limits.diskBytes, config.Storage.MaxDiskBytes)
 	config.Relay = m.newRelayConfig()
 	config.Host = m.address // The members of a group may share a relay here.
-	config.Seeds = m.seeds
+	config.Seeds, config.Reclamation = m.seeds, c.config.reclamation
 	if c.config.awaitsEveryPeer {
 		config.RecoveryGracePeriod = platform.NoTimeout
 	}

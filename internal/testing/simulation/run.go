@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -30,7 +31,9 @@ type run struct {
 	faults []fault
 	// faultProbability is the probability of a fault after each call.
 	faultProbability float64
-	maxFaultDuration time.Duration
+	// reclaimProbability is the probability of a reclaim command after each call.
+	reclaimProbability float64
+	maxFaultDuration   time.Duration
 	// maxDamagedCount bounds the members of a group that have not recovered from damage.
 	maxDamagedCount int
 	lastVictim      *machine
@@ -65,6 +68,7 @@ func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConf
 		awaitsEveryPeer: events.DrawBool(1.0 / 3),
 		batchInterval:   drawElement(events, 0, 0, 0, 3*time.Millisecond),
 		relayCount:      drawElement(events, 0, 0, 0, 1, 3, quorum.MemberCount),
+		reclamation:     drawReclamationConfig(events),
 		trace:           trace,
 	}
 }
@@ -93,6 +97,9 @@ func (r *run) drawFaults() {
 		for range drawElement(r.Scheduler, 0, 0, 0, 1, 1, 3) {
 			r.faults = append(r.faults, candidate)
 		}
+	}
+	if slices.Contains(r.workload.kinds, coordinator.KindDelete) {
+		r.reclaimProbability = drawElement(r.Scheduler, 0, 0.05, 0.2, 0.5)
 	}
 }
 
@@ -135,6 +142,9 @@ func (r *run) runWithFaults() {
 	for r.Err() == nil && r.recorder.successCount < MinOperationCount && r.counts[operationCountName] < maxOperationCount && r.awaitClient() {
 		r.startRandomCall()
 		r.RunFor(r.drawCallInterval())
+		if r.DrawBool(r.reclaimProbability) {
+			r.injectFault(reclaimAction)
+		}
 		if r.DrawBool(r.faultProbability) {
 			r.injectFault(drawElement(r.Scheduler, r.faults...))
 			drawElement(r.Scheduler, r.machines...).disk.saveImage()
@@ -158,6 +168,7 @@ func (r *run) injectFault(injected fault) {
 }
 
 func (r *run) countOutcomes() {
+	r.counts[automaticCycleCountName] = r.countAutomaticCycles()
 	frames := r.network.Stats
 	r.counts["fault: lost frame"], r.counts["fault: duplicated frame"] = frames.LossCount, frames.DuplicationCount
 	r.counts["fault: delayed frame"], r.counts["fault: reordered frame"] = frames.DelayCount, frames.ReorderCount

@@ -41,7 +41,10 @@ func TestSeedSample(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for _, name := range []string{relayedFrameCountName, "operation: repeated PutAt", "outcome: superseded"} {
+	for _, name := range []string{
+		relayedFrameCountName, "operation: repeated PutAt", "outcome: superseded",
+		commandCycleCountName, automaticCycleCountName,
+	} {
 		if counts[name] == 0 && !t.Failed() {
 			t.Errorf("no seed had the %s", name)
 		}

@@ -11,20 +11,20 @@ const generationWindow = 1 << 15
 // before earlier.
 func (g Generation) countAfter(earlier Generation) uint32 { return uint32(g - earlier - 1) }
 
-// Sweep is an incremental pass over the records, system records included, whose generation is at most Through. While
-// it lasts, every call of Merge and AdvanceSweep must pass a later generation.
-type Sweep struct {
+// CompactionPass is an incremental pass over the records, system records included, whose generation is at most Through. While
+// it lasts, every call of Merge and AdvancePass must pass a later generation.
+type CompactionPass struct {
 	Through        Generation
 	partitionIndex uint64
 }
 
 // IsComplete reports whether no record has a generation at or below Through.
-func (s *Sweep) IsComplete() bool { return s.partitionIndex > systemPartitionIndex }
+func (s *CompactionPass) IsComplete() bool { return s.partitionIndex > systemPartitionIndex }
 
-// AdvanceSweep visits the next records of sweep and marks them with newGeneration, which is at or before that of every
+// AdvancePass visits the next records of pass and marks them with newGeneration, which is at or before that of every
 // later Merge. It stops after maxPartitionCount partitions, or near maxBytes of records. It takes the lock.
-func (t *Table) AdvanceSweep(sweep *Sweep, newGeneration Generation, maxPartitionCount, maxBytes int, visit func(register.Record)) {
-	// Only writers and the one sweeping task access generations, so the read lock suffices and readers do not wait.
+func (t *Table) AdvancePass(pass *CompactionPass, newGeneration Generation, maxPartitionCount, maxBytes int, visit func(register.Record)) {
+	// Only writers and the one compacting task access generations, so the read lock suffices and readers do not wait.
 	t.RLock()
 	defer t.RUnlock()
 	cells := make([][]byte, 0, chunkLength)
@@ -35,19 +35,19 @@ func (t *Table) AdvanceSweep(sweep *Sweep, newGeneration Generation, maxPartitio
 		cells = cells[:0]
 	}
 	defer visitCells()
-	for ; maxPartitionCount > 0 && !sweep.IsComplete(); maxPartitionCount-- {
-		if !t.hasGroup(sweep.partitionIndex) {
-			sweep.partitionIndex += partitionsPerGroup
+	for ; maxPartitionCount > 0 && !pass.IsComplete(); maxPartitionCount-- {
+		if !t.hasGroup(pass.partitionIndex) {
+			pass.partitionIndex += partitionsPerGroup
 			continue
 		}
-		owner, through := t.getPartition(sweep.partitionIndex), sweep.Through
+		owner, through := t.getPartition(pass.partitionIndex), pass.Through
 		if owner.oldestGeneration.countAfter(through) >= generationWindow {
 			// An interrupted partition is scanned again from its start, because its slots may have moved.
 			slots, oldestCount := owner.slots, newGeneration.countAfter(through)
 			for index := range slots {
-				swept := &slots[index]
-				count := swept.generation.countAfter(through)
-				if swept.isEmpty() { // This compiles to a conditional move. A branch would often mispredict.
+				copied := &slots[index]
+				count := copied.generation.countAfter(through)
+				if copied.isEmpty() { // This compiles to a conditional move. A branch would often mispredict.
 					count = generationWindow - 1
 				}
 				if oldestCount = min(oldestCount, count); count < generationWindow {
@@ -56,14 +56,14 @@ func (t *Table) AdvanceSweep(sweep *Sweep, newGeneration Generation, maxPartitio
 				if maxBytes <= 0 {
 					return
 				}
-				cell := t.arena.prefetchCell(swept)
-				swept.generation, maxBytes = newGeneration, maxBytes-len(cell)
+				cell := t.arena.prefetchCell(copied)
+				copied.generation, maxBytes = newGeneration, maxBytes-len(cell)
 				if cells = append(cells, cell); len(cells) == chunkLength {
 					visitCells()
 				}
 			}
 			owner.oldestGeneration = through + 1 + Generation(oldestCount)
 		}
-		sweep.partitionIndex++
+		pass.partitionIndex++
 	}
 }

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/reclaimer"
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// A cycle rewrites every value that is older than its threshold, so it waits until enough tombstones pay for that.
+const (
+	// With ample space, a cycle needs defaultMinTombstoneCount tombstones (80 KB), and one per 2 values.
+	defaultMinTombstoneCount = 1000
+	valuesPerTombstone       = 2
+	// Space is short from halfUsage of a limit if most records are tombstones, which leaves time to finish a cycle. From
+	// highUsage, one tombstone per 8 values suffices: its 72 bytes still exceed the marks that those values gain.
+	halfUsage                     = 0.5
+	highUsage                     = 0.8
+	valuesPerTombstoneAtHighUsage = 8
+	// A cycle scans every tombstone, so at least 1 in maxScannedPerReclaimed must be old enough.
+	maxScannedPerReclaimed = 4
+	// sampleBytes of records, which are up to 700 tombstones, give an estimate of that share.
+	sampleBytes = 32 << 10
+
+	// takeoverDelay is the time for which a member leaves a due cycle to each serving member with a lower index.
+	takeoverDelay = 8 * time.Second
+	// After a cycle that reclaims nothing, a member pauses for a time that doubles up to maxReclamationBackoff.
+	maxReclamationBackoff = 16 * time.Second
+	reclamationTimeout    = 10 * time.Second
+)
+
+// ReclamationConfig overrides the limits of automatic cycles (R29). A zero field keeps the default.
+type ReclamationConfig struct {
+	// MinAge and MinTombstoneCount apply while space is ample.
+	MinAge            time.Duration
+	MinTombstoneCount int64
+	// FenceDelay is reclaimer.Options.FenceDelay.
+	FenceDelay time.Duration
+}
+
+// reclamationState schedules the automatic cycles of a node.
+type reclamationState struct {
+	isRunning  atomic.Bool
+	cycleCount atomic.Uint64
+	// client is the coordinator of the running cycle.
+	client atomic.Pointer[coordinator.Coordinator]
+
+	// The remaining fields belong to the task that has set isRunning.
+
+	// dueTime is the time since which a cycle has been due and thresholdSum has not changed, or 0.
+	dueTime      time.Duration
+	thresholdSum uint64
+	backoff      time.Duration
+}
+
+// stop ends the running cycle.
+func (s *reclamationState) stop() {
+	if client := s.client.Swap(nil); client != nil {
+		client.Close()
+	}
+}
+
+// reclaimIfDue runs a cycle on the shards of the node's group if the local table calls for one. Any member may do so,
+// and they take turns only to save work.
+func (n *Node) reclaimIfDue() error {
+	state, current, now := &n.reclamation, n.Snapshot(), n.config.Runtime.Now()
+	minAge, hasManyTombstones := n.selectTombstoneAge()
+	if !hasManyTombstones || current.State != wire.StateServing || !n.hasOldTombstones(minAge) {
+		state.dueTime, state.backoff = 0, 0
+		return nil
+	}
+	shards, thresholdSum := listReclaimableShards(current)
+	if state.dueTime == 0 || thresholdSum != state.thresholdSum {
+		state.dueTime, state.thresholdSum = now, thresholdSum
+	}
+	precedingCount := n.countServingPeers(current.Target.MemberIndex)
+	if len(shards) == 0 || now < state.dueTime+state.backoff+time.Duration(precedingCount)*takeoverDelay {
+		return nil
+	}
+	previousCount := state.cycleCount.Load()
+	err := n.runCycle(current, shards, minAge)
+	state.dueTime, state.backoff = 0, min(max(2*state.backoff, time.Second), maxReclamationBackoff)
+	if state.cycleCount.Load() > previousCount {
+		state.backoff = 0
+	}
+	return err
+}
+
+// selectTombstoneAge returns the age up to which tombstones are kept, and whether there are enough for a cycle.
+func (n *Node) selectTombstoneAge() (minAge time.Duration, hasManyTombstones bool) {
+	counts, config := n.replica.Store.Table().Stats(), n.config.Reclamation
+	if counts.TombstoneCount == 0 || counts.TombstoneCount*valuesPerTombstoneAtHighUsage < counts.RecordCount {
+		return 0, false
+	}
+	usage := n.replica.Store.Stats().LimitUsage
+	if usage >= highUsage || (usage >= halfUsage && counts.TombstoneCount >= counts.RecordCount) {
+		return reclaimer.ShortestAge, true
+	}
+	minCount := max(cmp.Or(config.MinTombstoneCount, defaultMinTombstoneCount), counts.RecordCount/valuesPerTombstone)
+	return cmp.Or(config.MinAge, reclaimer.DefaultAge), counts.TombstoneCount >= minCount
+}
+
+// hasOldTombstones reports whether enough tombstones in a sample of the table are older than minAge.
+func (n *Node) hasOldTombstones(minAge time.Duration) bool {
+	runtime, records := n.config.Runtime, n.replica.Store.Table()
+	threshold := uint64(max(time.Duration(runtime.WallClock())-minAge, 0).Microseconds())
+	tombstoneCount, oldCount := 0, 0
+	countRecord := func(record register.Record) {
+		if record.IsTombstone() {
+			tombstoneCount++
+			if record.Mark() < threshold {
+				oldCount++
+			}
+		}
+	}
+	records.RLock()
+	defer records.RUnlock()
+	hashes := register.HashRange{First: runtime.Random(), Last: math.MaxUint64}
+	if records.VisitRange(hashes, sampleBytes, countRecord) == hashes.Last {
+		records.VisitRange(register.HashRange{Last: hashes.First}, sampleBytes, countRecord)
+	}
+	return oldCount > 0 && oldCount*maxScannedPerReclaimed >= tombstoneCount
+}
+
+// listReclaimableShards returns the shards that the group owns, and a number that changes with their thresholds. It
+// omits the shards that are being moved, because each step of a cycle would restart their move (R11).
+func listReclaimableShards(current *replica.Snapshot) (shards []int, thresholdSum uint64) {
+	shards = slices.DeleteFunc(current.Directory.ListOwnedShards(current.Target.Group), func(shard int) bool {
+		return len(current.Directory.GetPlacement(shard).Targets) > 0
+	})
+	for _, shard := range shards {
+		placement := current.Directory.GetPlacement(shard)
+		thresholdSum += placement.Floor + placement.Fence + placement.Sweep
+	}
+	return shards, thresholdSum
+}
+
+func (n *Node) runCycle(current *replica.Snapshot, shards []int, minAge time.Duration) error {
+	ctx, startTime := context.Background(), n.config.Runtime.Now()
+	client, err := coordinator.Connect(ctx, coordinator.Config{
+		Runtime: n.config.Runtime, Network: n.config.Network, Seeds: current.Group.Addresses(), Timeout: reclamationTimeout,
+	})
+	if err != nil {
+		return err
+	}
+	n.reclamation.client.Store(client)
+	defer n.reclamation.stop()
+	if n.isClosed.Load() {
+		return register.ErrClosed
+	}
+	result, err := reclaimer.Run(ctx, client, reclaimer.Options{
+		Group: current.Target.Group, Shards: shards, MinAge: minAge, FenceDelay: n.config.Reclamation.FenceDelay,
+		Timeout: reclamationTimeout,
+	})
+	if result.CycleCount > 0 {
+		n.reclamation.cycleCount.Add(uint64(result.CycleCount))
+		n.config.Logger.Info("reclaimed tombstones", "tombstone_count", result.ReclaimedCount,
+			"shard_count", result.SweptShardCount, "min_age", minAge, "duration", n.config.Runtime.Now()-startTime)
+	}
+	return err
+}
