@@ -1,3 +1,3 @@
-// Package rawsocket reads and writes nonblocking sockets. On Linux it bypasses the scheduler's system call accounting,
-// which wakes a monitor thread so that another thread can take over during a call that here cannot block.
+// Package rawsocket reads and writes nonblocking sockets, with optional TLS. On Linux it bypasses the scheduler's system
+// call accounting, which wakes a monitor thread so that another thread can take over during a call that cannot block.
 package rawsocket

@@ -60,6 +60,10 @@ func (s *Stream) Read(buffer []byte) (totalBytes int, err error) {
 	return totalBytes, err
 }
 
+// MayHaveMissedClose reports whether the last ErrDrained was inferred from a short read. A FIN or a reset that arrived
+// with that data is then still unread.
+func (s *Stream) MayHaveMissedClose() bool { return s.socket.wasLastReadShort }
+
 // Write sends as much of data as the kernel accepts, and copies the remainder into the backlog.
 func (s *Stream) Write(data []byte) error {
 	if s.tlsConn != nil {
@@ -95,11 +99,12 @@ func (s *Stream) EndOutput() error {
 // socket is the net.Conn below TLS. Until it has a descriptor, it passes all calls to the blocking connection.
 type socket struct {
 	net.Conn
-	descriptor    uintptr
-	hasDescriptor bool
-	isDrained     bool
-	isPeerClosed  bool
-	backlog       backlog
+	descriptor       uintptr
+	hasDescriptor    bool
+	isDrained        bool
+	wasLastReadShort bool
+	isPeerClosed     bool
+	backlog          backlog
 
 	recordsArrivalTimes bool
 	arrivalTime         uint64
@@ -114,6 +119,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, ErrDrained
 	}
 	byteCount, err := s.readAvailable(buffer)
+	s.wasLastReadShort = err == nil && byteCount < len(buffer)
 	switch {
 	case err != nil:
 		s.isDrained = errors.Is(err, ErrDrained)
@@ -121,7 +127,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	case byteCount == 0:
 		return 0, io.EOF
 	}
-	s.isDrained = byteCount < len(buffer) && !s.isPeerClosed
+	s.isDrained = s.wasLastReadShort && !s.isPeerClosed
 	return byteCount, nil
 }
 

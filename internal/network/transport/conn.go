@@ -4,15 +4,18 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -26,6 +29,12 @@ const (
 	minReadBytes     = 4 << 10
 	// maxReadAheadBytes bounds the read buffer that a connection keeps.
 	maxReadAheadBytes = 256 << 10
+	// maxBacklogBytes is twice the largest write, which leaves room for the overhead of TLS.
+	maxBacklogBytes = 2 * (maxQueueBytes + wire.MaxFrameBytes)
+	// eofCheckInterval bounds the time until a reader notices a FIN that arrived together with data.
+	eofCheckInterval = time.Second
+	// failedWriteDelay is how long the reader may look for the cause of a failed write, such as a TLS alert.
+	failedWriteDelay = 100 * time.Millisecond
 )
 
 // conn implements platform.Conn.
@@ -33,16 +42,24 @@ type conn struct {
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	queue    sendBuffer
-	// isWritable is a try-lock on the fields below. It is false until the handshake ends and during a write.
+	// isWritable is a try-lock on the next three fields. It is false until the handshake ends and during a write.
 	isWritable atomic.Bool
-	socket     *socket
-	tlsConn    *tls.Conn
+	// writeCallback writes unwritten and sets writeErr. It is created once, because a closure allocates.
+	writeCallback func(descriptor uintptr)
+	unwritten     []byte
+	writeErr      error
+
+	// establish sets the remaining fields. The stream is used only inside callbacks of raw, which keep it open.
+	connection net.Conn
+	raw        syscall.RawConn
+	stream     *rawsocket.Stream
 	role       platform.Role
 }
 
 func newConn(parent context.Context) *conn {
 	c := &conn{role: platform.RoleAdmin}
 	c.lifetime, c.cancel = context.WithCancelCause(parent)
+	c.writeCallback = func(uintptr) { c.writeErr = c.stream.Write(c.unwritten) }
 	return c
 }
 
@@ -63,34 +80,37 @@ func (c *conn) Flush() {
 
 // write transmits and releases buffer. It returns false if the connection failed or a goroutine continues the write.
 func (c *conn) write(buffer *bytes.Buffer) (isComplete bool) {
-	if c.tlsConn != nil {
-		_, err := c.tlsConn.Write(buffer.Bytes())
-		releaseBuffer(buffer)
-		if err != nil {
-			c.cancel(err)
-			return false
-		}
-		buffer = c.socket.output.take()
-	}
-	remaining, err := c.socket.writeAvailable(buffer.Bytes())
-	if len(remaining) > 0 {
-		go c.finishWrite(buffer, remaining)
+	c.unwritten = buffer.Bytes()
+	closedErr := c.raw.Control(c.writeCallback)
+	c.unwritten = nil
+	releaseBuffer(buffer)
+	if err := cmp.Or(closedErr, c.writeErr); err != nil {
+		c.failWrite(err)
 		return false
 	}
-	releaseBuffer(buffer)
-	// After a failed write the reader ends too, and reports a more specific cause, such as a TLS alert.
-	return err == nil
+	if c.stream.BacklogBytes() > 0 {
+		go c.writeBacklog()
+		return false
+	}
+	return true
 }
 
-func (c *conn) finishWrite(buffer *bytes.Buffer, remaining []byte) {
-	_, err := c.socket.Conn.Write(remaining)
-	releaseBuffer(buffer)
-	if err != nil {
-		c.cancel(err)
+func (c *conn) writeBacklog() {
+	closedErr := c.raw.Write(func(uintptr) (isFinished bool) {
+		c.writeErr = c.stream.Flush()
+		return c.writeErr != nil || c.stream.BacklogBytes() == 0
+	})
+	if err := cmp.Or(closedErr, c.writeErr); err != nil {
+		c.failWrite(err)
 		return
 	}
 	c.isWritable.Store(true)
 	c.Flush()
+}
+
+// failWrite closes the connection, after a delay in which the reader may find a more specific cause.
+func (c *conn) failWrite(err error) {
+	time.AfterFunc(failedWriteDelay, func() { c.cancel(fmt.Errorf("write: %w", err)) })
 }
 
 func (c *conn) Close() { c.cancel(net.ErrClosed) }
@@ -100,82 +120,40 @@ func (c *conn) Role() platform.Role { return c.role }
 // establish takes ownership of connection and runs the TLS handshake, unless wrapTLS is nil.
 func (c *conn) establish(connection net.Conn, wrapTLS func(net.Conn) *tls.Conn) (err error) {
 	context.AfterFunc(c.lifetime, func() { _ = connection.Close() })
-	if c.socket, err = newSocket(connection); err != nil || wrapTLS == nil {
+	systemConn, isSupported := connection.(syscall.Conn)
+	if !isSupported {
+		return errors.New("connection has no file descriptor")
+	}
+	c.raw, err = systemConn.SyscallConn()
+	if err != nil {
 		return err
 	}
-	c.tlsConn = wrapTLS(c.socket)
+	c.connection, c.stream = connection, rawsocket.NewStream(connection, maxBacklogBytes)
+	if wrapTLS != nil {
+		if err := c.runHandshake(wrapTLS); err != nil {
+			return err
+		}
+	}
+	return c.raw.Control(c.stream.SetDescriptor)
+}
+
+func (c *conn) runHandshake(wrapTLS func(net.Conn) *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
 	defer cancel()
-	if err := c.tlsConn.HandshakeContext(ctx); err != nil {
+	state, err := c.stream.Handshake(ctx, wrapTLS)
+	if err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	c.socket.isBuffering = true
-	c.role, err = security.GetPeerRole(c.tlsConn.ConnectionState())
+	c.role, err = security.GetPeerRole(state)
 	return err
 }
 
 // exchangeFrames enables writes and passes frames to handler until the connection fails.
 func (c *conn) exchangeFrames(handler platform.Handler) error {
 	c.isWritable.Store(true)
-	var reader io.Reader = &c.socket.receiver
-	if c.tlsConn != nil {
-		reader = c.tlsConn
-	}
-	buffer, end := make([]byte, minReadBytes), 0
 	c.Flush()
-	for {
-		count, err := reader.Read(buffer[end:])
-		if err != nil {
-			return err
-		}
-		end += count
-		remaining, frameBytes, err := c.deliverFrames(handler, buffer[:end])
-		if err != nil {
-			return err
-		}
-		if frameBytes > maxReadAheadBytes {
-			if err := c.receiveLargeFrame(handler, reader, remaining, frameBytes); err != nil {
-				return err
-			}
-			remaining = nil
-		} else if end == len(buffer) && len(buffer) < maxReadAheadBytes {
-			buffer = make([]byte, min(4*len(buffer), maxReadAheadBytes))
-		}
-		end = copy(buffer, remaining)
-		platform.EndBatch(c, handler)
-	}
-}
-
-// receiveLargeFrame completes and handles the frame that begins with prefix, in memory that the connection does not
-// keep. That memory grows as bytes arrive, so a length prefix alone allocates nothing.
-func (c *conn) receiveLargeFrame(handler platform.Handler, reader io.Reader, prefix []byte, frameBytes int) error {
-	platform.EndBatch(c, handler)
-	frame := acquireBuffer()
-	defer releaseBuffer(frame)
-	frame.Write(prefix)
-	if _, err := io.CopyN(frame, reader, int64(frameBytes-len(prefix))); err != nil {
-		return err
-	}
-	return handler.HandleFrame(c, frame.Bytes()[lengthBytes:])
-}
-
-// deliverFrames handles the complete frames of input. It returns the incomplete one and, if known, its full size.
-func (c *conn) deliverFrames(handler platform.Handler, input []byte) (remaining []byte, frameBytes int, err error) {
-	for len(input) >= lengthBytes {
-		length := int(binary.LittleEndian.Uint32(input))
-		if length > wire.MaxFrameBytes {
-			return nil, 0, fmt.Errorf("%w: length is %d bytes, the limit is %d; the other end may use TLS or another protocol",
-				wire.ErrMalformed, length, wire.MaxFrameBytes)
-		}
-		if frameBytes = lengthBytes + length; frameBytes > len(input) {
-			return input, frameBytes, nil
-		}
-		if err := handler.HandleFrame(c, input[lengthBytes:frameBytes]); err != nil {
-			return nil, 0, err
-		}
-		input = input[frameBytes:]
-	}
-	return input, 0, nil
+	frames := receiver{conn: c, handler: handler, buffer: make([]byte, 0, minReadBytes)}
+	return frames.run()
 }
 
 // finish closes the connection and reports the first cause to handler.
