@@ -81,7 +81,7 @@ func fetchNameReplica(replica Replica, endpoint rpc.Endpoint, request wire.Trans
 	result := NameReplica{Replica: replica}
 	reply, err := rpc.Call(endpoint, wire.Transfer, request, nil)
 	if errors.Is(err, wire.StatusNotServing) || errors.Is(err, wire.StatusPlacementMismatch) {
-		request.IsReplication = true // A node answers this in any state, but not to the role client.
+		request.IsInspection = true // A node answers this in any state, but not to the role client.
 		reply, err = rpc.Call(endpoint, wire.Transfer, request, nil)
 	}
 	if err != nil {

@@ -65,7 +65,12 @@ func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, re
 	source := n.replica.Store.Table()
 	source.RLock()
 	defer source.RUnlock()
-	err = cmp.Or(n.checkServing(call.basis), checkPlacement(n.replica.Directory(), request.Hashes, request.Fingerprint))
+	if request.IsInspection {
+		err = cmp.Or(validateHashRange(request.Hashes), call.requireRole(platform.RoleNode))
+	} else {
+		err = cmp.Or(n.checkServing(call.basis),
+			checkPlacement(n.replica.Directory(), request.Hashes, request.Fingerprint))
+	}
 	if err == nil {
 		payload, reply.LastHash = replication.AppendRange(buffer, source, request)
 	}

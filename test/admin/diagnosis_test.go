@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/testing/localcluster"
@@ -53,7 +54,9 @@ func TestInspectShowsALaggingReplica(t *testing.T) {
 	c.requireExit(2, "either a name or --directory", "inspect")
 	c.requireExit(0, "owner/0-4095", "inspect", "--directory")
 	c.killNodes(c.Nodes[:2]...)
+	earliestCounter := uint64(time.Now().UnixMicro())
 	c.requireExit(0, "", "put", "driver/1", "north")
+	latestCounter := uint64(time.Now().UnixMicro())
 	c.killNodes(c.Nodes[2:4]...)
 	c.requireSuccess(c.Nodes[0].Restart(t.Context())) // It cannot recover from one peer.
 	for _, replica := range runForJSON[admin.NameInspection](c, "inspect", "driver/1").Replicas {
@@ -62,7 +65,8 @@ func TestInspectShowsALaggingReplica(t *testing.T) {
 		case c.Nodes[0].Address:
 			isExpected = replica.Tag != nil && replica.Tag.IsZero()
 		case c.Nodes[4].Address:
-			isExpected = replica.Tag != nil && replica.Tag.Counter == 1 && replica.ValueBytes == len("north")
+			isExpected = replica.Tag != nil && earliestCounter <= replica.Tag.Counter &&
+				replica.Tag.Counter <= latestCounter && replica.ValueBytes == len("north")
 		}
 		if !isExpected {
 			t.Errorf("replica %s = %+v", c.FindNode(replica.Address).Name, replica)

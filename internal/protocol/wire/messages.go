@@ -139,6 +139,8 @@ type TransferRequest struct {
 	IsReplication bool   `json:"is_replication,omitempty"`
 	Prefix        []byte `json:"prefix,omitempty"`
 	OmitValues    bool   `json:"omit_values,omitempty"`
+	// IsInspection makes a node list the range in any state and under any placement. It needs platform.RoleNode.
+	IsInspection bool `json:"is_inspection,omitempty"`
 	// IsSummary makes a replication request return the digests of the nonempty table partitions, and no records.
 	IsSummary bool `json:"is_summary,omitempty"`
 	// MaxBytes lowers the node's limit on the size of the records that one chunk examines.
