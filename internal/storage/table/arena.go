@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -64,7 +65,7 @@ func (a *arena) getCell(location *slot) []byte {
 // prefetchCell is getCell that also starts loading the cell into the cache.
 func (a *arena) prefetchCell(location *slot) []byte {
 	cell := a.getCell(location)
-	prefetch(unsafe.Pointer(unsafe.SliceData(cell)), min(len(cell), maxPrefetchBytes))
+	prefetch.Range(unsafe.Pointer(unsafe.SliceData(cell)), min(len(cell), maxPrefetchBytes))
 	return cell
 }
 

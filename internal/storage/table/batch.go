@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"unsafe"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -27,7 +28,7 @@ type chunk struct {
 func (c *chunk) add(hash uint64, owner *partition) {
 	c.hashes[c.length], c.partitions[c.length] = hash, owner
 	c.length++
-	prefetch(unsafe.Pointer(owner), int(unsafe.Sizeof(*owner)))
+	prefetch.Range(unsafe.Pointer(owner), int(unsafe.Sizeof(*owner)))
 }
 
 // prefetchCells loads the slots and records of a chunk into the cache. It sets each of cells to the first cell whose
@@ -35,7 +36,7 @@ func (c *chunk) add(hash uint64, owner *partition) {
 func (t *Table) prefetchCells(lookups *chunk, cells []register.Record) {
 	for index, owner := range lookups.partitions[:lookups.length] {
 		if len(owner.slots) > 0 {
-			prefetch(unsafe.Pointer(owner.getSlot(lookups.hashes[index])), 2*int(slotBytes))
+			prefetch.Range(unsafe.Pointer(owner.getSlot(lookups.hashes[index])), 2*int(slotBytes))
 		}
 	}
 	for index, owner := range lookups.partitions[:lookups.length] {
@@ -86,7 +87,7 @@ func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 			for lookups.length = 0; lookups.length < chunkLength && len(records) > unlockLength; {
 				record := register.FirstRecord(records)
 				if len(records) > inputPrefetchBytes {
-					prefetch(unsafe.Pointer(&records[inputPrefetchBytes]), min(len(record), maxPrefetchBytes))
+					prefetch.Range(unsafe.Pointer(&records[inputPrefetchBytes]), min(len(record), maxPrefetchBytes))
 				}
 				hash := register.HashName(record.Name())
 				incoming[lookups.length], records = record, records[len(record):]
