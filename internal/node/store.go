@@ -103,7 +103,7 @@ func (p *pendingStore) finish(err error) {
 		return
 	}
 	n.replica.RecordAcknowledgement()
-	if !n.replica.Directory().SharesPlacements(p.snapshot.Directory) {
+	if !n.replica.Directory().SharesPlacements(p.snapshot.Directory, p.snapshot.Target.Group) {
 		p.addLateMismatches(n.replica.Directory())
 		n.replica.DropForeignShards()
 	}

@@ -89,7 +89,7 @@ func (n *Node) applyLiveStore(current *replica.Snapshot, body []byte) {
 	}
 	pending := pendingStore{snapshot: current}
 	_ = n.replica.Store.CommitDeferred(pending.selectMatchingRecords(store), func(error) {
-		if !n.replica.Directory().SharesPlacements(current.Directory) {
+		if !n.replica.Directory().SharesPlacements(current.Directory, current.Target.Group) {
 			n.replica.DropForeignShards()
 		}
 	})

@@ -17,7 +17,7 @@ func (r *Replica) logDirectoryChanges(previous, next *Snapshot) {
 				"group", group, "member_index", memberIndex, "old_address", oldAddress, "new_address", member.Address)
 		}
 	}
-	if next.Directory.SharesPlacements(previous.Directory) {
+	if next.Directory.SharesPlacements(previous.Directory, group) {
 		return
 	}
 	var moves []directory.Move

@@ -164,7 +164,7 @@ func (r *Replica) StartDirectoryMerge(registers []directory.Register, done func(
 	return r.startCommit(directory.AppendRegisters(nil, registers), func() {
 		previous, next := r.publish(func(next *Snapshot) { next.Directory = next.Directory.Merge(registers) })
 		r.logDirectoryChanges(previous, next)
-		if !next.Directory.SharesPlacements(previous.Directory) {
+		if !next.Directory.SharesPlacements(previous.Directory, next.Target.Group) {
 			r.DropForeignShards()
 		}
 	}, done)

@@ -128,9 +128,19 @@ func (d *Directory) computePlacement(shard int) *Placement {
 	return placement.withThresholds(d.placements[shard].Thresholds)
 }
 
-// SharesPlacements reports whether d was derived from earlier without a change to any placement.
-func (d *Directory) SharesPlacements(earlier *Directory) bool {
-	return &d.fingerprints[0] == &earlier.fingerprints[0]
+// SharesPlacements reports whether d was derived from earlier without a change to a placement that names group in
+// either. The moves and cycles of other groups therefore do not disturb the stores of group.
+func (d *Directory) SharesPlacements(earlier *Directory, group GroupID) bool {
+	if &d.fingerprints[0] == &earlier.fingerprints[0] {
+		return true
+	}
+	for shard, fingerprint := range earlier.fingerprints {
+		isChanged := fingerprint != d.fingerprints[shard]
+		if isChanged && (earlier.placements[shard].Contains(group) || d.placements[shard].Contains(group)) {
+			return false
+		}
+	}
+	return true
 }
 
 // ListOwnedShards returns the shards whose owner is group, in ascending order.
