@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
@@ -21,7 +22,13 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-const scanPageEntryCount = 1000
+const (
+	scanPageEntryCount = 1000
+	// GetMany allocates the memory of valuesPerBlock small values together. A value that its caller keeps therefore
+	// keeps at most 4 KiB alive.
+	valuesPerBlock     = 16
+	maxBlockValueBytes = 256
+)
 
 // Config configures a Client.
 type Config struct {
@@ -63,6 +70,8 @@ type (
 type Client struct {
 	coordinator *coordinator.Coordinator
 	timeout     time.Duration
+	// usualValueBytes is the length of the longest small value of the last GetMany.
+	usualValueBytes atomic.Int64
 }
 
 // Dial reads the cluster's directory from one of config.Seeds. It fails with ErrUnavailable when every seed
@@ -121,13 +130,26 @@ func (c *Client) GetMany(ctx context.Context, names []string) []Result {
 	}
 	request := acquireRequest()
 	defer request.release()
-	for _, name := range names {
-		request.add(coordinator.KindGet, name, nil)
+	var block []byte
+	valueBytes := int(c.usualValueBytes.Load())
+	for index, name := range names {
+		if len(block) == 0 {
+			block = make([]byte, valueBytes*min(len(names)-index, valuesPerBlock))
+		}
+		request.add(coordinator.KindGet, name, block[:0:valueBytes])
+		block = block[valueBytes:]
 	}
 	c.run(ctx, request)
 	results := make([]Result, len(names))
+	longestValueBytes := 0
 	for index := range results {
 		results[index] = getResult(&request.Operations[index])
+		if length := len(results[index].Value); length <= maxBlockValueBytes {
+			longestValueBytes = max(longestValueBytes, length)
+		}
+	}
+	if longestValueBytes != valueBytes {
+		c.usualValueBytes.Store(int64(longestValueBytes))
 	}
 	return results
 }

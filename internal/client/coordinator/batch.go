@@ -79,6 +79,9 @@ func (q *groupQueue) fillBatch(b *batch) {
 	l, waiting, takenCount := q.loop, q.waiting[b.phase], 0
 	l.builder.Reset(b.phase, len(waiting))
 	for ; takenCount < len(waiting) && b.entryCount < wire.MaxBatchEntries && b.size < maxBatchBytes; takenCount++ {
+		if takenCount%prefetchLength == 0 {
+			prefetchTasks(waiting[takenCount:], prefetchArguments)
+		}
 		t := waiting[takenCount]
 		if t.hasEnded() {
 			continue

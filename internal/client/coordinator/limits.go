@@ -36,6 +36,8 @@ const (
 	// fullQueueLength is the number of operations at which a frame's fixed cost, about 30 us at both ends, is a tenth
 	// of its total, so that waiting for a flush gains nothing.
 	fullQueueLength = 1024
+	// prefetchLength tasks, of about 500 bytes each with their buffers, fit in the first-level cache.
+	prefetchLength = 32
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
 	maxRelayedBytes = 32 << 10
 	// backlogInterval is the time between two bulk stores to the members outside the preferred quorum. With a rewrite

@@ -69,7 +69,10 @@ func (q *groupQueue) recordDuration(b *batch) {
 // further replies or, if isFinal, repeats its phase.
 func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 	undecided := b.tasks[:0]
-	for _, t := range b.tasks {
+	for index, t := range b.tasks {
+		if index%prefetchLength == 0 {
+			prefetchTasks(b.tasks[index:], prefetchResultBuffer)
+		}
 		if t.hasEnded() {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -14,16 +15,17 @@ var errQueueFull = fmt.Errorf("%w: the client's queue for the group is full", re
 
 // pendingCall is a loop's state of a Call.
 type pendingCall struct {
+	// Each task uses these fields, so they share a cache line.
+	remainingCount                                    int
+	submitTime, deadline, firstSendTime, queryEndTime time.Duration
+
 	loop  *loop
 	call  *Call
 	tasks []task
 	// index is the position in loop.calls.
-	index          int
-	remainingCount int
+	index int
 	// isAborted prevents reuse, because queues and batches still point to the tasks.
 	isAborted bool
-
-	submitTime, deadline, firstSendTime, queryEndTime time.Duration
 }
 
 // task is a loop's state of an Operation. It is in one list of one groupQueue.
@@ -140,4 +142,35 @@ func (t *task) reserveResult(valueLength int) bool {
 	t.isMetered = true
 	reserve := t.call.call.ReserveResult
 	return reserve == nil || reserve(valueLength)
+}
+
+// prefetchTasks loads the first prefetchLength tasks into the cache, with their operations and the memory that
+// prefetchBuffers selects. The tasks of one batch come from many calls, so each would otherwise stall several times.
+func prefetchTasks(tasks []*task, prefetchBuffers func(*Operation)) {
+	tasks = tasks[:min(len(tasks), prefetchLength)]
+	for _, t := range tasks {
+		prefetch.Value(t)
+	}
+	for _, t := range tasks {
+		prefetch.Value(t.operation)
+		prefetch.Value(&t.call.remainingCount)
+	}
+	for _, t := range tasks {
+		if !t.hasEnded() {
+			prefetchBuffers(t.operation)
+		}
+	}
+}
+
+func prefetchArguments(operation *Operation) {
+	prefetch.String(operation.Name)
+	if operation.Phase() == abd.PhaseStore {
+		prefetch.Bytes(operation.Value)
+	}
+}
+
+func prefetchResultBuffer(operation *Operation) {
+	if operation.Kind == KindGet {
+		prefetch.Bytes(operation.Value[:cap(operation.Value)])
+	}
 }

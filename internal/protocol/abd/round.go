@@ -2,6 +2,7 @@ package abd
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -104,37 +105,67 @@ func (r *Round) IsAcknowledged(entryIndex int) bool {
 }
 
 // Select applies R9, R4 and R27 to the counted answers for one entry of a query, and overwrites result. operation is
-// any of those that share the entry.
+// any of those that share the entry. The counted members must be a quorum.
 func (r *Round) Select(entryIndex int, operation *Operation, result *QueryResult) {
+	result.round = r
+	if !r.selectUnanimous(entryIndex, result) {
+		r.selectAmongVersions(entryIndex, operation.placement.Fence, result)
+	}
+	r.selectedCount = max(r.selectedCount, entryIndex+1)
+}
+
+func (r *Round) getAnswer(memberIndex, entryIndex int) wire.Answer {
+	source := &r.replies[memberIndex]
+	return source.body[source.offsets[entryIndex]:source.offsets[entryIndex+1]]
+}
+
+// selectUnanimous handles the usual case, in which all counted answers have the same version.
+func (r *Round) selectUnanimous(entryIndex int, result *QueryResult) bool {
+	var selected wire.Answer
+	for remaining := r.Counted(); remaining != 0; remaining &= remaining - 1 {
+		answer := r.getAnswer(bits.TrailingZeros8(uint8(remaining)), entryIndex)
+		if selected != nil && !selected.HasSameVersion(answer) {
+			return false
+		}
+		selected = preferValue(selected, answer)
+	}
+	result.answer, result.Tag, result.Mark = selected, selected.Tag(), selected.Mark()
+	result.HighestCounter, result.IsConfirmed = result.Tag.Counter, true
+	return true
+}
+
+// preferValue returns the one of two answers with equal tags that says more about the value. selected may be nil.
+func preferValue(selected, other wire.Answer) wire.Answer {
+	if selected == nil || other.Has(wire.AnswerHasValue) || !selected.Has(wire.AnswerHasValue|wire.AnswerTooLarge) {
+		return other
+	}
+	return selected
+}
+
+func (r *Round) selectAmongVersions(entryIndex int, fence uint64, result *QueryResult) {
 	var answers [quorum.MemberCount]wire.Answer
 	var matching quorum.Set
 	versions := make([]register.Version, 0, quorum.MemberCount)
 	for memberIndex := range r.Counted().All() {
-		source := &r.replies[memberIndex]
-		answers[memberIndex] = source.body[source.offsets[entryIndex]:source.offsets[entryIndex+1]]
+		answers[memberIndex] = r.getAnswer(memberIndex, entryIndex)
 		if !answers[memberIndex].Has(wire.AnswerMismatch) {
 			matching |= quorum.SetOf(memberIndex)
 			versions = append(versions, answers[memberIndex].Version())
 		}
 	}
 	r.mismatched |= r.Counted() &^ matching
-	result.answer, result.round = nil, r
+	result.answer = nil
 	if !matching.IsQuorum() {
 		return
 	}
-	result.Selection = selectVersion(versions, operation.placement.Fence)
-	var selected wire.Answer
+	result.Selection = selectVersion(versions, fence)
 	for memberIndex := range matching.All() {
-		switch answer := answers[memberIndex]; {
-		case answer.Tag() != result.Tag:
-			if entryIndex >= r.selectedCount && answer.Tag().Less(result.Tag) {
-				r.replies[memberIndex].staleCount++
-			}
-		case selected == nil, answer.Has(wire.AnswerHasValue), !selected.Has(wire.AnswerHasValue | wire.AnswerTooLarge):
-			selected = answer
+		if answer := answers[memberIndex]; answer.Tag() == result.Tag {
+			result.answer = preferValue(result.answer, answer)
+		} else if entryIndex >= r.selectedCount && answer.Tag().Less(result.Tag) {
+			r.replies[memberIndex].staleCount++
 		}
 	}
-	result.answer, r.selectedCount = selected, max(r.selectedCount, entryIndex+1)
 }
 
 // hasSpace reports whether a quorum is below its memory and disk limits.

@@ -39,9 +39,9 @@ func FuzzParseFrame(f *testing.F) {
 		if query, remaining, isValid := CutQuery(input); isValid {
 			check("CutQuery", append(AppendQuery(nil, string(query.Name()), query.Fingerprint(), query.OperationCount(), query.NeedsValue()), remaining...))
 		}
-		if ValidateAnswers(input, 1) == nil {
-			answer, _ := CutAnswer(input)
-			check("ValidateAnswers", answer)
+		if offsets, err := AppendAnswerOffsets(nil, input, 1); err == nil {
+			answer := Answer(input[offsets[0]:offsets[1]])
+			check("AppendAnswerOffsets", answer)
 		}
 		if store, err := ParseStore(input); err == nil {
 			encoded := AppendStorePrefix(nil, store.RecordCount, store.GetFingerprint)

@@ -111,6 +111,12 @@ func (a Answer) Mark() uint64 {
 // Version returns the tag and the mark.
 func (a Answer) Version() register.Version { return register.Version{Tag: a.Tag(), Mark: a.Mark()} }
 
+// HasSameVersion reports whether both answers count (R9) and have the same tag and mark.
+func (a Answer) HasSameVersion(other Answer) bool {
+	flags := AnswerFlags(a[answerHeaderBytes-1] | other[answerHeaderBytes-1])
+	return flags&AnswerMismatch == 0 && a.Tag() == other.Tag() && (flags&answerHasMark == 0 || a.Mark() == other.Mark())
+}
+
 // Has reports whether one of flags is set.
 func (a Answer) Has(flags AnswerFlags) bool { return AnswerFlags(a[answerHeaderBytes-1])&flags != 0 }
 
@@ -136,20 +142,17 @@ func getAnswerSize(body Answer) int {
 	return body.getValueOffset()
 }
 
-// CutAnswer splits a body that ValidateAnswers accepts after its first Answer.
-func CutAnswer(body []byte) (answer Answer, remaining []byte) {
-	size := getAnswerSize(body)
-	return body[:size], body[size:]
-}
-
-// ValidateAnswers checks that body consists of exactly entryCount answers.
-func ValidateAnswers(body []byte, entryCount int) error {
+// AppendAnswerOffsets appends the offset of each Answer in body, and then the length of body. It fails unless body
+// consists of exactly entryCount answers.
+func AppendAnswerOffsets(offsets []uint32, body []byte, entryCount int) ([]uint32, error) {
 	offset, answerCount := 0, 0
-	for ; offset+answerHeaderBytes <= len(body); answerCount++ {
+	for ; answerCount < entryCount && offset+answerHeaderBytes <= len(body); answerCount++ {
+		offsets = append(offsets, uint32(offset))
 		offset += getAnswerSize(body[offset:])
 	}
 	if offset != len(body) || answerCount != entryCount {
-		return fmt.Errorf("%w: query reply of %d bytes does not consist of %d answers", ErrMalformed, len(body), entryCount)
+		return offsets, fmt.Errorf("%w: query reply of %d bytes does not consist of %d answers",
+			ErrMalformed, len(body), entryCount)
 	}
-	return nil
+	return append(offsets, uint32(offset)), nil
 }
