@@ -181,7 +181,7 @@ func (c *connection) prepareIncompleteReply(current *command, accesses []access)
 	case holdsResults:
 		c.notify(eventProgress) // The read is resumed when the earlier results have been released.
 		return true
-	case !c.waitForMemory(&c.resultWaitStartTime) && !due.isStarted:
+	case !c.waitForMemory(&c.resultWaitStartTime):
 		c.failRead(awaited, c.server.budgets.results.newError())
 	}
 	return due.isStarted

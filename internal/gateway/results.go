@@ -38,7 +38,11 @@ func (c *connection) resumeReads(accesses []access) bool {
 		return false
 	}
 	c.resultWaitStartTime = 0
-	due := c.startRun(&accesses[0], c.computeDeadline())
+	// The read runs alone, because a later access that shared its result would keep the memory beyond maxResultBytes.
+	first := &accesses[0]
+	first.isRunnable = false
+	due := c.getOpenCall(first, c.computeDeadline())
+	due.addOperation(run{first: first, last: first}, coordinator.KindGet, nil, 0)
 	due.hasReservation = true
 	due.recordReservation(register.MaxValueBytes)
 	c.submitCalls()
