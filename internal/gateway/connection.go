@@ -160,7 +160,8 @@ func (c *connection) applyEvents(events eventSet) {
 	if events&eventPeerClosed != 0 {
 		c.isPeerClosed.Store(true)
 	}
-	if events&(eventReadable|eventPeerClosed) != 0 || c.heldBack.isActive {
+	// The TLS handshake may have read the first commands, for which the socket then raises no event.
+	if events&(eventReadable|eventPeerClosed) != 0 || c.heldBack.isActive || c.phase == phaseNew {
 		c.isReadable = true
 		c.stream.MarkReadable(c.isPeerClosed.Load())
 	}
