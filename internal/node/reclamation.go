@@ -30,8 +30,11 @@ const (
 	// sampleBytes of records, which are up to 700 tombstones, give an estimate of that share.
 	sampleBytes = 32 << 10
 
-	// takeoverDelay is the time for which a member leaves a due cycle to each serving member with a lower index.
-	takeoverDelay = 8 * time.Second
+	// A member leaves a due cycle to each serving member with a lower index for as long as one step can take:
+	// takeoverDelay, plus the time to mark every value and to list every tombstone.
+	takeoverDelay = 5 * time.Second
+	markDuration  = 30 * time.Microsecond
+	listDuration  = 3 * time.Microsecond
 	// After a cycle that reclaims nothing, a member pauses for a time that doubles up to maxReclamationBackoff.
 	maxReclamationBackoff = 16 * time.Second
 	reclamationTimeout    = 10 * time.Second
@@ -81,17 +84,24 @@ func (n *Node) reclaimIfDue() error {
 	if state.dueTime == 0 || thresholdSum != state.thresholdSum {
 		state.dueTime, state.thresholdSum = now, thresholdSum
 	}
-	precedingCount := n.countServingPeers(current.Target.MemberIndex)
-	if len(shards) == 0 || now < state.dueTime+state.backoff+time.Duration(precedingCount)*takeoverDelay {
+	if len(shards) == 0 || now < state.dueTime+state.backoff+n.computeTakeoverDelay(current.Target.MemberIndex) {
 		return nil
 	}
 	previousCount := state.cycleCount.Load()
-	err := n.runCycle(current, shards, minAge)
+	if err := n.runCycle(current, shards, minAge); err != nil && !n.isClosed.Load() {
+		n.config.Logger.Warn("reclamation of tombstones failed, and will be repeated", "error", err)
+	}
 	state.dueTime, state.backoff = 0, min(max(2*state.backoff, time.Second), maxReclamationBackoff)
 	if state.cycleCount.Load() > previousCount {
 		state.backoff = 0
 	}
-	return err
+	return nil
+}
+
+func (n *Node) computeTakeoverDelay(memberIndex int) time.Duration {
+	counts := n.replica.Store.Table().Stats()
+	scanDuration := time.Duration(counts.RecordCount)*markDuration + time.Duration(counts.TombstoneCount)*listDuration
+	return time.Duration(n.countServingPeers(memberIndex)) * (takeoverDelay + scanDuration)
 }
 
 // selectTombstoneAge returns the age up to which tombstones are kept, and whether there are enough for a cycle.

@@ -122,13 +122,16 @@ func TestWrongClocksMakeNoCurrentPutAtExpire(t *testing.T) {
 				s.waitUntilServing(s.machines...)
 				caller := s.connectClient()
 				s.runThrough(caller, coordinator.KindDelete, s.groups[0][2:]...)
-				s.reclaimTombstones()
-				for age, expected := range []error{nil, register.ErrExpired} {
-					putAt := &operation{kind: coordinator.KindPutAt, name: testName}
-					putAt.timestamp = s.getTimestamp(-time.Duration(age) * time.Minute)
+				startPutAt := func(name string, age time.Duration) *operation {
+					putAt := &operation{kind: coordinator.KindPutAt, name: name, timestamp: s.getTimestamp(-age)}
 					caller.submit(putAt)
-					s.expectResult(expected, putAt)
+					return putAt
 				}
+				s.RunFor(10 * time.Second)
+				s.expectResult(nil, startPutAt(s.listNamesOfShard(s.getShard(testName), 1)[0], 0))
+				s.reclaimTombstones()
+				s.expectResult(register.ErrExpired, startPutAt(testName, time.Minute))
+				s.expectResult(nil, startPutAt(testName, 0))
 			})
 		})
 	}
