@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,12 +12,15 @@ import (
 	"github.com/korimo/quoreg/internal/network/hostport"
 )
 
-const maxCertificateDays = 3650
+const (
+	maxCertificateDays  = 3650
+	userCertificateKind = "user"
+)
 
-var certificateNamePattern = regexp.MustCompile(`^(node|gateway|admin|client)(-[a-z0-9_.-]{1,56})?$`)
+var certificateNamePattern = regexp.MustCompile(`^([A-Za-z]+)(?:-([\w.@-]{1,56}))?$`)
 
 type certsCommand struct {
-	Names     []keyword `arg:"" optional:"" help:"Certificates to create or renew: node, gateway, admin or client, with an optional suffix as in node-7. The default is one of each."`
+	Names     []string  `arg:"" optional:"" help:"Certificates to create or renew: node, gateway, admin or client, with an optional suffix as in node-7. The default is one of each. user-NAME authenticates as that user at gateways."`
 	OutputDir string    `default:"certs" placeholder:"DIR" help:"Directory of the files (default: ${default}). A CA that is already there is reused."`
 	Hosts     []keyword `placeholder:"HOST" help:"DNS names and IP addresses of the servers, besides loopback. Redis clients verify those of a gateway."`
 	ValidDays int       `default:"365" help:"Validity of the certificates. A new CA is valid for 10 years."`
@@ -44,7 +46,11 @@ func (c *certsCommand) Run() error {
 	var issued []issuedCertificate
 	for _, request := range requests {
 		files := certificates.GetFiles(c.OutputDir, request.Name)
-		issued = append(issued, issuedCertificate{request.Role.String(), files.Certificate, files.Key, files.CA, request.NotAfter})
+		role := request.Role.String()
+		if request.Username != "" {
+			role = userCertificateKind
+		}
+		issued = append(issued, issuedCertificate{role, files.Certificate, files.Key, files.CA, request.NotAfter})
 	}
 	return c.printResult(map[string][]issuedCertificate{"certificates": issued}, func(output io.Writer) {
 		fmt.Fprintln(output, "ROLE\t--tls-cert\t--tls-key\t--tls-ca\tEXPIRY")
@@ -73,13 +79,30 @@ func (c *certsCommand) buildRequests() ([]certificates.Request, error) {
 	}
 	var requests []certificates.Request
 	for _, name := range c.Names {
-		match := certificateNamePattern.FindStringSubmatch(string(name))
-		if match == nil {
-			return nil, newUsageError("invalid certificate name %q: expected node, gateway, admin or client, with an optional suffix as in node-7", name)
+		request, err := buildNamedRequest(strings.TrimSpace(name), standard)
+		if err != nil {
+			return nil, err
 		}
-		request := standard[slices.IndexFunc(standard, func(r certificates.Request) bool { return r.Name == match[1] })]
-		request.Name = string(name)
 		requests = append(requests, request)
 	}
 	return requests, nil
+}
+
+// buildNamedRequest ignores the case of name, except in a username, which the users file matches exactly.
+func buildNamedRequest(name string, standard []certificates.Request) (certificates.Request, error) {
+	var kind, suffix string
+	if match := certificateNamePattern.FindStringSubmatch(name); match != nil {
+		kind, suffix = strings.ToLower(match[1]), match[2]
+	}
+	if kind == userCertificateKind && suffix != "" {
+		return certificates.Request{Name: kind + "-" + suffix, Username: suffix, NotAfter: standard[0].NotAfter}, nil
+	}
+	for _, request := range standard {
+		if request.Name == kind {
+			request.Name = strings.ToLower(name)
+			return request, nil
+		}
+	}
+	return certificates.Request{}, newUsageError("invalid certificate name %q: expected node, gateway, admin or "+
+		"client, with an optional suffix as in node-7, or user-NAME", name)
 }

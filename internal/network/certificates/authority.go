@@ -59,6 +59,7 @@ func parseAuthority(keyPair KeyPair) (*Authority, error) {
 type Request struct {
 	Name     string // The common name, and the base name of the files.
 	Role     platform.Role
+	Username string   // If not empty, the certificate names this user of the gateways, and has no role.
 	Hosts    []string // DNS names and IP addresses. A certificate without any cannot authenticate a server.
 	NotAfter time.Time
 }
@@ -72,7 +73,11 @@ func (a *Authority) Issue(request Request) (KeyPair, error) {
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
 	}
-	template.URIs = append(template.URIs, security.FormatRoleURI(request.Role))
+	identity := security.FormatRoleURI(request.Role)
+	if request.Username != "" {
+		identity = security.FormatUserURI(request.Username)
+	}
+	template.URIs = append(template.URIs, identity)
 	if len(request.Hosts) > 0 {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}

@@ -85,8 +85,8 @@ func inheritHosts(hosts []string, files security.Files) []string {
 
 func openAuthority(directory string) (*Authority, error) {
 	files := GetFiles(directory, AuthorityName)
-	certificate, certificateErr := os.ReadFile(files.Certificate)
-	key, keyErr := os.ReadFile(files.Key)
+	certificate, certificateErr := security.ReadPEMFile(files.Certificate)
+	key, keyErr := security.ReadPEMFile(files.Key)
 	if errors.Is(certificateErr, fs.ErrNotExist) && errors.Is(keyErr, fs.ErrNotExist) {
 		authority, err := NewAuthority(time.Now().Add(authorityValidity))
 		if err != nil {
@@ -97,7 +97,7 @@ func openAuthority(directory string) (*Authority, error) {
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return nil, err
 	}
-	return parseAuthority(KeyPair{Certificate: certificate, Key: key})
+	return parseAuthority(KeyPair{Certificate: []byte(certificate), Key: []byte(key)})
 }
 
 func (k KeyPair) write(files security.Files) error {

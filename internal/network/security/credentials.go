@@ -6,12 +6,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/textfile"
 )
 
 // Files holds the paths of a PEM certificate, its private key and a bundle of one or more CA certificates.
@@ -59,11 +59,11 @@ func (c *Credentials) reload() (*snapshot, error) {
 	defer c.mutex.Unlock()
 	var contents [3]string
 	for index, path := range []string{c.files.Certificate, c.files.Key, c.files.CA} {
-		content, err := os.ReadFile(path)
+		content, err := ReadPEMFile(path)
 		if err != nil {
 			return c.current, fmt.Errorf("read TLS file: %w", err)
 		}
-		contents[index] = strings.TrimPrefix(string(content), "\ufeff") // Some editors write a byte order mark.
+		contents[index] = content
 	}
 	if c.current != nil && c.current.contents == contents {
 		return c.current, nil
@@ -78,6 +78,13 @@ func (c *Credentials) reload() (*snapshot, error) {
 	}
 	c.current = &snapshot{contents: contents, certificate: certificate, authorities: authorities, caExpiry: caExpiry}
 	return c.current, nil
+}
+
+// ReadPEMFile returns the text of path with each PEM block on a line of its own, also if path is a concatenation of
+// files without a final line ending.
+func ReadPEMFile(path string) (string, error) {
+	text, err := textfile.Read(path)
+	return strings.ReplaceAll(text, "-----BEGIN", "\n-----BEGIN"), err
 }
 
 func (c *Credentials) getSnapshot() *snapshot {

@@ -1,5 +1,4 @@
-// Package security provides mutual TLS with certificate roles. It uses only the standard library, because the Go
-// client links it.
+// Package security provides mutual TLS with certificate roles.
 package security
 
 import (
@@ -14,13 +13,38 @@ import (
 )
 
 const (
-	roleURIScheme = "quoreg"
-	roleURIHost   = "role"
+	uriScheme   = "quoreg"
+	roleURIHost = "role"
+	userURIHost = "user"
 )
 
 // FormatRoleURI returns the URI SAN that grants role.
 func FormatRoleURI(role platform.Role) *url.URL {
-	return &url.URL{Scheme: roleURIScheme, Host: roleURIHost, Path: "/" + role.String()}
+	return &url.URL{Scheme: uriScheme, Host: roleURIHost, Path: "/" + role.String()}
+}
+
+// FormatUserURI returns the URI SAN that authenticates as username at gateways. It grants no role, so nodes refuse it.
+func FormatUserURI(username string) *url.URL {
+	return &url.URL{Scheme: uriScheme, Host: userURIHost, Path: "/" + username}
+}
+
+// GetPeerUsername returns the user that the verified certificate of a gateway's client names. It returns "" if the
+// client has no certificate, or one with a role. It refuses a certificate with neither a user nor a role, which a
+// shared CA may have issued for another purpose.
+func GetPeerUsername(state tls.ConnectionState) (string, error) {
+	if len(state.PeerCertificates) == 0 {
+		return "", nil
+	}
+	certificate := state.PeerCertificates[0]
+	switch usernames := listURIPaths(certificate, userURIHost); {
+	case len(usernames) == 0:
+		_, err := getCertificateRole(certificate)
+		return "", err
+	case len(usernames) == 1 && usernames[0] != "":
+		return usernames[0], nil
+	default:
+		return "", fmt.Errorf("certificate %q has users %q, expected one", certificate.Subject.CommonName, usernames)
+	}
 }
 
 // GetPeerRole returns the role in the certificate of the other end of a connection. The tls.Config of the connection
@@ -32,13 +56,21 @@ func GetPeerRole(state tls.ConnectionState) (platform.Role, error) {
 	return getCertificateRole(state.PeerCertificates[0])
 }
 
-func getCertificateRole(certificate *x509.Certificate) (platform.Role, error) {
-	var roleNames []string
+// listURIPaths returns PATH for each URI SAN quoreg://host/PATH.
+func listURIPaths(certificate *x509.Certificate, host string) (paths []string) {
 	for _, uri := range certificate.URIs {
-		if uri.Scheme == roleURIScheme && uri.Host == roleURIHost {
-			roleNames = append(roleNames, strings.TrimPrefix(uri.Path, "/"))
+		if uri.Scheme == uriScheme && uri.Host == host {
+			paths = append(paths, strings.TrimPrefix(uri.Path, "/"))
 		}
 	}
+	return paths
+}
+
+func getCertificateRole(certificate *x509.Certificate) (platform.Role, error) {
+	if len(listURIPaths(certificate, userURIHost)) > 0 {
+		return 0, fmt.Errorf("certificate %q names a user, so only gateways accept it", certificate.Subject.CommonName)
+	}
+	roleNames := listURIPaths(certificate, roleURIHost)
 	if len(roleNames) == 1 {
 		for role := platform.RoleClient; role <= platform.RoleAdmin; role++ {
 			if roleNames[0] == role.String() {
