@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -37,6 +38,8 @@ type ScanRequest struct {
 	OmitValues bool
 	// MinEntryCount is a hint. A page may have more or fewer entries, or none.
 	MinEntryCount int
+	// CursorZeroBits is the number of low bits that are zero in NextCursor, so that the caller need not keep them.
+	CursorZeroBits int
 }
 
 // ScanPage is a part of a scan.
@@ -54,7 +57,7 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 	page, pageBytes := ScanPage{NextCursor: request.Cursor}, 0
 	listing := wire.TransferRequest{Prefix: []byte(request.Prefix), OmitValues: request.OmitValues}
 	listing.MaxBytes = min(max(request.MinEntryCount, 1), register.MaxNamesPerRequest) * typicalRecordBytes
-	for range maxPageChunkCount {
+	for chunkCount := 1; ; chunkCount++ {
 		listing.Hashes = register.HashRange{First: page.NextCursor, Last: math.MaxUint64}
 		chunk, err := c.ReadChunk(ctx, listing)
 		if err != nil {
@@ -67,12 +70,24 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 			}
 		}
 		page.NextCursor = chunk.LastHash + 1
-		if page.NextCursor == 0 || len(page.Entries) >= max(request.MinEntryCount, 1) || pageBytes >= maxPageBytes {
-			break
+		if page.NextCursor == 0 {
+			return page, nil
 		}
-		listing.MaxBytes *= 4
+		isFull := len(page.Entries) >= max(request.MinEntryCount, 1) || pageBytes >= maxPageBytes
+		alignedCursor := page.NextCursor >> request.CursorZeroBits << request.CursorZeroBits
+		if (isFull || chunkCount >= maxPageChunkCount) && alignedCursor > request.Cursor {
+			page.truncateAt(alignedCursor)
+			return page, nil
+		}
+		listing.MaxBytes = min(4*listing.MaxBytes, wire.MaxFrameBytes)
 	}
-	return page, nil
+}
+
+// truncateAt leaves the names with a hash of at least cursor to the next page.
+func (p *ScanPage) truncateAt(cursor uint64) {
+	isExcluded := func(entry Entry) bool { return register.HashNameString(entry.Name) >= cursor }
+	p.Entries = slices.DeleteFunc(p.Entries, isExcluded)
+	p.NextCursor = cursor
 }
 
 // ReadChunk returns the values and tombstones at the start of request.Hashes, each read linearizably (R5, R27).

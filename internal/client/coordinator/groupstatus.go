@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Two members may store a write after its acknowledgment, so a count waits briefly for the members to agree.
+const (
+	maxCountAttempts   = 5
+	countRetryInterval = 20 * time.Millisecond
+)
+
+// ListShardOwners returns the groups that hold shards.
+func (c *Coordinator) ListShardOwners() []directory.GroupID {
+	current := c.client.Directory()
+	var owners []directory.GroupID
+	for shard := 0; shard < current.Manifest.ShardCount; shard = current.GetLastShardOfRun(shard) + 1 {
+		owners = append(owners, current.GetPlacement(shard).Groups...)
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+// ReadQuorumStatus returns the status of a quorum of serving members of group.
+func (c *Coordinator) ReadQuorumStatus(ctx context.Context, group directory.GroupID) ([]wire.NodeStatus, error) {
+	return cluster.Gather(ctx, c.client, cluster.Request[wire.NodeStatus]{
+		Group: group, Timeout: c.config.Timeout, IsHedged: true,
+		IsObsolete: func(current *directory.Directory) bool {
+			return current.GetGroupState(group) == directory.GroupRemoved
+		},
+		Ask: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
+			reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
+			if state := reply.Message.State; err == nil && state != wire.StateServing {
+				err = wire.StatusNotServing.Refuse(fmt.Sprintf("member %d is %s", endpoint.Target.MemberIndex, state))
+			}
+			return reply.Message, reply.Stamp, err
+		},
+	})
+}
+
+// CountNames estimates the number of existing names. The result is exact if no write, move or repair is in progress.
+// It fails if any group has no quorum, because a partial sum would be misleading.
+func (c *Coordinator) CountNames(ctx context.Context) (int64, error) {
+	for {
+		owners := c.ListShardOwners()
+		total, err := c.sumNameCounts(ctx, owners)
+		if slices.Equal(owners, c.ListShardOwners()) {
+			return total, err
+		}
+	}
+}
+
+func (c *Coordinator) sumNameCounts(ctx context.Context, groups []directory.GroupID) (total int64, _ error) {
+	type countResult struct {
+		nameCount int64
+		err       error
+	}
+	results := platform.NewInbox[countResult](c.config.Runtime)
+	for _, group := range groups {
+		c.config.Runtime.Go(func() {
+			nameCount, err := c.countGroupNames(ctx, group)
+			results.Put(countResult{nameCount, err})
+		})
+	}
+	for pendingCount := len(groups); pendingCount > 0; {
+		for _, result := range results.Take(platform.NoTimeout) {
+			if result.err != nil {
+				return 0, result.err
+			}
+			total += result.nameCount
+			pendingCount--
+		}
+	}
+	return total, nil
+}
+
+// countGroupNames returns the median count of a quorum of group. It syncs the directory first, because a coordinator
+// without operations would otherwise not learn that shards have moved to a new group.
+func (c *Coordinator) countGroupNames(ctx context.Context, group directory.GroupID) (int64, error) {
+	if err := c.client.SyncQuorum(ctx, group, c.config.Timeout); err != nil {
+		return 0, err
+	}
+	for attempt := 1; ; attempt++ {
+		members, err := c.ReadQuorumStatus(ctx, group)
+		if err != nil {
+			return 0, err
+		}
+		var counts []int64
+		for _, member := range members {
+			counts = append(counts, member.RecordCount)
+		}
+		slices.Sort(counts)
+		if counts[0] == counts[len(counts)-1] || attempt == maxCountAttempts {
+			return counts[len(counts)/2], nil
+		}
+		c.config.Runtime.NewSignal().Wait(countRetryInterval)
+	}
+}
