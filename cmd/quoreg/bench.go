@@ -119,7 +119,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	password, err := (&gatewayCommand{Password: c.Password, PasswordFile: c.PasswordFile}).loadPassword()
+	password, err := loadClientPassword(c.Password, c.PasswordFile)
 	if err != nil {
 		return err
 	}

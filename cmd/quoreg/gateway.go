@@ -9,11 +9,11 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway"
+	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
@@ -31,17 +31,22 @@ const gatewayTLSGCPercent = 50
 // minIntervalsPerTimeout lets a command wait for a batch of each group of a moving shard, repeat one query, and finish.
 const minIntervalsPerTimeout = 4
 
+// errShuttingDown is a body of /readyz, which deploy/haproxy/haproxy.cfg matches.
+var errShuttingDown = errors.New("shutting down")
+
 type gatewayCommand struct {
 	Listen listenAddress `default:"${default_gateway_address}" help:"Address for Redis clients."`
 	clientFlags
 	httpFlags
-	Password          *string       `xor:"password" placeholder:"TEXT" help:"Password that clients must send. Use the environment variable: other users can see flags."`
-	PasswordFile      string        `xor:"password" placeholder:"PATH" help:"File that holds the password."`
-	RequireClientCert bool          `help:"Require a client certificate in addition to the password. With TLS and no password, one is always required."`
+	userFlags
+	RequireClientCert bool          `help:"Require a client certificate in addition to the password. With TLS and no password or users file, one is always required."`
 	Insecure          bool          `help:"Allow a non-loopback address without TLS."`
 	BatchInterval     time.Duration `placeholder:"DURATION" help:"Time between two batches of commands for a group (default: up to 4ms, by load). A longer one saves CPU time and packets, and adds latency."`
 	MaxConnections    int           `default:"50000" help:"Number of open connections at which new ones are refused."`
 	MaxOutputBytes    byteCount     `default:"64MiB" help:"Size of unread replies above which a connection is closed."`
+	Advertise         dialAddress   `placeholder:"ADDR" help:"Address that cluster-mode clients are told to use, such as that of a load balancer (default: the one that they connected to)."`
+	SlowlogThreshold  time.Duration `default:"20ms" help:"Duration from which SLOWLOG lists a command."`
+	ShutdownDelay     time.Duration `default:"5s" help:"With --http, the time after SIGTERM for which /readyz fails while commands are still served."`
 }
 
 // Validate is called by kong after parsing.
@@ -52,7 +57,12 @@ func (c *gatewayCommand) Validate() error {
 	case c.BatchInterval < 0 || c.BatchInterval > time.Second:
 		return fmt.Errorf("--batch-interval=%v, expected 0 to 1s", c.BatchInterval)
 	case c.Timeout < minIntervalsPerTimeout*c.BatchInterval:
-		return fmt.Errorf("--timeout=%v, expected at least %d times --batch-interval=%v", c.Timeout, minIntervalsPerTimeout, c.BatchInterval)
+		return fmt.Errorf("--timeout=%v, expected at least %d times --batch-interval=%v",
+			c.Timeout, minIntervalsPerTimeout, c.BatchInterval)
+	case c.SlowlogThreshold <= 0:
+		return fmt.Errorf("--slowlog-threshold=%v, expected a positive duration", c.SlowlogThreshold)
+	case c.ShutdownDelay < 0:
+		return fmt.Errorf("--shutdown-delay=%v, expected at least 0s", c.ShutdownDelay)
 	case c.MaxConnections < 1:
 		return fmt.Errorf("--max-connections=%d, expected at least 1", c.MaxConnections)
 	case c.MaxOutputBytes < register.MaxValueBytes:
@@ -64,7 +74,7 @@ func (c *gatewayCommand) Validate() error {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	password, err := c.loadPassword()
+	source, err := c.loadUsers()
 	if err != nil {
 		return err
 	}
@@ -75,25 +85,19 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if credentials != nil && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gatewayTLSGCPercent)
 	}
-	clientAuth := tls.RequireAndVerifyClientCert
-	if password != "" && !c.RequireClientCert {
-		clientAuth = tls.VerifyClientCertIfGiven
-	}
-	listener, err := security.Listen(string(c.Listen), credentials != nil || c.Insecure)
-	if err != nil {
-		return err
-	}
-	var backend gateway.ClusterBackend
+	backend := &gateway.ClusterBackend{Logger: logger}
 	defer backend.Close()
-	server, err := gateway.Serve(listener.(*net.TCPListener), gateway.Config{
-		Backend: &backend, TLS: credentials.ServerConfig(clientAuth), Password: password, Timeout: c.Timeout,
-		MaxConnectionCount: c.MaxConnections, MaxOutputBytes: int(c.MaxOutputBytes), Version: getVersion(), Logger: logger,
-	})
+	server, err := c.startServer(backend, credentials, source.users)
 	if err != nil {
 		return err
 	}
 	stopHTTP, err := c.startHTTP(metrics.Config{
-		CheckReady:  func() error { return errors.Join(backend.CheckReady(), context.Cause(ctx)) },
+		CheckReady: func() error {
+			if ctx.Err() != nil {
+				return errShuttingDown
+			}
+			return backend.CheckReady()
+		},
 		Credentials: credentials,
 		Source:      metrics.NewGatewaySource(server.Stats, backend.Stats),
 	}, logger)
@@ -101,38 +105,46 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer stopHTTP()
-	logger.Info("serving RESP", "address", listener.Addr().String(), "tls", credentials != nil, "has_password", password != "")
+	go source.reloadOnChange(ctx, server, logger)
 	backend.Connect(ctx, coordinator.Config{
 		Runtime: platform.System{}, Network: transport.Dialer{TLS: credentials.ClientConfig()},
 		Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval,
-	}, logger)
-
+	})
+	go backend.MonitorReadiness(ctx)
 	<-ctx.Done()
-	logger.Info("draining", "connection_count", server.Stats().ConnectionCount)
-	drainCtx, cancel := context.WithTimeout(context.Background(), c.Timeout+gatewayDrainMargin)
-	defer cancel()
-	server.Shutdown(drainCtx)
+	c.stopServer(server, logger)
 	return nil
 }
 
-// loadPassword returns "" if no password is configured. An empty password is an error, so that a missing secret
-// cannot turn authentication off.
-func (c *gatewayCommand) loadPassword() (string, error) {
-	var password string
-	switch {
-	case c.Password != nil:
-		password = *c.Password
-	case c.PasswordFile != "":
-		content, err := os.ReadFile(c.PasswordFile)
-		if err != nil {
-			return "", newUsageError("--password-file: %w", err)
-		}
-		password = strings.TrimPrefix(string(content), "\ufeff") // Some editors write a byte order mark.
-	default:
-		return "", nil
+func (c *gatewayCommand) startServer(
+	backend *gateway.ClusterBackend, credentials *security.Credentials, users *acl.Users,
+) (*gateway.Server, error) {
+	clientAuth := tls.RequireAndVerifyClientCert
+	if users != nil && !c.RequireClientCert {
+		clientAuth = tls.VerifyClientCertIfGiven
 	}
-	if password = strings.TrimRight(password, "\r\n"); password == "" || len(password) > gateway.MaxPasswordBytes {
-		return "", newUsageError("the password has %d bytes, expected 1 to %d", len(password), gateway.MaxPasswordBytes)
+	listener, err := security.Listen(string(c.Listen), credentials != nil || c.Insecure)
+	if err != nil {
+		return nil, err
 	}
-	return password, nil
+	backend.Logger.Info("serving RESP",
+		"address", listener.Addr().String(), "tls", credentials != nil, "has_password", users != nil)
+	return gateway.Serve(listener.(*net.TCPListener), gateway.Config{
+		Backend: backend, TLS: credentials.ServerConfig(clientAuth), Users: users, Timeout: c.Timeout,
+		MaxConnectionCount: c.MaxConnections, MaxOutputBytes: int(c.MaxOutputBytes),
+		AdvertisedAddress: string(c.Advertise), SlowLogThreshold: c.SlowlogThreshold,
+		Version: getVersion(), Logger: backend.Logger,
+	})
+}
+
+// stopServer first gives load balancers time to notice that /readyz fails.
+func (c *gatewayCommand) stopServer(server *gateway.Server, logger *slog.Logger) {
+	if c.HTTP != "" {
+		logger.Info("shutting down after a delay; a second signal exits at once", "delay", c.ShutdownDelay)
+		time.Sleep(c.ShutdownDelay)
+	}
+	logger.Info("draining", "connection_count", server.Stats().ConnectionCount)
+	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout+gatewayDrainMargin)
+	defer cancel()
+	server.Shutdown(ctx)
 }

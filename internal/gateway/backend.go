@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -21,36 +23,36 @@ var errNotConnected = fmt.Errorf("%w: the gateway has not reached any of its see
 type Backend interface {
 	Submit(call *coordinator.Call)
 	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
+	CountNames(ctx context.Context) (int64, error)
 }
 
 // ClusterBackend is the Backend of a gateway that may start before its cluster. Operations fail with
 // register.ErrUnavailable until Connect succeeds.
 type ClusterBackend struct {
+	Logger *slog.Logger
+
 	connected atomic.Pointer[coordinator.Coordinator]
+
+	probeMutex      sync.Mutex // It guards the remaining fields.
+	probeEndTime    time.Time
+	probeErr        error
+	responsiveGroup directory.GroupID
 }
 
 // Connect tries the seeds until one answers or ctx ends. config.Timeout limits each attempt.
-func (b *ClusterBackend) Connect(ctx context.Context, config coordinator.Config, logger *slog.Logger) {
-	config.Logger = logger
+func (b *ClusterBackend) Connect(ctx context.Context, config coordinator.Config) {
+	config.Logger = b.Logger
 	for attempts := rate.NewLimiter(rate.Every(connectRetryInterval), 1); attempts.Wait(ctx) == nil; {
 		attemptCtx, cancel := context.WithTimeout(ctx, config.Timeout)
 		connected, err := coordinator.Connect(attemptCtx, config)
 		cancel()
 		if err == nil {
 			b.connected.Store(connected)
-			logger.Info("connected to the cluster")
+			b.Logger.Info("connected to the cluster")
 			return
 		}
-		logger.Warn("waiting for the cluster", "error", err)
+		b.Logger.Warn("waiting for the cluster", "error", err)
 	}
-}
-
-// CheckReady returns an error until Connect has succeeded.
-func (b *ClusterBackend) CheckReady() error {
-	if b.connected.Load() == nil {
-		return errNotConnected
-	}
-	return nil
 }
 
 // Submit implements Backend.
@@ -71,6 +73,14 @@ func (b *ClusterBackend) ScanPage(ctx context.Context, request coordinator.ScanR
 		return connected.ScanPage(ctx, request)
 	}
 	return coordinator.ScanPage{}, errNotConnected
+}
+
+// CountNames implements Backend.
+func (b *ClusterBackend) CountNames(ctx context.Context) (int64, error) {
+	if connected := b.connected.Load(); connected != nil {
+		return connected.CountNames(ctx)
+	}
+	return 0, errNotConnected
 }
 
 // Stats returns the counters of the coordinator.

@@ -96,6 +96,12 @@ func (b *memoryBackend) ScanPage(_ context.Context, request coordinator.ScanRequ
 	return page, injectedErrors[request.Prefix]
 }
 
+func (b *memoryBackend) CountNames(context.Context) (int64, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return int64(len(b.values)), nil
+}
+
 func startServer(t testing.TB, config Config) *Server {
 	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})

@@ -2,130 +2,107 @@ package gateway
 
 import (
 	"fmt"
-	"math"
+	"strconv"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-const (
-	unlimited           = math.MaxInt
-	maxCommandNameBytes = 16
-)
-
-// commandSpec describes a supported command. Argument counts exclude the command name.
-type commandSpec struct {
-	name                               string
-	minArgumentCount, maxArgumentCount int
-	// handle answers a command without names. If it is nil, kind and reply describe the command.
-	handle                func(c *connection, arguments []string) (reply []byte, err error)
-	kind                  coordinator.Kind
-	reply                 replyKind
-	allowsUnauthenticated bool
-	isBlocking            bool
-}
-
-// commandSpecs is searched in order, so the most frequent commands are first.
-var commandSpecs []commandSpec
-
-// COMMAND lists commandSpecs, so an initializer expression would be a reference cycle.
-func init() {
-	commandSpecs = []commandSpec{
-		{name: "get", minArgumentCount: 1, maxArgumentCount: 1, kind: coordinator.KindGet, reply: replyValue},
-		{name: "set", minArgumentCount: 2, maxArgumentCount: unlimited, kind: coordinator.KindPut, reply: replyOK},
-		{name: "mget", minArgumentCount: 1, maxArgumentCount: unlimited, kind: coordinator.KindGet, reply: replyValueArray},
-		{name: "del", minArgumentCount: 1, maxArgumentCount: unlimited, kind: coordinator.KindDelete, reply: replyFoundCount},
-		{name: "unlink", minArgumentCount: 1, maxArgumentCount: unlimited, kind: coordinator.KindDelete, reply: replyFoundCount},
-		{name: "exists", minArgumentCount: 1, maxArgumentCount: unlimited, kind: coordinator.KindExists, reply: replyFoundCount},
-		{name: "quoreg.create", minArgumentCount: 1, maxArgumentCount: 1, kind: coordinator.KindCreate, reply: replyOK},
-		{name: "quoreg.lookup", minArgumentCount: 1, maxArgumentCount: 1, kind: coordinator.KindLookup, reply: replyValue},
-		{name: "scan", minArgumentCount: 1, maxArgumentCount: unlimited, handle: (*connection).handleScan, isBlocking: true},
-		{name: "ping", maxArgumentCount: 1, handle: (*connection).handlePing},
-		{name: "echo", minArgumentCount: 1, maxArgumentCount: 1, handle: (*connection).handlePing},
-		{name: "hello", maxArgumentCount: unlimited, handle: (*connection).handleHello, allowsUnauthenticated: true},
-		{name: "auth", minArgumentCount: 1, maxArgumentCount: 2, handle: (*connection).handleAuth, allowsUnauthenticated: true},
-		{name: "quit", maxArgumentCount: unlimited, handle: (*connection).handleQuit, allowsUnauthenticated: true},
-		{name: "select", minArgumentCount: 1, maxArgumentCount: 1, handle: (*connection).handleSelect},
-		{name: "client", minArgumentCount: 1, maxArgumentCount: unlimited, handle: (*connection).handleClient},
-		{name: "command", maxArgumentCount: unlimited, handle: (*connection).handleCommandQuery},
-		{name: "info", maxArgumentCount: unlimited, handle: (*connection).handleInfo},
-		{name: "config", minArgumentCount: 1, maxArgumentCount: unlimited, handle: (*connection).handleConfig},
-	}
-}
-
-// findCommandSpec ignores the case of name, and returns nil for an unsupported command.
-func findCommandSpec(name []byte) *commandSpec {
-	var lowercase [maxCommandNameBytes]byte
-	if len(name) > len(lowercase) {
-		return nil
-	}
-	for index, character := range name {
-		if 'A' <= character && character <= 'Z' {
-			character += 'a' - 'A'
-		}
-		lowercase[index] = character
-	}
-	for index := range commandSpecs {
-		if commandSpecs[index].name == string(lowercase[:len(name)]) {
-			return &commandSpecs[index]
-		}
-	}
-	return nil
-}
-
 // handleCommand adds exactly one command to the open batch.
 func (c *connection) handleCommand(name []byte, arguments [][]byte) {
-	var err error
-	switch spec := findCommandSpec(name); {
-	case !c.isAuthenticated && (spec == nil || !spec.allowsUnauthenticated):
-		err = errNotAuthenticated
-	case spec == nil || (c.isInTransaction && spec.name != "quit"):
-		err = c.refuseCommand(name)
-	case len(arguments) < spec.minArgumentCount || len(arguments) > spec.maxArgumentCount:
-		err = fmt.Errorf("wrong number of arguments for '%s' command", spec.name)
-	case spec.handle == nil:
-		err = c.addDataCommand(spec, arguments)
-	default:
-		err = c.runHandler(spec, arguments)
+	if users := c.server.users.Load(); users != c.users {
+		c.refreshUser(users)
 	}
-	if err != nil {
+	spec := findCommandSpec(name)
+	c.currentSpec = spec
+	if err := c.startCommand(spec, name, arguments); err != nil {
+		if spec != nil {
+			c.server.commandCounters[spec.index].rejectedCount.Add(1)
+		}
+		c.currentSpec = nil // A rejected command does not count as a call.
 		c.addError(err)
 	}
 }
 
-func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) error {
-	names, value := arguments, []byte(nil)
-	if spec.kind == coordinator.KindPut {
+// startCommand returns an error if the command is rejected before it runs.
+func (c *connection) startCommand(spec *commandSpec, name []byte, arguments [][]byte) error {
+	switch {
+	case !c.isAuthenticated && (spec == nil || !spec.allowsUnauthenticated):
+		c.server.logWarning("command refused", c.remoteAddress, errNotAuthenticated)
+		return errNotAuthenticated
+	case spec == nil || (c.isInTransaction && spec.name != "quit" && spec.name != "reset"):
+		return c.refuseCommand(name)
+	case len(arguments) < spec.minArgumentCount || len(arguments) > spec.maxArgumentCount:
+		return newArgumentCountError(spec)
+	case spec.category != 0 && !c.user.CanRun(spec.category):
+		return c.refuseCategory(spec.name, spec.category)
+	case spec.handle == nil:
+		return c.addDataCommand(spec, arguments)
+	}
+	c.runHandler(spec, arguments)
+	return nil
+}
+
+func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err error) {
+	names, value, timestamp := arguments, []byte(nil), uint64(0)
+	switch spec.kind {
+	case coordinator.KindPut:
 		if len(arguments) > 2 {
-			return refuseSetOption(arguments[2])
+			return refuseExtraArguments(spec, arguments[2:])
 		}
 		names, value = arguments[:1], arguments[1]
+	case coordinator.KindPutAt:
+		names, value = arguments[:1], arguments[2]
+		timestamp, err = parseTimestamp(arguments[1])
+		if err != nil {
+			return err
+		}
 	}
 	for _, name := range names {
 		if err := register.ValidateNameLength(len(name)); err != nil {
 			return err
 		}
+		if !c.canAccess(name) {
+			return c.refuseName(spec.name, name)
+		}
 	}
 	open := c.getOpenBatch()
 	for _, name := range names {
-		open.addAccess(spec.kind, name, value)
+		open.addAccess(spec.kind, name, value).timestamp = timestamp
 	}
 	c.addCommand(command{reply: spec.reply, version: c.version, accessCount: len(names)})
 	return nil
 }
 
-func (c *connection) runHandler(spec *commandSpec, arguments [][]byte) error {
+// parseTimestamp leaves the upper bound to the coordinator, which knows the clocks of the members.
+func parseTimestamp(text []byte) (uint64, error) {
+	timestamp, err := strconv.ParseUint(string(text), 10, 63)
+	if err != nil || timestamp < abd.MinTimestamp {
+		return 0, fmt.Errorf("%w: timestamp %.64q, expected a time since 2001 as an integer of Unix microseconds",
+			register.ErrInvalidArgument, text)
+	}
+	return timestamp, nil
+}
+
+func (c *connection) runHandler(spec *commandSpec, arguments [][]byte) {
 	texts := make([]string, len(arguments))
 	for index, argument := range arguments {
 		texts[index] = string(argument)
 	}
-	if spec.isBlocking {
+	if spec.isBlocking || isClientList(spec, texts) {
 		c.runBlocking(func() ([]byte, error) { return spec.handle(c, texts) })
-		return nil
-	}
-	reply, err := spec.handle(c, texts)
-	if err == nil {
+	} else if reply, err := spec.handle(c, texts); err != nil {
+		c.addError(err)
+	} else {
 		c.addReply(reply)
 	}
-	return err
+}
+
+func newArgumentCountError(spec *commandSpec) error {
+	return fmt.Errorf("wrong number of arguments for '%s' command", spec.name)
+}
+
+func newSubcommandError(arguments []string, usage string) error {
+	return fmt.Errorf("unknown subcommand %.64q with %d arguments, expected %s", arguments[0], len(arguments)-1, usage)
 }

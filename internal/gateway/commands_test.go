@@ -52,12 +52,12 @@ func TestDataCommands(t *testing.T) {
 
 func TestConnectionCommands(t *testing.T) {
 	checkPipeline(t, Config{}, []exchange{
-		{"HELLO 4", "-ERR NOPROTO"},
+		{"HELLO 4", "-NOPROTO"},
 		{"HELLO 2 SETNAME worker-1", "*14\r\n"},
 		{"CLIENT SETNAME 'a b'", `-ERR invalid client name "a b"`},
 		{"CLIENT GETNAME", "$8\r\nworker-1\r\n"},
 		{"CLIENT ID", ":1\r\n"},
-		{"CLIENT TRACKING ON", `-ERR unknown subcommand "TRACKING"`},
+		{"CLIENT TRACKING ON", "-ERR CLIENT TRACKING is not supported"},
 		{"AUTH secret", "-ERR Client sent AUTH, but no password is set\r\n"},
 		{"SELECT 0", "+OK\r\n"},
 		{"SELECT 1", `-ERR DB index "1" is out of range`},
@@ -122,42 +122,18 @@ func TestErrorCodes(t *testing.T) {
 }
 
 func TestPassword(t *testing.T) {
-	config := Config{Password: "secret"}
+	config := Config{Users: parsePassword(t, "secret")}
 	checkPipeline(t, config, []exchange{
-		{"SET a 1", "-ERR NOAUTH "},
-		{resptest.EncodeCommand("SET", "a", strings.Repeat("v", 100_000)), "-ERR NOAUTH "},
-		{"HELLO 3", "-ERR NOAUTH "},
-		{"AUTH secre", "-ERR invalid password\r\n"},
-		{"AUTH admin secret", "-ERR invalid password\r\n"},
-		{"HELLO 3 AUTH default ''", "-ERR invalid password\r\n"},
-		{"INFO", "-ERR NOAUTH "},
+		{"SET a 1", "-NOAUTH "},
+		{resptest.EncodeCommand("SET", "a", strings.Repeat("v", 100_000)), "-NOAUTH "},
+		{"HELLO 3", "-NOAUTH "},
+		{"AUTH secre", "-WRONGPASS "},
+		{"AUTH admin secret", "-WRONGPASS "},
+		{"HELLO 3 AUTH default ''", "-WRONGPASS "},
+		{"INFO", "-NOAUTH "},
 		{"AUTH secret", "+OK\r\n"},
 		{"GET a", "$-1\r\n"},
 	})
 	checkPipeline(t, config, []exchange{{"HELLO 3 auth default secret", "%7\r\n"}, {"GET a", "_\r\n"}})
-	checkPipeline(t, config, slices.Repeat([]exchange{{"AUTH wrong", "-ERR invalid password\r\n"}}, 5)).ExpectEOF()
-}
-
-func TestMatchGlob(t *testing.T) {
-	for _, testCase := range []struct {
-		pattern, name string
-		expected      bool
-	}{
-		{"driver/*", "driver/1/position", true},
-		{"*/position", "driver/1/assignment", false},
-		{"a*b*c", "abbcbc", true},
-		{"a?c", "a\xffc", true},
-		{"a?", "a", false},
-		{"[c-a]", "b", true},
-		{"[^a-c]", "b", false},
-		{`[\]]`, "]", true},
-		{`a\*`, "a*", true},
-		{`a\*`, "ab", false},
-		{strings.Repeat("*a", 100) + "b", strings.Repeat("a", 1000), false},
-	} {
-		actual := matchGlob(testCase.pattern, testCase.name) && strings.HasPrefix(testCase.name, getLiteralPrefix(testCase.pattern))
-		if actual != testCase.expected {
-			t.Errorf("matchGlob(%q, %q) = %t, expected %t", testCase.pattern, testCase.name, actual, testCase.expected)
-		}
-	}
+	checkPipeline(t, config, slices.Repeat([]exchange{{"AUTH wrong", "-WRONGPASS "}}, 5)).ExpectEOF()
 }

@@ -1,48 +1,27 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/glob"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-func (c *connection) handleInfo(arguments []string) ([]byte, error) {
-	stats, config := c.server.Stats(), &c.server.config
-	sections := []struct{ title, fields string }{
-		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:quoreg\nquoreg_version:%s\nredis_mode:standalone\n"+
-			"uptime_in_seconds:%.0f\n", compatibleRedisVersion, config.Version, time.Since(c.server.startTime).Seconds())},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", stats.ConnectionCount, config.MaxConnectionCount)},
-		{"Persistence", "loading:0\n"},
-		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\nrejected_connections:%d\n"+
-			"total_error_replies:%d\nclient_output_buffer_limit_disconnections:%d\n", stats.AcceptedConnectionCount,
-			stats.CommandCount, stats.RefusedConnectionCount, stats.ErrorReplyCount, stats.OutputLimitCount)},
-		{"Replication", "role:master\n"},
-		{"Cluster", "cluster_enabled:0\n"},
-	}
-	isRequested := func(title string) bool {
-		return slices.ContainsFunc(arguments, func(argument string) bool { return strings.EqualFold(argument, title) })
-	}
-	includesAll := len(arguments) == 0 || isRequested("all") || isRequested("default") || isRequested("everything")
-	var texts []string
-	for _, section := range sections {
-		if includesAll || isRequested(section.title) {
-			texts = append(texts, "# "+section.title+"\n"+section.fields)
-		}
-	}
-	return c.version.AppendText(nil, strings.ReplaceAll(strings.Join(texts, "\n"), "\n", "\r\n")), nil
+func (c *connection) handleTime([]string) ([]byte, error) {
+	now := time.Now()
+	microseconds := now.Nanosecond() / int(time.Microsecond)
+	return resp.AppendBulkArray(nil, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(microseconds)), nil
 }
 
 // handleConfig reports the Redis settings whose meaning is closest to the gateway's behavior.
 func (c *connection) handleConfig(arguments []string) ([]byte, error) {
 	if !strings.EqualFold(arguments[0], "GET") || len(arguments) < 2 {
-		return nil, fmt.Errorf("unknown subcommand %.64q with %d arguments; CONFIG supports only GET pattern",
-			arguments[0], len(arguments)-1)
+		return nil, newSubcommandError(arguments, "CONFIG GET pattern")
 	}
 	var matches []string
 	for _, setting := range []struct{ name, value string }{
@@ -54,7 +33,7 @@ func (c *connection) handleConfig(arguments []string) ([]byte, error) {
 		{"proto-max-bulk-len", strconv.Itoa(register.MaxValueBytes)},
 		{"save", ""},
 	} {
-		isMatch := func(pattern string) bool { return matchGlob(strings.ToLower(pattern), setting.name) }
+		isMatch := func(pattern string) bool { return glob.Match(strings.ToLower(pattern), setting.name) }
 		if slices.ContainsFunc(arguments[1:], isMatch) {
 			matches = append(matches, setting.name, setting.value)
 		}
@@ -83,8 +62,7 @@ func (c *connection) handleCommandQuery(arguments []string) ([]byte, error) {
 	case subcommand == "LIST" && len(arguments) == 1:
 		return resp.AppendBulkArray(nil, names...), nil
 	}
-	return nil, fmt.Errorf("unknown subcommand %.64q with %d arguments; COMMAND supports COUNT, DOCS, INFO and LIST",
-		arguments[0], len(arguments)-1)
+	return nil, newSubcommandError(arguments, "COMMAND COUNT, DOCS, INFO or LIST")
 }
 
 func (c *connection) describeCommands(names []string) []byte {
@@ -113,7 +91,9 @@ func (s *commandSpec) appendDescription(buffer []byte) []byte {
 		if isWriteKind(s.kind) {
 			flags[0] = "write"
 		}
-		if s.maxArgumentCount == unlimited && s.kind != coordinator.KindPut {
+		if s.name == "mset" {
+			positions = [3]int{1, -1, 2}
+		} else if s.maxArgumentCount == unlimited && s.kind != coordinator.KindPut {
 			positions[1] = -1
 		}
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -39,7 +40,7 @@ var (
 	}
 	unauthenticatedLimits = resp.Limits{
 		MaxArgumentCount: 64,
-		MaxArgumentBytes: MaxPasswordBytes,
+		MaxArgumentBytes: acl.MaxPasswordBytes,
 		MaxCommandBytes:  16 << 10,
 	}
 )

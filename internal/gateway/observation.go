@@ -1,18 +1,74 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 )
 
-// observation is what a batch keeps of its calls for the command statistics.
-type observation struct{}
+// commandCounters holds the figures of INFO commandstats for one commandSpec.
+type commandCounters struct{ callCount, microseconds, rejectedCount, failedCount atomic.Uint64 }
+
+// observation describes the slowest call of a batch.
+type observation struct {
+	trace       coordinator.Trace
+	isReadTrace bool
+}
+
+func sumPhases(trace *coordinator.Trace) time.Duration {
+	return trace.Queue + trace.Query + trace.Store
+}
 
 // recordCall is called when a call with accesses of the batch has ended.
-func (o *observation) recordCall(*coordinator.Call) {}
+func (o *observation) recordCall(ended *coordinator.Call) {
+	if sumPhases(&ended.Trace) >= sumPhases(&o.trace) {
+		*o = observation{trace: ended.Trace, isReadTrace: ended.Operations[0].Kind.IsRead()}
+	}
+}
 
-// recordBatch is called when the last reply of answered has been encoded.
-func (c *connection) recordBatch(answered *batch, _ time.Duration) {
-	c.server.commandCount.Add(uint64(len(answered.commands)))
+// recordBatch is called when the last reply of answered has been encoded. Each command counts with the duration of the
+// whole batch, so that the shared counters change once per batch and commandSpec.
+func (c *connection) recordBatch(answered *batch, now time.Duration) {
+	server, duration := c.server, max(now-answered.readTime, 0)
+	server.commandCount.Add(uint64(len(answered.commands)))
+	var callCounts [commandSpecCount]uint32
+	lastSpecIndex := 0
+	for current, accesses := range answered.iterateExecutedCommands {
+		callCounts[current.spec.index]++
+		lastSpecIndex = max(lastSpecIndex, current.spec.index)
+		if hasFailed(current, accesses) {
+			server.commandCounters[current.spec.index].failedCount.Add(1)
+		}
+	}
+	for index, callCount := range callCounts[:lastSpecIndex+1] {
+		if callCount > 0 {
+			server.commandCounters[index].callCount.Add(uint64(callCount))
+			server.commandCounters[index].microseconds.Add(uint64(callCount) * uint64(duration.Microseconds()))
+		}
+	}
+	if duration >= server.slowLog.threshold {
+		c.logSlowBatch(answered, duration)
+	}
+}
+
+// iterateExecutedCommands yields each command that was not rejected, with its accesses.
+func (b *batch) iterateExecutedCommands(yield func(*command, []access) bool) {
+	accesses := b.accesses
+	for index := range b.commands {
+		current := &b.commands[index]
+		if current.spec != nil && !yield(current, accesses[:current.accessCount]) {
+			return
+		}
+		accesses = accesses[current.accessCount:]
+	}
+}
+
+func hasFailed(answered *command, accesses []access) bool {
+	for index := range accesses {
+		if accesses[index].err != nil {
+			return true
+		}
+	}
+	return len(answered.encodedReply) > 0 && answered.encodedReply[0] == '-'
 }

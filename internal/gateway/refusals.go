@@ -1,57 +1,109 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/korimo/quoreg/internal/gateway/glob"
 )
 
 // refusal explains why registers cannot support some commands and SET options, and what to use instead.
 type refusal struct {
-	commands, setOptions []string
-	explanation          string
+	commands    []string // These are glob patterns.
+	setOptions  []string
+	explanation string
 }
+
+const multipleNameExplanation = "it needs atomicity across names; use a pipeline of SET commands"
 
 const transactionExplanation = "there are no transactions; " +
 	"use a pipeline without MULTI (in redis-py, pipeline(transaction=False))"
 
 var refusals = []refusal{{
-	commands: strings.Fields("APPEND BITFIELD DECR DECRBY DELEX DELIFEQ GETDEL GETSET INCR INCRBY INCRBYFLOAT " +
-		"SETBIT SETNX SETRANGE EVAL EVALSHA FCALL"),
+	commands: strings.Fields(`APPEND BITFIELD DECR DECRBY DELEX DELIFEQ GETDEL GETSET INCR INCRBY INCRBYFLOAT SETBIT
+		SETNX SETRANGE EVAL EVAL_RO EVALSHA EVALSHA_RO FCALL FCALL_RO FUNCTION SCRIPT`),
 	setOptions: strings.Fields("NX XX GET IFEQ IFNE"),
-	explanation: "it needs read-modify-write, which registers cannot do; " +
-		"give each name one owner that uses GET and SET, or use QUOREG.CREATE to create an empty name if it is absent",
+	explanation: "it needs read-modify-write, which registers cannot do; give each name one owner that uses GET " +
+		"and SET, or use QUOREG.SETAT to keep the latest version, or QUOREG.CREATE to create an empty name",
 }, {
-	commands:    strings.Fields("EXPIRE EXPIREAT EXPIRETIME GETEX PERSIST PEXPIRE PEXPIREAT PEXPIRETIME PSETEX PTTL SETEX TTL"),
+	commands:    strings.Fields("EXPIRE EXPIREAT EXPIRETIME GETEX PERSIST PEXPIRE PEXPIREAT PEXPIRETIME PSETEX SETEX"),
 	setOptions:  strings.Fields("EX PX EXAT PXAT KEEPTTL"),
-	explanation: "names have no expiry, because nothing depends on a clock; store a timestamp in the value, and use DEL",
+	explanation: "names have no expiry; store a timestamp in the value, and use DEL",
 }, {
-	commands:    strings.Fields("COPY MSET MSETEX MSETNX RENAME RENAMENX"),
-	explanation: "it needs atomicity across names; use a pipeline of SET commands",
+	commands:    strings.Fields("COPY MOVE MSETEX MSETNX RENAME RENAMENX"),
+	explanation: multipleNameExplanation,
 }, {
-	commands:    strings.Fields("DBSIZE FLUSHALL FLUSHDB KEYS"),
+	commands:    strings.Fields("FLUSHALL FLUSHDB KEYS RANDOMKEY SWAPDB"),
 	explanation: "it needs atomicity across names; use SCAN to list names and DEL to remove them",
 }, {
 	commands:    strings.Fields("DISCARD EXEC MULTI UNWATCH WATCH"),
 	explanation: "it needs atomicity across names, and " + transactionExplanation,
+}, {
+	commands: strings.Fields(`HDEL HEXISTS HEXPIRE* HGET* HINCRBY* HKEYS HLEN HMGET HMSET HPERSIST HPEXPIRE* HPTTL
+		HRANDFIELD HSCAN HSET* HSTRLEN HTTL HVALS JSON.*`),
+	explanation: "every value is a string; use GET and SET with all fields in one value, " +
+		"or with one name per field, such as driver/42/status",
+}, {
+	commands: strings.Fields("GEO*"),
+	explanation: "there is no geospatial index; store each position with QUOREG.SETAT, keep the index in the " +
+		"application, and read the candidates with MGET",
+}, {
+	commands: strings.Fields(`BLM* BLPOP BRPOP* BZ* LINDEX LINSERT LLEN LMOVE LMPOP LPOP LPOS LPUSH* LRANGE LREM LSET
+		LTRIM PF* RPOP* RPUSH* SADD SCARD SDIFF* SINTER* SISMEMBER SMEMBERS SMISMEMBER SMOVE SORT* SPOP SRANDMEMBER SREM
+		SSCAN SUNION* Z*`),
+	explanation: "every value is a string; use GET and SET with the whole collection in one value that has one " +
+		"writer, or SCAN with one name per element under a prefix",
+}, {
+	commands:    strings.Fields("*PUBLISH PUBSUB *SUBSCRIBE X*"),
+	explanation: "there are no channels or streams; poll with GET or MGET, or use a message broker",
+}, {
+	commands:    strings.Fields("BITCOUNT BITFIELD_RO BITOP BITPOS GETBIT GETRANGE LCS MEMORY OBJECT SUBSTR"),
+	explanation: "values are opaque; use GET for the whole value, or STRLEN for its size",
+}, {
+	commands: strings.Fields(`BGREWRITEAOF BGSAVE DUMP FAILOVER LASTSAVE MIGRATE PSYNC REPLCONF REPLICAOF RESTORE SAVE
+		SLAVEOF SYNC`),
+	explanation: "every write is already replicated and durable; " +
+		"to copy data, use quoreg backup, quoreg restore or quoreg import",
+}, {
+	commands:    strings.Fields("DEBUG LATENCY MONITOR"),
+	explanation: "use SLOWLOG GET, INFO commandstats, /metrics or quoreg hotkeys",
+}, {
+	commands:    strings.Fields("ACL"),
+	explanation: "edit the file of --users-file, which the gateway reloads",
 }}
 
 // refuseCommand returns the error for an unsupported command, or for any command of a refused transaction. Clients
 // send a whole transaction before they read the reply to MULTI, so its commands must not run one by one.
 func (c *connection) refuseCommand(name []byte) error {
-	uppercase := strings.ToUpper(string(name))
+	const maxQuotedBytes = 64
+	uppercase := strings.ToUpper(string(name[:min(len(name), maxQuotedBytes)]))
 	if c.isInTransaction {
 		c.isInTransaction = uppercase != "EXEC" && uppercase != "DISCARD"
 		return fmt.Errorf("%.64q was not run, because it is between a refused MULTI and its EXEC or DISCARD: %s",
 			name, transactionExplanation)
 	}
 	c.isInTransaction = uppercase == "MULTI"
+	isMatch := func(pattern string) bool { return glob.Match(pattern, uppercase) }
 	for _, candidate := range refusals {
-		if slices.Contains(candidate.commands, uppercase) {
+		if slices.ContainsFunc(candidate.commands, isMatch) {
 			return fmt.Errorf("%s is not supported: %s", uppercase, candidate.explanation)
 		}
 	}
 	return fmt.Errorf("unknown command %.64q; COMMAND LIST shows the supported commands", name)
+}
+
+// refuseExtraArguments returns the error for the arguments of a SET or an MSET that follow the first value.
+func refuseExtraArguments(spec *commandSpec, extraArguments [][]byte) error {
+	switch {
+	case spec.name == "set":
+		return refuseSetOption(extraArguments[0])
+	case len(extraArguments)%2 != 0:
+		return newArgumentCountError(spec)
+	default:
+		return errors.New("MSET is not supported: " + multipleNameExplanation + ", or MSET with one name")
+	}
 }
 
 func refuseSetOption(option []byte) error {

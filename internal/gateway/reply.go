@@ -16,20 +16,49 @@ const (
 	replyValue
 	replyValueArray
 	replyFoundCount
+	replyType
+	replyValueLength
+	replyTimeToLive
 )
+
+// These are the replies of TTL and PTTL.
+const (
+	timeToLiveWithoutExpiry = -1
+	timeToLiveOfAbsentName  = -2
+)
+
+// codedError is an error whose text begins with its own error code.
+type codedError string
+
+func (e codedError) Error() string { return string(e) }
 
 // appendResult encodes the replies of a fixed size. The responder encodes those that can be large.
 func appendResult(buffer []byte, answered *command, accesses []access) []byte {
-	if answered.reply == replyOK {
+	switch isFound := accesses[0].isFound; {
+	case answered.reply == replyOK:
 		return append(buffer, resp.OK...)
+	case answered.reply == replyFoundCount:
+		return resp.AppendInteger(buffer, countFound(accesses))
+	case answered.reply == replyValueLength:
+		return resp.AppendInteger(buffer, len(accesses[0].value))
+	case answered.reply == replyType && isFound:
+		return append(buffer, "+string\r\n"...)
+	case answered.reply == replyType:
+		return append(buffer, "+none\r\n"...)
+	case isFound:
+		return resp.AppendInteger(buffer, timeToLiveWithoutExpiry)
+	default:
+		return resp.AppendInteger(buffer, timeToLiveOfAbsentName)
 	}
-	foundCount := 0
+}
+
+func countFound(accesses []access) (foundCount int) {
 	for index := range accesses {
 		if accesses[index].isFound {
 			foundCount++
 		}
 	}
-	return resp.AppendInteger(buffer, foundCount)
+	return foundCount
 }
 
 // mayHaveWritten reports whether a failed command may have an effect: a DEL can fail for one name and not another.
@@ -47,7 +76,9 @@ func mayHaveWritten(accesses []access) bool {
 func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []byte {
 	s.errorReplyCount.Add(1)
 	code := "ERR "
-	switch {
+	switch _, hasCode := errors.AsType[codedError](err); {
+	case hasCode:
+		code = ""
 	case isOutcomeUnknown:
 		code = "UNKNOWNOUTCOME "
 	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed),
@@ -55,6 +86,8 @@ func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []
 		code = "UNAVAILABLE "
 	case errors.Is(err, register.ErrOverloaded):
 		code = "OVERLOADED "
+	case errors.Is(err, register.ErrExpired):
+		code = "EXPIRED "
 	}
 	return resp.AppendError(buffer, code+err.Error())
 }

@@ -3,16 +3,21 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/glob"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const (
 	defaultScanCount = 100
+	// A cursor is the high cursorBits of a name hash, because some clients hold it in a float64.
+	cursorBits  = 53
+	cursorShift = 64 - cursorBits
 	// maxPatternBytes allows every byte of a name to be escaped, and bounds the cost of one match.
 	maxPatternBytes = 2 * register.MaxNameBytes
 )
@@ -34,7 +39,8 @@ func (c *connection) handleScan(arguments []string) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), c.server.config.Timeout)
 		defer cancel()
 		page, err = c.server.config.Backend.ScanPage(ctx, coordinator.ScanRequest{
-			Cursor: options.cursor, Prefix: getLiteralPrefix(options.pattern), OmitValues: true, MinEntryCount: options.count,
+			Cursor: options.cursor << cursorShift, CursorZeroBits: cursorShift,
+			Prefix: glob.GetLiteralPrefix(options.pattern), OmitValues: true, MinEntryCount: options.count,
 		})
 		if err != nil {
 			return nil, err
@@ -42,36 +48,46 @@ func (c *connection) handleScan(arguments []string) ([]byte, error) {
 	}
 	var names []string
 	for _, entry := range page.Entries {
-		if matchGlob(options.pattern, entry.Name) {
+		if glob.Match(options.pattern, entry.Name) && c.user.CanAccess(entry.Name) {
 			names = append(names, entry.Name)
 		}
 	}
-	reply := resp.AppendBulk(resp.AppendArrayHeader(nil, 2), strconv.FormatUint(page.NextCursor, 10))
+	reply := resp.AppendBulk(resp.AppendArrayHeader(nil, 2), strconv.FormatUint(page.NextCursor>>cursorShift, 10))
 	return resp.AppendBulkArray(reply, names...), nil
 }
 
-func parseScanOptions(arguments []string) (options scanOptions, err error) {
-	options = scanOptions{pattern: "*", count: defaultScanCount, includesStrings: true}
-	if options.cursor, err = strconv.ParseUint(arguments[0], 10, 64); err != nil {
+func parseScanOptions(arguments []string) (scanOptions, error) {
+	cursor, err := strconv.ParseUint(arguments[0], 10, cursorBits)
+	options := scanOptions{cursor: cursor, pattern: "*", count: defaultScanCount, includesStrings: true}
+	if err != nil {
 		return options, fmt.Errorf("invalid cursor %.64q, expected 0 or the cursor of the previous reply", arguments[0])
 	}
-	for remaining := arguments[1:]; len(remaining) > 0; remaining = remaining[2:] {
-		switch option, hasValue := strings.ToUpper(remaining[0]), len(remaining) > 1; {
-		case option == "MATCH" && hasValue:
-			if options.pattern = remaining[1]; len(options.pattern) > maxPatternBytes {
-				return options, fmt.Errorf("MATCH pattern has %d bytes, the limit is %d", len(options.pattern), maxPatternBytes)
-			}
-		case option == "COUNT" && hasValue:
-			if options.count, err = strconv.Atoi(remaining[1]); err != nil || options.count < 1 {
-				return options, fmt.Errorf("invalid COUNT %.64q, expected a positive integer", remaining[1])
-			}
-			options.count = min(options.count, register.MaxNamesPerRequest)
-		case option == "TYPE" && hasValue:
-			options.includesStrings = strings.EqualFold(remaining[1], "string")
-		default:
-			return options, fmt.Errorf("syntax error at %.64q, expected SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]",
-				remaining[0])
+	for option := range slices.Chunk(arguments[1:], 2) {
+		if err := options.applyOption(option); err != nil {
+			return options, err
 		}
 	}
 	return options, nil
+}
+
+func (o *scanOptions) applyOption(option []string) error {
+	switch name, hasValue := strings.ToUpper(option[0]), len(option) == 2; {
+	case name == "MATCH" && hasValue:
+		o.pattern = option[1]
+		if len(o.pattern) > maxPatternBytes {
+			return fmt.Errorf("MATCH pattern has %d bytes, the limit is %d", len(o.pattern), maxPatternBytes)
+		}
+	case name == "COUNT" && hasValue:
+		count, err := strconv.Atoi(option[1])
+		if err != nil || count < 1 {
+			return fmt.Errorf("invalid COUNT %.64q, expected a positive integer", option[1])
+		}
+		o.count = min(count, register.MaxNamesPerRequest)
+	case name == "TYPE" && hasValue:
+		o.includesStrings = strings.EqualFold(option[1], "string")
+	default:
+		return fmt.Errorf("syntax error at %.64q, expected SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]",
+			option[0])
+	}
+	return nil
 }

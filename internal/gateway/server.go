@@ -9,7 +9,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -22,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
@@ -38,8 +38,12 @@ type Config struct {
 	Backend Backend
 	// TLS, if not nil, is required of every connection.
 	TLS *tls.Config
-	// Password, if not empty, must be given to AUTH or HELLO before any other command.
-	Password string
+	// Users holds the initial users. If it is nil, every client has all rights. See Server.SetUsers.
+	Users *acl.Users
+	// AdvertisedAddress is the HOST:PORT for cluster-mode clients. The default is the one that a client connected to.
+	AdvertisedAddress string
+	// SlowLogThreshold is the duration from which SLOWLOG lists a command.
+	SlowLogThreshold time.Duration
 	// Timeout limits a command, from the time at which the gateway reads it.
 	Timeout time.Duration
 	// HandshakeTimeout limits the TLS handshake and authentication together.
@@ -62,13 +66,14 @@ type Stats struct {
 	ErrorReplyCount            uint64
 	ProtocolErrorCount         uint64
 	AuthenticationFailureCount uint64 // Wrong passwords and failed TLS handshakes.
+	PermissionRefusalCount     uint64 // Commands refused with NOPERM.
 	OutputLimitCount           uint64 // Connections closed at Config.MaxOutputBytes.
 }
 
 // Server accepts RESP connections.
 type Server struct {
+	commandState
 	config          Config
-	passwordHash    [sha256.Size]byte
 	listener        *net.TCPListener
 	startTime       time.Time
 	logLimiter      *rate.Limiter
@@ -104,7 +109,6 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	server := &Server{
 		config:        config,
-		passwordHash:  sha256.Sum256([]byte(config.Password)),
 		listener:      listener,
 		startTime:     time.Now(),
 		logLimiter:    rate.NewLimiter(1, 10),
@@ -113,6 +117,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		stopHeartbeat: stopHeartbeat,
 		connections:   make(map[*connection]struct{}),
 	}
+	server.configureCommands(&config)
 	server.backgroundTasks.Go(dispatcher.run)
 	server.backgroundTasks.Go(func() { server.pauses.runHeartbeat(heartbeatCtx, server.handlePause) })
 	server.acceptTask.Go(server.acceptConnections)
@@ -150,6 +155,7 @@ func (s *Server) Stats() Stats {
 		ErrorReplyCount:            s.errorReplyCount.Load(),
 		ProtocolErrorCount:         s.protocolErrorCount.Load(),
 		AuthenticationFailureCount: s.authenticationFailureCount.Load(),
+		PermissionRefusalCount:     s.permissionRefusalCount.Load(),
 		OutputLimitCount:           s.outputLimitCount.Load(),
 	}
 }

@@ -85,7 +85,7 @@ func TestOutputOfAllConnectionsIsBounded(t *testing.T) {
 
 func TestHandshakeTimeoutClosesOnlyUnauthenticatedConnections(t *testing.T) {
 	const timeout = time.Second
-	server := startServer(t, Config{Password: "secret", HandshakeTimeout: timeout})
+	server := startServer(t, Config{Users: parsePassword(t, "secret"), HandshakeTimeout: timeout})
 	client := connectClient(t, server)
 	client.SendBytes("AUTH secret\n")
 	stalledClient := connectClient(t, server)

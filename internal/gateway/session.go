@@ -1,30 +1,75 @@
 package gateway
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/network/security"
 )
 
-const (
-	// MaxPasswordBytes is the length of the longest password that a client can send.
-	MaxPasswordBytes   = 4096
-	maxClientNameBytes = 1024
-	defaultUsername    = "default"
-	// compatibleRedisVersion is the version from which clients infer the protocol features that they may use.
-	compatibleRedisVersion = "7.2.4"
-)
+// compatibleRedisVersion is the version from which clients infer the protocol features that they may use.
+const compatibleRedisVersion = "7.2.4"
 
-// Client libraries match these texts to raise their own authentication errors.
-var (
-	errNotAuthenticated = errors.New("NOAUTH authentication required; send AUTH password, or HELLO 3 AUTH default password")
-	errInvalidPassword  = errors.New("invalid password")
-	errNoPassword       = errors.New("Client sent AUTH, but no password is set") //nolint:staticcheck // Exact text.
-)
+// session is the state that commands keep for a connection.
+type session struct {
+	version         resp.Version
+	isAuthenticated bool
+	isInTransaction bool // The connection is between a refused MULTI and its EXEC or DISCARD.
+	isQuitting      bool
+	user            *acl.User  // It is nil unless isAuthenticated is true.
+	users           *acl.Users // This is the set to which user belongs.
+
+	certificateUsername        string
+	authenticationFailureCount int
+
+	identityMutex sync.Mutex
+	identity      clientIdentity
+}
+
+// startSession precedes the first command. state is zero without TLS. An error closes the connection.
+func (c *connection) startSession(state tls.ConnectionState) error {
+	username, err := security.GetPeerUsername(state)
+	if err != nil {
+		return err
+	}
+	c.users, c.certificateUsername = c.server.users.Load(), username
+	if username != "" && c.users.Find(username) == nil {
+		return fmt.Errorf("the certificate names the user %q, which is off or not in --users-file", username)
+	}
+	c.updateIdentity(func(identity *clientIdentity) { identity.connectTime = time.Now() })
+	c.resetSession()
+	return nil
+}
+
+func (c *connection) resetSession() {
+	c.isInTransaction = false
+	c.setVersion(resp.Version2)
+	if c.certificateUsername != "" {
+		c.setUser(c.users.Find(c.certificateUsername))
+	} else {
+		c.setUser(c.users.FindAnonymous())
+	}
+}
+
+func (c *connection) setVersion(version resp.Version) {
+	c.version = version
+	c.updateIdentity(func(identity *clientIdentity) { identity.version = version })
+}
+
+func (c *connection) handleReset([]string) ([]byte, error) {
+	wasAuthenticated := c.isAuthenticated
+	c.resetSession()
+	if wasAuthenticated && !c.isAuthenticated {
+		c.handshakeTimer.Reset(c.server.config.HandshakeTimeout)
+	}
+	return []byte("+RESET\r\n"), c.setClientAttribute(clientName, "")
+}
 
 func (c *connection) handlePing(arguments []string) ([]byte, error) {
 	if len(arguments) == 0 {
@@ -39,46 +84,20 @@ func (c *connection) handleQuit([]string) ([]byte, error) {
 }
 
 func (c *connection) handleSelect(arguments []string) ([]byte, error) {
-	if arguments[0] != "0" {
-		return nil, fmt.Errorf("DB index %.64q is out of range; only database 0 exists, so use a name prefix", arguments[0])
+	if index := arguments[0]; index != "0" {
+		return nil, fmt.Errorf("DB index %.64q is out of range; only database 0 exists, so use a name prefix", index)
 	}
 	return []byte(resp.OK), nil
-}
-
-func (c *connection) handleAuth(arguments []string) ([]byte, error) {
-	username := defaultUsername
-	if len(arguments) == 2 {
-		username = arguments[0]
-	} else if c.server.config.Password == "" {
-		return nil, errNoPassword
-	}
-	return []byte(resp.OK), c.authenticateUser(username, arguments[len(arguments)-1])
-}
-
-// authenticateUser compares hashes, so that its duration reveals neither the password nor its length.
-func (c *connection) authenticateUser(username, password string) error {
-	const maxFailureCount = 5 // Without a limit, one pipeline could try millions of passwords per second.
-	hash := sha256.Sum256([]byte(password))
-	isMatch := c.server.config.Password == "" || subtle.ConstantTimeCompare(hash[:], c.server.passwordHash[:]) == 1
-	if !isMatch || username != defaultUsername {
-		c.server.authenticationFailureCount.Add(1)
-		c.server.logWarning("authentication failed", c.remoteAddress, errInvalidPassword)
-		c.authenticationFailureCount++
-		c.isQuitting = c.authenticationFailureCount >= maxFailureCount
-		return errInvalidPassword
-	}
-	c.isAuthenticated = true
-	c.handshakeTimer.Stop()
-	return nil
 }
 
 func (c *connection) handleHello(arguments []string) ([]byte, error) {
 	version := c.version
 	if len(arguments) > 0 {
-		if arguments[0] != "2" && arguments[0] != "3" {
-			return nil, fmt.Errorf("NOPROTO unsupported protocol version %.64q, expected 2 or 3", arguments[0])
+		requested := arguments[0]
+		if requested != "2" && requested != "3" {
+			return nil, codedError(fmt.Sprintf("NOPROTO unsupported protocol version %.64q, expected 2 or 3", requested))
 		}
-		version = resp.Version(arguments[0][0] - '0')
+		version = resp.Version(requested[0] - '0')
 		if err := c.applyHelloOptions(arguments[1:]); err != nil {
 			return nil, err
 		}
@@ -86,7 +105,7 @@ func (c *connection) handleHello(arguments []string) ([]byte, error) {
 	if !c.isAuthenticated {
 		return nil, errNotAuthenticated
 	}
-	c.version = version
+	c.setVersion(version)
 	reply := resp.AppendBulks(version.AppendMapHeader(nil, 7), "server", "quoreg", "version", compatibleRedisVersion)
 	reply = resp.AppendInteger(resp.AppendBulk(reply, "proto"), int(version))
 	reply = resp.AppendInteger(resp.AppendBulk(reply, "id"), int(c.id))
@@ -97,45 +116,14 @@ func (c *connection) applyHelloOptions(options []string) (err error) {
 	for len(options) > 0 && err == nil {
 		switch {
 		case strings.EqualFold(options[0], "AUTH") && len(options) >= 3:
-			options, err = options[3:], c.authenticateUser(options[1], options[2])
+			err = c.authenticateUser(options[1], options[2])
+			options = options[3:]
 		case strings.EqualFold(options[0], "SETNAME") && len(options) >= 2:
-			options, err = options[2:], c.setClientName(options[1])
+			err = c.setClientAttribute(clientName, options[1])
+			options = options[2:]
 		default: // The option is not quoted, because it may be a misplaced password.
 			err = errors.New("syntax error, expected HELLO version [AUTH username password] [SETNAME name]")
 		}
 	}
 	return err
-}
-
-func (c *connection) setClientName(name string) error {
-	if len(name) > maxClientNameBytes || strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return fmt.Errorf("invalid client name %.64q, expected at most %d printable ASCII characters without spaces",
-			name, maxClientNameBytes)
-	}
-	c.clientName = name
-	return nil
-}
-
-// handleClient refuses CLIENT TRACKING and CLIENT REPLY like any other unsupported subcommand. A client that took
-// either as accepted would cache stale values or misalign its replies.
-func (c *connection) handleClient(arguments []string) ([]byte, error) {
-	switch subcommand, argumentCount := strings.ToUpper(arguments[0]), len(arguments)-1; {
-	case subcommand == "SETNAME" && argumentCount == 1:
-		return []byte(resp.OK), c.setClientName(arguments[1])
-	case subcommand == "GETNAME" && argumentCount == 0:
-		if c.clientName == "" {
-			return c.version.AppendNull(nil), nil
-		}
-		return resp.AppendBulk(nil, c.clientName), nil
-	case subcommand == "SETINFO" && argumentCount == 2:
-		return []byte(resp.OK), nil
-	case subcommand == "ID" && argumentCount == 0:
-		return resp.AppendInteger(nil, int(c.id)), nil
-	case subcommand == "INFO" && argumentCount == 0:
-		return c.version.AppendText(nil, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
-			c.id, c.remoteAddress, c.localAddress, c.clientName, defaultUsername, c.version)), nil
-	default:
-		return nil, fmt.Errorf("unknown subcommand %.64q with %d arguments; CLIENT supports ID, INFO, GETNAME, "+
-			"SETNAME name and SETINFO attribute value", arguments[0], argumentCount)
-	}
 }

@@ -141,7 +141,7 @@ func (o *Operation) validate() error {
 	if err := register.ValidateNameLength(len(o.Name)); err != nil {
 		return err
 	}
-	if o.Kind == KindPutAt && o.Timestamp < minTimestamp {
+	if o.Kind == KindPutAt && o.Timestamp < MinTimestamp {
 		return newTimestampError(o.Timestamp, "before the year 2001")
 	}
 	return register.ValidateValueLength(len(o.Value))

@@ -15,8 +15,8 @@ const (
 	maxClockLead = 1_000_000
 	// maxTimestampLead is how far the timestamp of a PutAt may be ahead of the clock of R2.
 	maxTimestampLead = 60_000_000
-	// minTimestamp is the start of 2001. A current time in seconds or milliseconds is below it.
-	minTimestamp = 978_307_200_000_000
+	// MinTimestamp is the start of 2001. A current time in seconds or milliseconds is below it.
+	MinTimestamp = 978_307_200_000_000
 )
 
 const (

@@ -169,7 +169,8 @@ func (c *Cluster) AddGateway(ctx context.Context, flags ...string) (*Server, err
 		return nil, err
 	}
 	gateway.Arguments = slices.Concat(gateway.Arguments, c.options.GatewayFlags, flags)
-	gateway.Environment = append(gateway.Environment, c.formatSeedsVariable())
+	// Without a load balancer, a gateway need not delay its shutdown. A flag overrides the variable.
+	gateway.Environment = append(gateway.Environment, c.formatSeedsVariable(), "QUOREG_SHUTDOWN_DELAY=0s")
 	if err := gateway.Start(); err != nil {
 		return nil, err
 	}

@@ -1,18 +1,19 @@
-package gateway
+// Package glob matches names against the patterns of Redis.
+package glob
 
 import "strings"
 
-// getLiteralPrefix returns a prefix of every name that pattern matches.
-func getLiteralPrefix(pattern string) string {
+// GetLiteralPrefix returns a prefix of every name that pattern matches.
+func GetLiteralPrefix(pattern string) string {
 	if index := strings.IndexAny(pattern, `*?[\`); index >= 0 {
 		return pattern[:index]
 	}
 	return pattern
 }
 
-// matchGlob implements Redis patterns in O(len(pattern) * len(name)). They differ from those of path.Match: they
+// Match implements Redis patterns in O(len(pattern) * len(name)). They differ from those of path.Match: they
 // match bytes, "/" is not special, and no pattern is malformed.
-func matchGlob(pattern, name string) bool {
+func Match(pattern, name string) bool {
 	var hasStar bool
 	var patternAfterStar, nameAfterStar string
 	for name != "" {

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"math"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/acl"
+)
+
+const (
+	unlimited           = math.MaxInt
+	maxCommandNameBytes = 16
+)
+
+// commandHandler returns the encoded reply to a command. arguments excludes the command name.
+type commandHandler func(c *connection, arguments []string) (reply []byte, err error)
+
+// commandSpec describes a supported command. Argument counts exclude the command name.
+type commandSpec struct {
+	name                               string
+	index                              int // The position in commandSpecs.
+	minArgumentCount, maxArgumentCount int
+	category                           acl.Category
+	allowsUnauthenticated              bool
+	// handle answers a command without names. If it is nil, kind and reply describe the command.
+	handle commandHandler
+	// isBlocking lets handle wait, but not change the session. See runBlocking.
+	isBlocking bool
+	kind       coordinator.Kind
+	reply      replyKind
+}
+
+// commandSpecs is searched in order, so the most frequent commands are first.
+var commandSpecs [commandSpecCount]commandSpec
+
+const commandSpecCount = 35
+
+// COMMAND lists commandSpecs, so an initializer expression would be a reference cycle.
+func init() {
+	commandSpecs = [...]commandSpec{
+		newDataSpec("get", 1, 1, coordinator.KindGet, replyValue),
+		newDataSpec("set", 2, unlimited, coordinator.KindPut, replyOK),
+		newDataSpec("mget", 1, unlimited, coordinator.KindGet, replyValueArray),
+		newDataSpec("quoreg.setat", 3, 3, coordinator.KindPutAt, replyFoundCount),
+		newDataSpec("del", 1, unlimited, coordinator.KindDelete, replyFoundCount),
+		newDataSpec("unlink", 1, unlimited, coordinator.KindDelete, replyFoundCount),
+		newDataSpec("exists", 1, unlimited, coordinator.KindExists, replyFoundCount),
+		newDataSpec("mset", 2, unlimited, coordinator.KindPut, replyOK),
+		newDataSpec("type", 1, 1, coordinator.KindExists, replyType),
+		newDataSpec("strlen", 1, 1, coordinator.KindGet, replyValueLength),
+		newDataSpec("ttl", 1, 1, coordinator.KindExists, replyTimeToLive),
+		newDataSpec("pttl", 1, 1, coordinator.KindExists, replyTimeToLive),
+		newDataSpec("quoreg.create", 1, 1, coordinator.KindCreate, replyOK),
+		newDataSpec("quoreg.lookup", 1, 1, coordinator.KindLookup, replyValue),
+		newBlockingSpec("scan", 1, unlimited, acl.Read, (*connection).handleScan),
+		newBlockingSpec("dbsize", 0, 0, acl.Read, (*connection).handleDBSize),
+		newBlockingSpec("slowlog", 1, 2, acl.Admin, (*connection).handleSlowLog),
+		newBlockingSpec("info", 0, unlimited, 0, (*connection).handleInfo),
+		newHandshakeSpec("hello", 0, unlimited, (*connection).handleHello),
+		newHandshakeSpec("auth", 1, 2, (*connection).handleAuth),
+		newHandshakeSpec("quit", 0, unlimited, (*connection).handleQuit),
+		newHandshakeSpec("reset", 0, 0, (*connection).handleReset),
+		newConnectionSpec("ping", 0, 1, (*connection).handlePing),
+		newConnectionSpec("echo", 1, 1, (*connection).handlePing),
+		newConnectionSpec("select", 1, 1, (*connection).handleSelect),
+		newConnectionSpec("client", 1, unlimited, (*connection).handleClient),
+		newConnectionSpec("command", 0, unlimited, (*connection).handleCommandQuery),
+		newConnectionSpec("config", 1, unlimited, (*connection).handleConfig),
+		newConnectionSpec("time", 0, 0, (*connection).handleTime),
+		newConnectionSpec("cluster", 1, unlimited, (*connection).handleCluster),
+		newConnectionSpec("readonly", 0, 0, (*connection).handleReadMode),
+		newConnectionSpec("readwrite", 0, 0, (*connection).handleReadMode),
+		newConnectionSpec("role", 0, 0, (*connection).handleRole),
+		newConnectionSpec("wait", 2, 2, (*connection).handleWait),
+		newConnectionSpec("waitaof", 3, 3, (*connection).handleWaitAOF),
+	}
+	for index := range commandSpecs {
+		commandSpecs[index].index = index
+	}
+}
+
+func newConnectionSpec(name string, minCount, maxCount int, handle commandHandler) commandSpec {
+	return commandSpec{name: name, minArgumentCount: minCount, maxArgumentCount: maxCount, handle: handle}
+}
+
+func newHandshakeSpec(name string, minCount, maxCount int, handle commandHandler) commandSpec {
+	spec := newConnectionSpec(name, minCount, maxCount, handle)
+	spec.allowsUnauthenticated = true
+	return spec
+}
+
+func newBlockingSpec(name string, minCount, maxCount int, category acl.Category, handle commandHandler) commandSpec {
+	spec := newConnectionSpec(name, minCount, maxCount, handle)
+	spec.category, spec.isBlocking = category, true
+	return spec
+}
+
+func newDataSpec(name string, minCount, maxCount int, kind coordinator.Kind, reply replyKind) commandSpec {
+	spec := commandSpec{
+		name: name, minArgumentCount: minCount, maxArgumentCount: maxCount, category: acl.Write, kind: kind, reply: reply,
+	}
+	if kind.IsRead() {
+		spec.category = acl.Read
+	}
+	return spec
+}
+
+// findCommandSpec ignores the case of name, and returns nil for an unsupported command.
+func findCommandSpec(name []byte) *commandSpec {
+	var lowercase [maxCommandNameBytes]byte
+	if len(name) > len(lowercase) {
+		return nil
+	}
+	for index, character := range name {
+		if 'A' <= character && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		lowercase[index] = character
+	}
+	for index := range commandSpecs {
+		if commandSpecs[index].name == string(lowercase[:len(name)]) {
+			return &commandSpecs[index]
+		}
+	}
+	return nil
+}

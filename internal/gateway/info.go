@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// handleInfo fails only if the keyspace section is named and cannot be counted. Otherwise it omits that section, so
+// that clients can connect while a group is unavailable.
+func (c *connection) handleInfo(arguments []string) ([]byte, error) {
+	isNamed := func(title string) bool {
+		return slices.ContainsFunc(arguments, func(argument string) bool { return strings.EqualFold(argument, title) })
+	}
+	includesAll := isNamed("all") || isNamed("everything")
+	includesDefault := includesAll || len(arguments) == 0 || isNamed("default")
+	sections := slices.DeleteFunc(c.server.listLocalSections(), func(section infoSection) bool {
+		return !includesDefault && !isNamed(section.title)
+	})
+	if includesAll || isNamed("commandstats") {
+		sections = append(sections, infoSection{"Commandstats", c.server.formatCommandStats()})
+	}
+	if isNamed("keyspace") {
+		nameCount, err := c.server.nameCounter.countNames()
+		if err != nil {
+			return nil, err
+		}
+		sections = append(sections, newKeyspaceSection(nameCount))
+	} else if includesDefault {
+		if nameCount, err := c.server.nameCounter.getRecentCount(); err == nil {
+			sections = append(sections, newKeyspaceSection(nameCount))
+		}
+	}
+	var texts []string
+	for _, section := range sections {
+		texts = append(texts, "# "+section.title+"\n"+section.fields)
+	}
+	return c.encodeInfoText(strings.Join(texts, "\n")), nil
+}
+
+func (c *connection) encodeInfoText(text string) []byte {
+	return c.version.AppendText(nil, strings.ReplaceAll(text, "\n", "\r\n"))
+}
+
+type infoSection struct{ title, fields string }
+
+// listLocalSections returns the default sections that need no request to the nodes.
+func (s *Server) listLocalSections() []infoSection {
+	stats := s.Stats()
+	return []infoSection{
+		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:quoreg\nquoreg_version:%s\nredis_mode:standalone\n"+
+			"process_id:%d\nuptime_in_seconds:%.0f\n",
+			compatibleRedisVersion, s.config.Version, os.Getpid(), time.Since(s.startTime).Seconds())},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n",
+			stats.ConnectionCount, s.config.MaxConnectionCount)},
+		{"Persistence", "loading:0\n"},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\nrejected_connections:%d\n"+
+			"total_error_replies:%d\nclient_output_buffer_limit_disconnections:%d\n", stats.AcceptedConnectionCount,
+			stats.CommandCount, stats.RefusedConnectionCount, stats.ErrorReplyCount, stats.OutputLimitCount)},
+		{"Replication", "role:master\nconnected_slaves:0\n"},
+		{"Cluster", "cluster_enabled:0\n"},
+	}
+}
+
+// newKeyspaceSection omits the line of an empty database, as Redis does.
+func newKeyspaceSection(nameCount int64) infoSection {
+	section := infoSection{title: "Keyspace"}
+	if nameCount > 0 {
+		section.fields = fmt.Sprintf("db0:keys=%d,expires=0,avg_ttl=0\n", nameCount)
+	}
+	return section
+}
+
+func (s *Server) formatCommandStats() string {
+	var text strings.Builder
+	for index := range commandSpecs {
+		counters := &s.commandCounters[index]
+		callCount, rejectedCount := counters.callCount.Load(), counters.rejectedCount.Load()
+		if microseconds := counters.microseconds.Load(); callCount+rejectedCount > 0 {
+			fmt.Fprintf(&text, "cmdstat_%s:calls=%d,usec=%d,usec_per_call=%.2f,rejected_calls=%d,failed_calls=%d\n",
+				commandSpecs[index].name, callCount, microseconds, float64(microseconds)/float64(max(callCount, 1)),
+				rejectedCount, counters.failedCount.Load())
+		}
+	}
+	return text.String()
+}

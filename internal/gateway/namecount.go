@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/korimo/quoreg/internal/gateway/resp"
+)
+
+const (
+	// minCountInterval bounds the load on the nodes, because some clients send INFO on every new connection.
+	minCountInterval = 100 * time.Millisecond
+	// maxCountAge is the age up to which an INFO that does not name the keyspace section reuses a count.
+	maxCountAge = time.Second
+	// maxCountDelay is the time after which such an INFO stops waiting for a new count and uses the previous one.
+	maxCountDelay = 200 * time.Millisecond
+)
+
+// nameCounter shares the calls of Backend.CountNames among connections, and runs one at a time.
+type nameCounter struct {
+	backend Backend
+
+	mutex     sync.Mutex
+	latest    *countRound // This is the round that was requested last, or nil.
+	lastEnded *countRound
+}
+
+// countRound is one call of Backend.CountNames.
+type countRound struct {
+	startTime time.Time     // It is zero while the round waits for its predecessor. nameCounter.mutex guards it.
+	done      chan struct{} // It is closed when nameCount and err are set.
+	nameCount int64
+	err       error
+}
+
+// countNames returns a count that starts after this call, and therefore includes the caller's own writes.
+func (n *nameCounter) countNames() (int64, error) {
+	round := n.requestRound()
+	<-round.done
+	return round.nameCount, round.err
+}
+
+// getRecentCount is countNames for a caller that must stay fast while a group is unavailable.
+func (n *nameCounter) getRecentCount() (int64, error) {
+	n.mutex.Lock()
+	round := n.lastEnded
+	n.mutex.Unlock()
+	if round == nil {
+		return n.countNames()
+	}
+	// A stale count of zero would be misleading and not only imprecise.
+	if time.Since(round.startTime) > maxCountAge || (round.nameCount == 0 && round.err == nil) {
+		next := n.requestRound()
+		select {
+		case <-next.done:
+			round = next
+		case <-time.After(maxCountDelay):
+		}
+	}
+	return round.nameCount, round.err
+}
+
+// requestRound returns a round that has not started.
+func (n *nameCounter) requestRound() *countRound {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if previous := n.latest; previous == nil || !previous.startTime.IsZero() {
+		n.latest = &countRound{done: make(chan struct{})}
+		go n.runRound(n.latest, previous)
+	}
+	return n.latest
+}
+
+func (n *nameCounter) runRound(round, previous *countRound) {
+	defer close(round.done)
+	if previous != nil {
+		<-previous.done
+		time.Sleep(minCountInterval - time.Since(previous.startTime))
+	}
+	n.mutex.Lock()
+	round.startTime = time.Now()
+	n.mutex.Unlock()
+	round.nameCount, round.err = n.backend.CountNames(context.Background())
+	n.mutex.Lock()
+	n.lastEnded = round
+	n.mutex.Unlock()
+}
+
+func (c *connection) handleDBSize([]string) ([]byte, error) {
+	nameCount, err := c.server.nameCounter.countNames()
+	return resp.AppendInteger(nil, int(nameCount)), err
+}
