@@ -20,8 +20,8 @@ const (
 	// With ample space, a cycle needs defaultMinTombstoneCount tombstones (80 KB), and one per 2 values.
 	defaultMinTombstoneCount = 1000
 	valuesPerTombstone       = 2
-	// Space is short from halfUsage of a limit if most records are tombstones, which leaves time to finish a cycle. From
-	// highUsage, one tombstone per 8 values suffices: its 72 bytes still exceed the marks that those values gain.
+	// Space is short from halfUsage of a limit if most records are tombstones, which leaves time to finish a cycle.
+	// From highUsage, one tombstone per 8 values suffices: its 72 bytes still exceed the marks that those values gain.
 	halfUsage                     = 0.5
 	highUsage                     = 0.8
 	valuesPerTombstoneAtHighUsage = 8
@@ -156,7 +156,8 @@ func listReclaimableShards(current *replica.Snapshot) (shards []int, thresholdSu
 func (n *Node) runCycle(current *replica.Snapshot, shards []int, minAge time.Duration) error {
 	ctx, startTime := context.Background(), n.config.Runtime.Now()
 	client, err := coordinator.Connect(ctx, coordinator.Config{
-		Runtime: n.config.Runtime, Network: n.config.Network, Seeds: current.Group.Addresses(), Timeout: reclamationTimeout,
+		Runtime: n.config.Runtime, Network: n.config.Network, Seeds: current.Group.Addresses(),
+		Timeout: reclamationTimeout,
 	})
 	if err != nil {
 		return err

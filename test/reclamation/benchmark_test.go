@@ -28,7 +28,8 @@ var (
 // It prints the peak usage of any node in each tenth of the run, and then the report of that load.
 func BenchmarkChurn(b *testing.B) {
 	const reportCount = 10
-	c := startCluster(b, localcluster.Options{GroupCount: *groupCountFlag, NodeFlags: []string{"--max-memory-bytes=64MiB"}})
+	c := startCluster(b,
+		localcluster.Options{GroupCount: *groupCountFlag, NodeFlags: []string{"--max-memory-bytes=64MiB"}})
 	duration := time.Duration(*nameCountFlag) * time.Second / time.Duration(*nameRateFlag)
 	var load localcluster.CommandResult
 	var refusalCount atomic.Int64
@@ -62,7 +63,8 @@ func (c *testCluster) churnNames(batchCount int, duration time.Duration, refusal
 		time.Sleep(duration/time.Duration(batchCount)*time.Duration(batchIndex) - time.Since(startTime))
 		batches.Go(func() error {
 			_, err := c.runBatch(coordinator.KindPut, batchIndex)
-			for deadline := time.Now().Add(testkit.Timeout); errors.Is(err, register.ErrNoSpace) && time.Until(deadline) > 0; {
+			deadline := time.Now().Add(testkit.Timeout)
+			for errors.Is(err, register.ErrNoSpace) && time.Now().Before(deadline) {
 				refusalCount.Add(1)
 				time.Sleep(time.Second)
 				_, err = c.runBatch(coordinator.KindPut, batchIndex)
@@ -71,7 +73,8 @@ func (c *testCluster) churnNames(batchCount int, duration time.Duration, refusal
 			if err := errors.Join(err, deleteErr); err != nil || foundCount == namesPerBatch {
 				return err
 			}
-			return fmt.Errorf("batch %d had %d names at its deletion, expected %d", batchIndex, foundCount, namesPerBatch)
+			return fmt.Errorf("batch %d had %d names at its deletion, expected %d", batchIndex, foundCount,
+				namesPerBatch)
 		})
 	}
 	return batches.Wait()

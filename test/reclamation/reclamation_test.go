@@ -63,7 +63,8 @@ func (c *testCluster) runBatch(kind coordinator.Kind, batchIndex int) (foundCoun
 func (c *testCluster) requireFound(kind coordinator.Kind, batchIndex, expectedCount int) {
 	c.t.Helper()
 	if actual, err := c.runBatch(kind, batchIndex); actual != expectedCount || err != nil {
-		c.t.Fatalf("batch %d has %d existing names and the error %v, expected %d", batchIndex, actual, err, expectedCount)
+		c.t.Fatalf("batch %d has %d existing names and the error %v, expected %d", batchIndex, actual, err,
+			expectedCount)
 	}
 }
 
@@ -115,7 +116,8 @@ func TestFullEmptyClusterAcceptsWritesAgain(t *testing.T) {
 	if outage > maxOutage {
 		t.Errorf("the outage exceeds %v", maxOutage)
 	}
-	testkit.WaitUntil(t, "status counts a cycle", func() bool { return c.getStatus().Groups[0].ReclamationCycleCount > 0 })
+	testkit.WaitUntil(t, "status counts a cycle",
+		func() bool { return c.getStatus().Groups[0].ReclamationCycleCount > 0 })
 
 	testkit.RequireNoError(t, errors.Join(c.Nodes[0].Start(), c.Nodes[1].Start(), c.Nodes[2].Restart(t.Context())))
 	testkit.RequireNoError(t, localcluster.WaitUntilReady(t.Context(), c.Nodes...))
@@ -139,7 +141,8 @@ func TestReclaimCommandFreesOldTombstones(t *testing.T) {
 	time.Sleep(reclaimer.ShortestAge)
 	c.requireOutput(0, "Reclaimed 200 tombstones", "reclaim", "--min-age=10s")
 	testkit.WaitUntil(t, "no node holds a tombstone", func() bool {
-		return !slices.ContainsFunc(c.getStatus().Nodes, func(node admin.NodeReport) bool { return node.TombstoneCount > 0 })
+		return !slices.ContainsFunc(c.getStatus().Nodes,
+			func(node admin.NodeReport) bool { return node.TombstoneCount > 0 })
 	})
 	metrics, err := c.Nodes[0].FetchHTTP(t.Context(), "/metrics")
 	_, sample, exists := strings.Cut(metrics, "\nquoreg_node_reclaimed_tombstones_total ")

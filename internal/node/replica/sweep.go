@@ -35,6 +35,6 @@ func (r *Replica) dropVoidRecords(previous, next *directory.Directory) {
 			sliceStartTime = r.Runtime.Now()
 		}
 	}
-	// A commit makes the store recompute its space limits. If this one is refused, others are queued or none can follow.
+	// A commit makes the store recompute its space limits. If it is refused, others are queued or none can follow.
 	_ = r.Commit(nil, nil)
 }

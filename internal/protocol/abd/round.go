@@ -35,7 +35,7 @@ type reply struct {
 // QueryResult is what the counted replies to one query say about one name.
 type QueryResult struct {
 	Selection
-	// answer has the selected tag, and the value if any such answer does. It is nil without a quorum of equal placements.
+	// answer has the selected tag, and the value if any such answer does. It is nil unless a quorum has the placement.
 	answer wire.Answer
 	round  *Round
 }

@@ -16,7 +16,8 @@ type Selection struct {
 // selectVersion applies R4 and R27 to the versions of at least quorum.Size members of one group.
 func selectVersion(versions []register.Version, fence uint64) Selection {
 	if first := &versions[0]; len(versions) == quorum.Size && *first == versions[1] && *first == versions[2] {
-		return Selection{quorum.Selection{Tag: first.Tag, HighestCounter: first.Tag.Counter, IsConfirmed: true}, first.Mark}
+		unanimous := quorum.Selection{Tag: first.Tag, HighestCounter: first.Tag.Counter, IsConfirmed: true}
+		return Selection{Selection: unanimous, Mark: first.Mark}
 	}
 	tags := make([]register.Tag, 0, quorum.MemberCount)
 	for _, version := range versions {

@@ -77,7 +77,8 @@ func (d *Directory) PlanBalance() []Move {
 // may have changed the owner of a shard after the removal added a target to it.
 func (d *Directory) PlanRemoval(group GroupID) []Move {
 	return d.listMoves(d.assignShards(false), func(placement *Placement) bool {
-		return placement.Contains(group) || (len(placement.Targets) > 0 && d.GetGroupState(placement.Owner.Group) == GroupActive)
+		return placement.Contains(group) ||
+			(len(placement.Targets) > 0 && d.GetGroupState(placement.Owner.Group) == GroupActive)
 	})
 }
 
@@ -94,12 +95,15 @@ func (d *Directory) listMoves(destinations []GroupID, isIncluded func(*Placement
 // keeps all of its shards.
 func (d *Directory) assignShards(takesFromActive bool) []GroupID {
 	groups := d.ListGroups(GroupActive)
-	destinations, shardCounts, runs := make([]GroupID, len(d.placements)), make(map[GroupID]int), make(map[GroupID][]Move)
+	destinations, shardCounts, runs := make([]GroupID, len(d.placements)), make(
+		map[GroupID]int,
+	), make(map[GroupID][]Move)
 	for shard, placement := range d.placements {
 		// An unfinished move continues if its destination is active, and otherwise returns to the owner.
 		for _, group := range [...]GroupID{placement.GetFinalAssignment().Group, placement.Owner.Group} {
 			if _, isActive := slices.BinarySearch(groups, group); isActive {
-				destinations[shard], runs[group] = group, AppendMove(runs[group], Move{FirstShard: shard, LastShard: shard})
+				destinations[shard], runs[group] = group, AppendMove(runs[group],
+					Move{FirstShard: shard, LastShard: shard})
 				shardCounts[group]++
 				break
 			}
@@ -123,7 +127,9 @@ func (d *Directory) assignShards(takesFromActive bool) []GroupID {
 
 // computeQuotas divides shardCount shards evenly among groups. The remainder goes first to the groups that already
 // have more than the quotient, which saves one move each.
-func computeQuotas(groups []GroupID, shardCounts map[GroupID]int, shardCount int, takesFromActive bool) map[GroupID]int {
+func computeQuotas(
+	groups []GroupID, shardCounts map[GroupID]int, shardCount int, takesFromActive bool,
+) map[GroupID]int {
 	quotas, sharing := make(map[GroupID]int), slices.Clone(groups)
 	if !takesFromActive {
 		slices.SortStableFunc(sharing, func(a, b GroupID) int { return cmp.Compare(shardCounts[b], shardCounts[a]) })
@@ -134,7 +140,8 @@ func computeQuotas(groups []GroupID, shardCounts map[GroupID]int, shardCount int
 	}
 	quotient, remainder := shardCount/len(sharing), shardCount%len(sharing)
 	getSurplus := func(group GroupID) int { return min(max(shardCounts[group]-quotient, 0), 1) }
-	slices.SortFunc(sharing, func(a, b GroupID) int { return cmp.Or(cmp.Compare(getSurplus(b), getSurplus(a)), cmp.Compare(a, b)) })
+	slices.SortFunc(sharing,
+		func(a, b GroupID) int { return cmp.Or(cmp.Compare(getSurplus(b), getSurplus(a)), cmp.Compare(a, b)) })
 	for index, group := range sharing {
 		if quotas[group] = quotient; index < remainder {
 			quotas[group]++

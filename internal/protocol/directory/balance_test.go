@@ -45,7 +45,10 @@ func drawUnbalancedDirectory(t *rapid.T, hasTargets bool) *Directory {
 	current := newBalanceDirectory(t, shardCount, rapid.IntRange(2, 8).Draw(t, "groupCount"))
 	groups := current.ListGroups(GroupActive)
 	for range rapid.IntRange(0, 10).Draw(t, "moveCount") {
-		move := Move{FirstShard: rapid.IntRange(0, shardCount-1).Draw(t, "firstShard"), Destination: rapid.SampledFrom(groups).Draw(t, "destination")}
+		move := Move{
+			FirstShard:  rapid.IntRange(0, shardCount-1).Draw(t, "firstShard"),
+			Destination: rapid.SampledFrom(groups).Draw(t, "destination"),
+		}
 		move.LastShard = rapid.IntRange(move.FirstShard, shardCount-1).Draw(t, "lastShard")
 		if hasTargets && rapid.Bool().Draw(t, "isUnfinished") {
 			current, _ = applyMoves(current, NewTargetRegister, move)
@@ -61,7 +64,9 @@ func drawUnbalancedDirectory(t *rapid.T, hasTargets bool) *Directory {
 
 // computeFewestMoves counts the shards that cannot stay, when the largest groups keep the remainder.
 func computeFewestMoves(current *Directory) int {
-	groups, shardCounts, shardCount := current.ListGroups(GroupActive), current.CountShards(), current.Manifest.ShardCount
+	groups, shardCounts, shardCount := current.ListGroups(
+		GroupActive,
+	), current.CountShards(), current.Manifest.ShardCount
 	slices.SortFunc(groups, func(a, b GroupID) int { return shardCounts[b] - shardCounts[a] })
 	movedCount := shardCount
 	for index, group := range groups {
@@ -79,7 +84,8 @@ func checkBalanced(t rapid.TB, current *Directory) {
 		total += shardCounts[group]
 	}
 	if moves := current.ListUnfinishedMoves(); total != current.Manifest.ShardCount || len(moves) > 0 {
-		t.Fatalf("active groups own %d of %d shards, and unfinished moves = %v", total, current.Manifest.ShardCount, moves)
+		t.Fatalf("active groups own %d of %d shards, and unfinished moves = %v", total, current.Manifest.ShardCount,
+			moves)
 	}
 }
 
@@ -114,8 +120,10 @@ func TestPlanRemovalStartsMovesOnlyFromTheGroup(t *testing.T) {
 			after, _ := applyMoves(before, NewOwnerRegister, before.PlanRemoval(group)...)
 			for shard := range before.Manifest.ShardCount {
 				previous, next := before.GetPlacement(shard), after.GetPlacement(shard)
-				isExpected := previous.Contains(group) || (len(previous.Targets) > 0 && before.GetGroupState(previous.Owner.Group) == GroupActive)
-				if isMoved := previous != next; isMoved != isExpected || (isMoved && after.GetGroupState(next.Owner.Group) != GroupActive) {
+				isExpected := previous.Contains(group) ||
+					(len(previous.Targets) > 0 && before.GetGroupState(previous.Owner.Group) == GroupActive)
+				if isMoved := previous != next; isMoved != isExpected ||
+					(isMoved && after.GetGroupState(next.Owner.Group) != GroupActive) {
 					t.Fatalf("removing group %v changes shard %d from %+v to %+v", group, shard, previous, next)
 				}
 			}

@@ -79,7 +79,8 @@ func (d *Directory) ListGroups(states ...GroupState) []GroupID {
 		}
 	}
 	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id GroupID) bool { return !slices.Contains(states, d.GetGroupState(id)) })
+	return slices.DeleteFunc(slices.Compact(ids),
+		func(id GroupID) bool { return !slices.Contains(states, d.GetGroupState(id)) })
 }
 
 // ListLiveGroups returns the sorted IDs of the groups that have not been removed.
@@ -95,7 +96,8 @@ func (d *Directory) Supersedes(entry Register) bool {
 
 // isFinishedTarget reports whether entry is a target that can never be active again, because owner tags only rise.
 func (d *Directory) isFinishedTarget(entry Register) bool {
-	return entry.Key.Kind == KindTarget && !d.GetRegister(Key{Kind: KindOwner, Index: entry.Key.Index}).Tag.Less(entry.Tag)
+	return entry.Key.Kind == KindTarget &&
+		!d.GetRegister(Key{Kind: KindOwner, Index: entry.Key.Index}).Tag.Less(entry.Tag)
 }
 
 // Merge returns the directory that holds the higher tag of each register. It returns d if nothing changes.

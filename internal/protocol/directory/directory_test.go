@@ -14,7 +14,10 @@ import (
 func createDirectory(t rapid.TB, shardCount, groupCount int) *directory.Directory {
 	groups := make([]directory.GroupManifest, groupCount)
 	for index := range 5 * groupCount {
-		groups[index/5].Founders[index%5] = directory.Founder{ID: directory.NodeID(index + 1), Member: directory.Member{Address: fmt.Sprint("n", index)}}
+		groups[index/5].Founders[index%5] = directory.Founder{
+			ID:     directory.NodeID(index + 1),
+			Member: directory.Member{Address: fmt.Sprint("n", index)},
+		}
 	}
 	manifest, err := directory.NewManifest(shardCount, groups)
 	if err != nil {
@@ -28,8 +31,10 @@ func TestHashRangesPartitionTheHashes(t *testing.T) {
 		current, nextHash := createDirectory(t, shardCount, 1), uint64(0)
 		for shard := range shardCount {
 			hashes := current.GetHashRange(shard, shard)
-			if hashes.First != nextHash || current.GetShard(hashes.First) != shard || current.GetShard(hashes.Last) != shard {
-				t.Fatalf("shard %d of %d has range %+v, expected one that starts at %d and maps to it", shard, shardCount, hashes, nextHash)
+			if hashes.First != nextHash || current.GetShard(hashes.First) != shard ||
+				current.GetShard(hashes.Last) != shard {
+				t.Fatalf("shard %d of %d has range %+v, expected one that starts at %d and maps to it", shard,
+					shardCount, hashes, nextHash)
 			}
 			nextHash = hashes.Last + 1
 		}
@@ -58,7 +63,9 @@ func TestExchangeConverges(t *testing.T) {
 		}
 		shuffled, split := rapid.Permutation(changes).Draw(t, "order"), rapid.IntRange(0, len(changes)).Draw(t, "split")
 		first, second := initial.Merge(shuffled[:split]), initial.Merge(shuffled[split:])
-		received, err := directory.ParseRegisters(directory.AppendRegisters(nil, second.GetDifference(first.Digests(), 0)))
+		received, err := directory.ParseRegisters(
+			directory.AppendRegisters(nil, second.GetDifference(first.Digests(), 0)),
+		)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -68,7 +75,8 @@ func TestExchangeConverges(t *testing.T) {
 		}
 		for shard := range shardCount {
 			if actual.GetPlacement(shard).Fingerprint != expected.GetPlacement(shard).Fingerprint {
-				t.Fatalf("placement of shard %d = %+v, expected %+v", shard, actual.GetPlacement(shard), expected.GetPlacement(shard))
+				t.Fatalf("placement of shard %d = %+v, expected %+v", shard, actual.GetPlacement(shard),
+					expected.GetPlacement(shard))
 			}
 		}
 	})
@@ -81,7 +89,8 @@ func TestSignatureCoversKeyAndTag(t *testing.T) {
 	otherShard, otherTag := signed, signed
 	otherShard.Key.Index++
 	otherTag.Tag.Counter++
-	if !signed.IsSigned(secret) || signed.IsSigned([]byte("other")) || otherShard.IsSigned(secret) || otherTag.IsSigned(secret) {
+	if !signed.IsSigned(secret) || signed.IsSigned([]byte("other")) || otherShard.IsSigned(secret) ||
+		otherTag.IsSigned(secret) {
 		t.Error("expected IsSigned to accept only the unmodified register under its own secret")
 	}
 }

@@ -34,7 +34,7 @@ type Founder struct {
 // GroupManifest lists the founders of a group by member index.
 type GroupManifest struct {
 	Founders [quorum.MemberCount]Founder `json:"founders"`
-	// ExplicitID is set only for a group that was recovered after the loss of every disk, and with them of the node IDs.
+	// ExplicitID is set only for a group that was recovered after the loss of every disk, and so of the node IDs.
 	ExplicitID uint64 `json:"explicit_id,omitempty"`
 }
 

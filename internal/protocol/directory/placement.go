@@ -38,7 +38,8 @@ func newPlacement(owner Assignment, targets []Assignment, highestTag register.Ta
 	placement := &Placement{Owner: owner, Targets: targets, HighestTag: highestTag}
 	var encoded []byte
 	for _, assignment := range append([]Assignment{owner}, targets...) {
-		encoded = register.AppendTag(binary.LittleEndian.AppendUint64(encoded, uint64(assignment.Group)), assignment.Tag)
+		encoded = register.AppendTag(binary.LittleEndian.AppendUint64(encoded, uint64(assignment.Group)),
+			assignment.Tag)
 		if !placement.Contains(assignment.Group) {
 			placement.Groups = append(placement.Groups, assignment.Group)
 		}

@@ -86,7 +86,8 @@ func (k Key) String() string {
 	case KindTarget:
 		return fmt.Sprintf("target/%d/%v", k.Index, k.Group)
 	default:
-		return fmt.Sprintf("%s/%d-%d", [...]string{"floor", "fence", "sweep"}[k.Kind-KindFloor], k.Index, k.getLastShard())
+		return fmt.Sprintf("%s/%d-%d", [...]string{"floor", "fence", "sweep"}[k.Kind-KindFloor], k.Index,
+			k.getLastShard())
 	}
 }
 
@@ -106,7 +107,11 @@ func NewGroupRegister(group GroupID, state GroupState) Register {
 
 // NewMemberRegister returns the register of one incarnation of a member.
 func NewMemberRegister(group GroupID, memberIndex int, incarnation register.Tag, member Member) Register {
-	return Register{Key: Key{Kind: KindMember, Index: memberIndex, Group: group}, Tag: incarnation, value: member.encode()}
+	return Register{
+		Key:   Key{Kind: KindMember, Index: memberIndex, Group: group},
+		Tag:   incarnation,
+		value: member.encode(),
+	}
 }
 
 // NewOwnerRegister returns the register that makes owner.Group the owner of shard.
@@ -137,7 +142,8 @@ func (r *Register) IsSigned(secret []byte) bool {
 
 // compareKey orders registers so that the targets of a shard follow its owner.
 func compareKey(entry Register, key Key) int {
-	return cmp.Or(cmp.Compare(entry.Key.Index, key.Index), cmp.Compare(entry.Key.Kind, key.Kind), cmp.Compare(entry.Key.Group, key.Group))
+	return cmp.Or(cmp.Compare(entry.Key.Index, key.Index), cmp.Compare(entry.Key.Kind, key.Kind),
+		cmp.Compare(entry.Key.Group, key.Group))
 }
 
 // AppendRegisters encodes registers as system records. The name is the kind (1 byte), index (2) and group (8). The
@@ -175,8 +181,17 @@ func parseRegister(record register.Record) (entry Register, isValid bool) {
 	if len(name) != keyBytes || len(value) < signatureBytes {
 		return entry, false
 	}
-	key := Key{Kind: Kind(name[0]), Index: int(binary.LittleEndian.Uint16(name[1:])), Group: GroupID(binary.LittleEndian.Uint64(name[3:]))}
-	entry = Register{Key: key, Tag: record.Tag(), value: string(value[signatureBytes:]), signature: [signatureBytes]byte(value)}
+	key := Key{
+		Kind:  Kind(name[0]),
+		Index: int(binary.LittleEndian.Uint16(name[1:])),
+		Group: GroupID(binary.LittleEndian.Uint64(name[3:])),
+	}
+	entry = Register{
+		Key:       key,
+		Tag:       record.Tag(),
+		value:     string(value[signatureBytes:]),
+		signature: [signatureBytes]byte(value),
+	}
 	switch key.Kind {
 	case KindGroup:
 		return entry, key.Index == 0 && entry.Tag.Counter <= uint64(GroupRemoved) && entry.value == ""

@@ -148,7 +148,8 @@ func (c *cluster) startTask(name string) {
 }
 
 var operationKinds = map[string]abd.Kind{
-	"get": abd.KindGet, "put": abd.KindPut, "delete": abd.KindDelete, "create": abd.KindCreate, "restore": abd.KindRestore,
+	"get": abd.KindGet, "put": abd.KindPut, "delete": abd.KindDelete,
+	"create": abd.KindCreate, "restore": abd.KindRestore,
 }
 
 func (t *task) run(name string) error {

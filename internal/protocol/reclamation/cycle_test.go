@@ -67,7 +67,13 @@ func TestCycleSweepsOnlyShardsWithSettledOldTombstones(t *testing.T) {
 	}
 	c.table.Merge(c.encodeTombstone(20, testThreshold), 0)
 	c.delayedRecords = c.encodeTombstone(60, 1)
-	expected := reclamation.Result{CycleCount: 1, SweptShardCount: 8, ReclaimedCount: 8, RecentCount: 1, DeferredCount: 1}
+	expected := reclamation.Result{
+		CycleCount:      1,
+		SweptShardCount: 8,
+		ReclaimedCount:  8,
+		RecentCount:     1,
+		DeferredCount:   1,
+	}
 	if actual, expected := c.runCycles(t, expected), []int{3, 4, 5, 6, 7, 8, 9, 127}; !slices.Equal(actual, expected) {
 		t.Errorf("swept shards = %v, expected %v", actual, expected)
 	}
@@ -86,7 +92,8 @@ func TestCycleDoesNotFragmentThePlacements(t *testing.T) {
 	for shard := 0; shard < testShardCount; shard += 2 {
 		c.table.Merge(c.encodeTombstone(shard, 1), 0)
 	}
-	c.runCycles(t, reclamation.Result{CycleCount: 1, SweptShardCount: testShardCount, ReclaimedCount: testShardCount / 2})
+	c.runCycles(t,
+		reclamation.Result{CycleCount: 1, SweptShardCount: testShardCount, ReclaimedCount: testShardCount / 2})
 	if actual := c.directory.GetLastShardOfRun(0); actual != testShardCount-1 {
 		t.Errorf("the first run of equal placements ends at shard %d, expected %d", actual, testShardCount-1)
 	}
@@ -97,7 +104,8 @@ func TestManyTombstonesTakeSeveralCycles(t *testing.T) {
 	c := newQuietCluster()
 	var record []byte
 	for index := range tombstoneCount {
-		record = register.AppendRecord(record[:0], fmt.Sprint(index), register.Tag{Counter: 1}, register.FlagTombstone, nil)
+		record = register.AppendRecord(record[:0], fmt.Sprint(index), register.Tag{Counter: 1}, register.FlagTombstone,
+			nil)
 		c.table.Merge(record, 0)
 	}
 	c.runCycles(t, reclamation.Result{CycleCount: 2, SweptShardCount: testShardCount, ReclaimedCount: tombstoneCount})
@@ -119,7 +127,8 @@ func TestPlacementDoesNotDependOnTheOrderOfMerges(t *testing.T) {
 	}
 	for shard := range testShardCount {
 		if forward.GetPlacement(shard).Fingerprint != backward.GetPlacement(shard).Fingerprint {
-			t.Errorf("placements of shard %d = %+v and %+v", shard, forward.GetPlacement(shard), backward.GetPlacement(shard))
+			t.Errorf("placements of shard %d = %+v and %+v", shard, forward.GetPlacement(shard),
+				backward.GetPlacement(shard))
 		}
 	}
 	for shard, expected := range map[int]register.Thresholds{

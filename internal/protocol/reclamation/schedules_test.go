@@ -101,7 +101,9 @@ func drawSchedule(random *rand.Rand) string {
 		}
 		return letters
 	}
-	candidates := strings.Fields("put2 delete1 delete2 create1 create2 restore1 get1 get2 cycle2 cycle3+ cycle4= move1 move2")
+	candidates := strings.Fields(
+		"put2 delete1 delete2 create1 create2 restore1 get1 get2 cycle2 cycle3+ cycle4= move1 move2",
+	)
 	names := []string{"cycle1", "cycle1", "delete1"}
 	for range 2 + random.IntN(6) {
 		names = append(names, candidates[random.IntN(len(candidates))])
@@ -117,7 +119,9 @@ func drawSchedule(random *rand.Rand) string {
 		case choice == 3:
 			statement = "restart" + drawMembers(1)
 		default:
-			statement = names[random.IntN(len(names))] + " " + drawMembers([]int{1, 1, 3, 3, 3, 3, 4, 5}[random.IntN(8)])
+			statement = names[random.IntN(len(names))] + " " + drawMembers(
+				[]int{1, 1, 3, 3, 3, 3, 4, 5}[random.IntN(8)],
+			)
 		}
 		statements = append(statements, statement)
 	}

@@ -46,7 +46,7 @@ func (t *task) awaitDelivery() error {
 
 func (t *task) getPlacement() *directory.Placement { return t.directory.GetPlacement(0) }
 
-// reachQuorum calls visit for the members of group that the current and later deliveries name, until those are a quorum.
+// reachQuorum calls visit for the members of group that the current and later deliveries name, up to a quorum.
 // It merges directories with them first, and returns false if that changes the placement (R9).
 func (t *task) reachQuorum(group directory.GroupID, visit func(memberIndex int, m *member)) (bool, error) {
 	groupIndex, fingerprint := slices.Index(t.groupIDs, group), t.getPlacement().Fingerprint
@@ -185,7 +185,8 @@ func (t *task) storeRegisters(registers []directory.Register, groups ...director
 
 // runCycle first deletes otherName at every member, because a cycle skips a shard in which it finds no tombstone.
 func (t *task) runCycle(threshold uint64) error {
-	tombstone := register.AppendRecord(nil, otherName, register.Tag{Counter: threshold - 1}, register.FlagTombstone, nil)
+	tombstone := register.AppendRecord(nil, otherName, register.Tag{Counter: threshold - 1}, register.FlagTombstone,
+		nil)
 	for _, m := range slices.Concat(t.members...) {
 		m.commit(tombstone)
 	}
@@ -209,7 +210,8 @@ func (t *task) ReadChunk(hashes register.HashRange) ([]register.Record, uint64, 
 	if err != nil {
 		return nil, 0, err
 	}
-	return slices.DeleteFunc(records, func(record register.Record) bool { return record.Tag().IsZero() }), hashes.Last, nil
+	return slices.DeleteFunc(records,
+		func(record register.Record) bool { return record.Tag().IsZero() }), hashes.Last, nil
 }
 
 func (t *task) readRecord(name string) (register.Record, error) {

@@ -28,7 +28,8 @@ func ValidateValueLength(length int) error {
 // ValidateNameCount returns ErrInvalidArgument if nameCount exceeds MaxNamesPerRequest.
 func ValidateNameCount(nameCount int) error {
 	if nameCount > MaxNamesPerRequest {
-		return fmt.Errorf("%w: request has %d names, the limit is %d", ErrInvalidArgument, nameCount, MaxNamesPerRequest)
+		return fmt.Errorf("%w: request has %d names, the limit is %d", ErrInvalidArgument, nameCount,
+			MaxNamesPerRequest)
 	}
 	return nil
 }

@@ -19,7 +19,11 @@ type Thresholds struct {
 
 // Merge returns the higher of each threshold.
 func (t Thresholds) Merge(other Thresholds) Thresholds {
-	return Thresholds{Floor: max(t.Floor, other.Floor), Fence: max(t.Fence, other.Fence), Sweep: max(t.Sweep, other.Sweep)}
+	return Thresholds{
+		Floor: max(t.Floor, other.Floor),
+		Fence: max(t.Fence, other.Fence),
+		Sweep: max(t.Sweep, other.Sweep),
+	}
 }
 
 // Version is the part of a register's state that replicas compare and merge. Mark is at least Tag.Counter.

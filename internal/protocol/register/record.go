@@ -103,8 +103,14 @@ func ValidateRecords(records []byte) (recordCount int, err error) {
 		size := RecordHeaderBytes + nameLength + valueLength + header.markLength()
 		if nameLength == 0 || nameLength > MaxNameBytes || valueLength > MaxValueBytes || size > len(records) ||
 			header.Flags() > FlagTombstone|FlagSystem|FlagMarked || (header.IsTombstone() && valueLength > 0) {
-			return 0, fmt.Errorf("record %d: invalid header: name length=%d, value length=%d, flags=%#x, remaining bytes=%d",
-				recordCount, nameLength, valueLength, header.Flags(), len(records))
+			return 0, fmt.Errorf(
+				"record %d: invalid header: name length=%d, value length=%d, flags=%#x, remaining bytes=%d",
+				recordCount,
+				nameLength,
+				valueLength,
+				header.Flags(),
+				len(records),
+			)
 		}
 		if record := header[:size]; record.IsMarked() && record.Mark() <= record.Tag().Counter {
 			return 0, fmt.Errorf("record %d: mark=%d is not above the counter of tag=%v",

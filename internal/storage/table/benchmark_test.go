@@ -29,7 +29,8 @@ func appendDriverName(buffer []byte, number int) []byte {
 
 func (w *benchmarkWorkload) appendRecord(records []byte, number int, counter uint64) []byte {
 	var name [benchmarkNameBytes]byte
-	return register.AppendRecord(records, appendDriverName(name[:0], number), register.Tag{Counter: counter}, 0, w.value[:])
+	return register.AppendRecord(records, appendDriverName(name[:0], number), register.Tag{Counter: counter}, 0,
+		w.value[:])
 }
 
 func (w *benchmarkWorkload) fillKeys(keys []Key) {

@@ -11,8 +11,8 @@ const generationWindow = 1 << 15
 // before earlier.
 func (g Generation) countAfter(earlier Generation) uint32 { return uint32(g - earlier - 1) }
 
-// CompactionPass is an incremental pass over the records, system records included, whose generation is at most Through. While
-// it lasts, every call of Merge and AdvancePass must pass a later generation.
+// CompactionPass is an incremental pass over the records, system records included, whose generation is at most
+// Through. While it lasts, every call of Merge and AdvancePass must pass a later generation.
 type CompactionPass struct {
 	Through        Generation
 	partitionIndex uint64
@@ -23,7 +23,9 @@ func (s *CompactionPass) IsComplete() bool { return s.partitionIndex > systemPar
 
 // AdvancePass visits the next records of pass and marks them with newGeneration, which is at or before that of every
 // later Merge. It stops after maxPartitionCount partitions, or near maxBytes of records. It takes the lock.
-func (t *Table) AdvancePass(pass *CompactionPass, newGeneration Generation, maxPartitionCount, maxBytes int, visit func(register.Record)) {
+func (t *Table) AdvancePass(
+	pass *CompactionPass, newGeneration Generation, maxPartitionCount, maxBytes int, visit func(register.Record),
+) {
 	// Only writers and the one compacting task access generations, so the read lock suffices and readers do not wait.
 	t.RLock()
 	defer t.RUnlock()

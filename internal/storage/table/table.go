@@ -227,7 +227,9 @@ func (t *Table) countRecord(owner *partition, hash uint64, record register.Recor
 		t.stats.RecordCount += sign
 	}
 	tag := record.Tag()
-	digest := uint64(sign) * mixBits(mixBits(mixBits(hash^tag.Counter)^tag.Sequence)^tag.WriterID^mixBits(record.Mark()))
+	digest := uint64(sign) * mixBits(
+		mixBits(mixBits(hash^tag.Counter)^tag.Sequence)^tag.WriterID^mixBits(record.Mark()),
+	)
 	owner.digest += digest
 	t.digest += digest
 }

@@ -44,14 +44,16 @@ type modelTest struct {
 
 // makeCollidingNames returns 16-byte names with one xxhash64: the second word cancels the state after the first.
 func makeCollidingNames(t *testing.T, count int) (names []string) {
-	const prime1, prime2, prime4, prime5 = 11400714785074694791, 14029467366897019727, 9650029242287828579, 2870177450012600261
+	const prime1, prime2 = 11400714785074694791, 14029467366897019727
+	const prime4, prime5 = 9650029242287828579, 2870177450012600261
 	invert := func(odd uint64) uint64 {
 		return new(big.Int).ModInverse(new(big.Int).SetUint64(odd), new(big.Int).Lsh(big.NewInt(1), 64)).Uint64()
 	}
 	for first := range uint64(count) {
 		state := bits.RotateLeft64((prime5+16)^(bits.RotateLeft64(first*prime2, 31)*prime1), 27)*prime1 + prime4
 		second := bits.RotateLeft64(state*invert(prime1), -31) * invert(prime2)
-		names = append(names, string(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, first), second)))
+		names = append(names,
+			string(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, first), second)))
 		if register.HashNameString(names[first]) != register.HashNameString(names[0]) {
 			t.Fatalf("names %q and %q have different hashes, expected a collision", names[0], names[first])
 		}
@@ -77,7 +79,9 @@ func (m *modelTest) mergeRandomRecords() {
 		if stored, exists := m.model[modelKey{name, flags == register.FlagSystem}]; exists {
 			tag.Counter = stored.record.Tag().Counter + m.random.Uint64N(4) - 1
 		}
-		record := register.Record(register.AppendRecord(nil, name, tag, flags, bytes.Repeat([]byte{byte(m.random.Uint32())}, valueBytes)))
+		record := register.Record(
+			register.AppendRecord(nil, name, tag, flags, bytes.Repeat([]byte{byte(m.random.Uint32())}, valueBytes)),
+		)
 		if stored, exists := m.model[makeModelKey(record)]; !exists || stored.record.Tag().Less(tag) {
 			m.model[makeModelKey(record)] = modelEntry{record, m.generation}
 		}
@@ -122,7 +126,8 @@ func (m *modelTest) checkRecords(operation string, records []byte, isExpected fu
 func (m *modelTest) checkVisitRange() {
 	hashes, maxBytes := m.selectRandomRange(), m.random.IntN(1<<m.random.IntN(22))
 	var visited []byte
-	lastHash := m.table.VisitRange(hashes, maxBytes, func(record register.Record) { visited = append(visited, record...) })
+	lastHash := m.table.VisitRange(hashes, maxBytes,
+		func(record register.Record) { visited = append(visited, record...) })
 	m.checkRecords("VisitRange", visited, func(key modelKey) bool {
 		return key.isInRange(register.HashRange{First: hashes.First, Last: lastHash})
 	})
@@ -132,7 +137,8 @@ func (m *modelTest) checkVisitRange() {
 			bytesBeforeLastHash += len(record)
 		}
 	}
-	if !containsHash(hashes, lastHash) || bytesBeforeLastHash > maxBytes || (lastHash < hashes.Last && len(visited) < maxBytes) {
+	if !containsHash(hashes, lastHash) || bytesBeforeLastHash > maxBytes ||
+		(lastHash < hashes.Last && len(visited) < maxBytes) {
 		m.Fatalf("VisitRange(%+v, maxBytes=%d) = %d after %d bytes", hashes, maxBytes, lastHash, len(visited))
 	}
 }
@@ -141,7 +147,8 @@ func (m *modelTest) advanceSweep() {
 	m.table.AdvancePass(&m.pass, m.generation, m.random.IntN(2000), m.random.IntN(1<<20), func(record register.Record) {
 		stored := m.model[makeModelKey(record)]
 		if !bytes.Equal(record, stored.record) || stored.generation != m.pass.Through {
-			m.Fatalf("pass through generation %d visited %q of generation %d", m.pass.Through, record.Name(), stored.generation)
+			m.Fatalf("pass through generation %d visited %q of generation %d", m.pass.Through, record.Name(),
+				stored.generation)
 		}
 		m.model[makeModelKey(record)] = modelEntry{stored.record, m.generation}
 	})
@@ -163,11 +170,13 @@ func (m *modelTest) checkLookups() {
 	}
 	m.table.FindBatch(keys, results)
 	for index, name := range m.names {
-		if expected := m.model[modelKey{name: name}].record; !bytes.Equal(results[index], expected) || !bytes.Equal(m.table.Find(keys[index]), expected) {
+		if expected := m.model[modelKey{name: name}].record; !bytes.Equal(results[index], expected) ||
+			!bytes.Equal(m.table.Find(keys[index]), expected) {
 			m.Fatalf("FindBatch or Find of %q differs from the model", name)
 		}
 	}
-	m.checkRecords("AppendSystemRecords", m.table.AppendSystemRecords(nil), func(key modelKey) bool { return key.isSystem })
+	m.checkRecords("AppendSystemRecords", m.table.AppendSystemRecords(nil),
+		func(key modelKey) bool { return key.isSystem })
 }
 
 // checkTotals compares the incremental totals with the model, and the digests with a table built in another order.
@@ -187,7 +196,8 @@ func (m *modelTest) checkTotals() {
 		}
 	}
 	if actual != expected || m.table.Digest() != rebuilt.Digest() {
-		m.Fatalf("Stats() = %+v and Digest() = %x, expected %+v and %x", actual, m.table.Digest(), expected, rebuilt.Digest())
+		m.Fatalf("Stats() = %+v and Digest() = %x, expected %+v and %x", actual, m.table.Digest(), expected,
+			rebuilt.Digest())
 	}
 	for index := range PartitionCount {
 		if actual, expected := m.table.PartitionDigest(index), rebuilt.PartitionDigest(index); actual != expected {
@@ -207,7 +217,13 @@ func TestTableMatchesModel(t *testing.T) {
 	}
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			m := modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), names: names, table: New(), model: map[modelKey]modelEntry{}}
+			m := modelTest{
+				T:      t,
+				random: rand.New(rand.NewPCG(seed, 0)),
+				names:  names,
+				table:  New(),
+				model:  map[modelKey]modelEntry{},
+			}
 			m.pass.Through, m.generation = math.MaxUint16-6, math.MaxUint16-4
 			for step := range 300 {
 				m.mergeRandomRecords()
@@ -234,7 +250,10 @@ func TestDigestDependsOnNameAndEveryTagField(t *testing.T) {
 	for _, firstTag := range tags {
 		for _, secondTag := range tags {
 			table := New()
-			table.Merge(register.AppendRecord(register.AppendRecord(nil, "a", firstTag, 0, nil), "b", secondTag, 0, nil), 0)
+			table.Merge(
+				register.AppendRecord(register.AppendRecord(nil, "a", firstTag, 0, nil), "b", secondTag, 0, nil),
+				0,
+			)
 			if digests[table.Digest()] {
 				t.Errorf("tags %v and %v repeat digest %x", firstTag, secondTag, table.Digest())
 			}
@@ -247,7 +266,8 @@ func mergeUniformRecords(table *Table, recordCount, valueBytes int, counter uint
 	var records []byte
 	value := bytes.Repeat([]byte{byte(counter)}, valueBytes)
 	for number := range recordCount {
-		records = register.AppendRecord(records, appendDriverName(nil, number), register.Tag{Counter: counter}, 0, value)
+		records = register.AppendRecord(records, appendDriverName(nil, number), register.Tag{Counter: counter}, 0,
+			value)
 	}
 	table.Merge(records, 0)
 }
@@ -258,12 +278,14 @@ func TestMemoryIsReleasedAfterResizeAndDrop(t *testing.T) {
 		mergeUniformRecords(table, 20_000, valueBytes, uint64(index+1))
 		stats, mappedBytes := table.Stats(), int64(len(table.arena.mappings))*hugePageBytes
 		if limit := stats.RecordBytes*9/8 + 20_000*64; stats.MemoryBytes > limit || mappedBytes > limit+hugePageBytes {
-			t.Errorf("valueBytes=%d: MemoryBytes=%d, mapped bytes=%d, expected at most %d", valueBytes, stats.MemoryBytes, mappedBytes, limit)
+			t.Errorf("valueBytes=%d: MemoryBytes=%d, mapped bytes=%d, expected at most %d", valueBytes,
+				stats.MemoryBytes, mappedBytes, limit)
 		}
 	}
 	table.DropRange(allHashes)
 	if stats := table.Stats(); stats != (Stats{}) || len(table.arena.mappings) > 0 || table.Digest() != 0 {
-		t.Errorf("after DropRange: Stats() = %+v, %d mappings, digest %x, expected zeros", stats, len(table.arena.mappings), table.Digest())
+		t.Errorf("after DropRange: Stats() = %+v, %d mappings, digest %x, expected zeros", stats,
+			len(table.arena.mappings), table.Digest())
 	}
 }
 

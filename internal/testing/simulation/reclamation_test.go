@@ -152,7 +152,10 @@ func (s *schedule) fillWithTombstones(writer *client) string {
 
 func TestFullEmptyGroupAcceptsWritesAgain(t *testing.T) {
 	const maxOutage = 30 * time.Second
-	limits := map[string]storage.Options{"disk": {MaxDiskBytes: storage.MinDiskBytes}, "memory": {MaxMemoryBytes: 128 << 10}}
+	limits := map[string]storage.Options{
+		"disk":   {MaxDiskBytes: storage.MinDiskBytes},
+		"memory": {MaxMemoryBytes: 128 << 10},
+	}
 	for name, limit := range limits {
 		for stoppedCount := range 3 {
 			t.Run(fmt.Sprintf("%s/stopped=%d", name, stoppedCount), func(t *testing.T) {
@@ -210,7 +213,9 @@ func TestCyclesFailNoOperation(t *testing.T) {
 		}
 		s.RunFor(2 * testTombstoneAge)
 		running := s.startLoad(caller, time.Millisecond)
-		reclaim := s.startCommand(s.newReclaim(admin.ReclaimOptions{MinAge: testTombstoneAge, FenceDelay: settleDuration}))
+		reclaim := s.startCommand(
+			s.newReclaim(admin.ReclaimOptions{MinAge: testTombstoneAge, FenceDelay: settleDuration}),
+		)
 		for index := 0; !reclaim.IsTerminated(); index++ {
 			s.runOperation(caller, coordinator.KindCreate, fmt.Sprint("created/", index))
 		}
