@@ -20,6 +20,9 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
+// testTimestamp is a valid time in Unix microseconds. The memoryBackend refuses twice that as a time in the future.
+const testTimestamp uint64 = 1_700_000_000_000_000
+
 // injectedErrors holds the error of every operation on a name.
 var injectedErrors = map[string]error{
 	"unavailable": register.ErrUnavailable,
@@ -33,11 +36,14 @@ type memoryBackend struct {
 	// heldCalls, if not nil, receives every call, which then ends only when the test passes it to executeCall.
 	heldCalls chan *coordinator.Call
 
-	mutex  sync.Mutex
-	values map[string]string
+	mutex      sync.Mutex
+	values     map[string]string
+	timestamps map[string]uint64 // The versions that PutAts have stored.
 }
 
-func newMemoryBackend() *memoryBackend { return &memoryBackend{values: make(map[string]string)} }
+func newMemoryBackend() *memoryBackend {
+	return &memoryBackend{values: make(map[string]string), timestamps: make(map[string]uint64)}
+}
 
 func newHoldingBackend() *memoryBackend {
 	backend := newMemoryBackend()
@@ -69,7 +75,9 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 		case isPlainWriteKind(operation.Kind) && call.IsAbandoned(false):
 			operation.Err = register.ErrUnavailable
 		case operation.Kind == coordinator.KindPut:
-			b.values[name] = string(operation.Value)
+			b.values[name], b.timestamps[name] = string(operation.Value), 0
+		case operation.Kind == coordinator.KindPutAt:
+			operation.Err = b.storeVersion(name, operation.Timestamp, string(operation.Value))
 		case operation.Kind == coordinator.KindCreate:
 			b.values[name] = value
 		case operation.Kind == coordinator.KindDelete:
@@ -83,6 +91,17 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 			operation.Value = append(operation.Value[:0], value...)
 		}
 	}
+}
+
+func (b *memoryBackend) storeVersion(name string, timestamp uint64, value string) error {
+	switch {
+	case timestamp >= 2*testTimestamp:
+		return register.ErrInvalidArgument
+	case timestamp < b.timestamps[name] || (timestamp == b.timestamps[name] && value < b.values[name]):
+		return register.ErrSuperseded
+	}
+	b.values[name], b.timestamps[name] = value, timestamp
+	return nil
 }
 
 func (b *memoryBackend) ScanPage(_ context.Context, request coordinator.ScanRequest) (page coordinator.ScanPage, _ error) {

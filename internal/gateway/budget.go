@@ -38,8 +38,12 @@ func newBudgets(maxOutputBytes int) *budgets {
 	}
 }
 
+func (b *budget) getLimit(level priority) int64 {
+	return b.limitBytes / int64(priorityHigh) * int64(level)
+}
+
 func (b *budget) tryReserve(byteCount int, level priority) bool {
-	if b.usedBytes.Add(int64(byteCount)) <= b.limitBytes/int64(priorityHigh)*int64(level) {
+	if b.usedBytes.Add(int64(byteCount)) <= b.getLimit(level) {
 		return true
 	}
 	b.addUsage(-byteCount)

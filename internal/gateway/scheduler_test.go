@@ -59,7 +59,7 @@ func (b *memoryBackend) expectCall(t *testing.T, expected ...string) *coordinato
 	case held := <-b.heldCalls:
 		var actual []string
 		for index := range held.Operations {
-			if operation := &held.Operations[index]; operation.Kind == coordinator.KindPut {
+			if operation := &held.Operations[index]; isWriteKind(operation.Kind) {
 				actual = append(actual, fmt.Sprintf("put %s %s", operation.Name, operation.Value))
 			} else {
 				actual = append(actual, "get "+operation.Name)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -17,23 +16,6 @@ func waitUntilDisconnected(t *testing.T, server *Server) {
 	waitUntil(t, "the server has closed every connection", func() bool {
 		return server.Stats().ConnectionCount == 0
 	})
-}
-
-func TestWriteOfDisconnectedClientIsNotApplied(t *testing.T) {
-	backend := newHoldingBackend()
-	client := connectClient(t, startServer(t, Config{Backend: backend}))
-	client.SendBytes("SET a 1\nSCAN 0\n") // SCAN blocks the receiver, so only the kernel knows of the FIN.
-	write := backend.expectCall(t, "put a 1")
-	if write.IsAbandoned(false) {
-		t.Error("IsAbandoned() = true for a connected client, expected false")
-	}
-	if err := client.Conn.(*net.TCPConn).CloseWrite(); err != nil {
-		t.Fatalf("CloseWrite: %v", err)
-	}
-	waitUntil(t, "the write is abandoned", func() bool { return write.IsAbandoned(false) })
-	backend.executeCall(write)
-	client.ExpectReplies("-UNAVAILABLE ", "*2\r\n$1\r\n0\r\n*0\r\n")
-	client.ExpectEOF()
 }
 
 func TestEOFThatArrivesWithDataClosesConnection(t *testing.T) {

@@ -24,10 +24,15 @@ func startGateway(t *testing.T) *localcluster.Server {
 // connectClient connects to the first gateway of cluster, with TLS if the cluster uses it.
 func connectClient(t *testing.T, cluster *localcluster.Cluster) *resptest.Client {
 	t.Helper()
+	return connectToGateway(t, cluster, cluster.Gateways[0])
+}
+
+func connectToGateway(t *testing.T, cluster *localcluster.Cluster, gateway *localcluster.Server) *resptest.Client {
+	t.Helper()
 	if cluster.GatewayTLS == nil {
-		return resptest.Dial(t, cluster.Gateways[0].Address)
+		return resptest.Dial(t, gateway.Address)
 	}
-	conn, err := tls.Dial("tcp", cluster.Gateways[0].Address, cluster.GatewayTLS)
+	conn, err := tls.Dial("tcp", gateway.Address, cluster.GatewayTLS)
 	testkit.RequireNoError(t, err)
 	return resptest.NewClient(t, conn)
 }

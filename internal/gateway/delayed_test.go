@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+func TestWriteOfDisconnectedClientFailsIfLateOrOutranked(t *testing.T) {
+	backend := newHoldingBackend()
+	client := connectClient(t, startServer(t, Config{Backend: backend}))
+	client.SendBytes("SET a 1\nSCAN 0\n") // SCAN stops the receiver, so it does not read the FIN.
+	write := backend.expectCall(t, "put a 1")
+	if write.IsAbandoned(true) {
+		t.Error("IsAbandoned(true) = true for a connected client, expected false")
+	}
+	testkit.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
+	time.Sleep(maxWriteDelay / 10)
+	if !write.IsAbandoned(true) {
+		t.Error("IsAbandoned(true) = false after a FIN, expected true")
+	}
+	waitUntil(t, "the write is too old", func() bool { return write.IsAbandoned(false) })
+	backend.executeCall(write)
+	client.ExpectReplies("-UNAVAILABLE ", "*2\r\n$1\r\n0\r\n*0\r\n")
+	client.ExpectEOF()
+}
+
+func TestPauseFailsWritesInQueuesAndIncompleteCommand(t *testing.T) {
+	backend := newHoldingBackend()
+	server := startServer(t, Config{Backend: backend})
+	client := connectClient(t, server)
+	client.SendBytes("SET submitted 1\nGET queued\nSET queued 1\nSET incomplete")
+	write, read := backend.expectCall(t, "put submitted 1"), backend.expectCall(t, "get queued")
+	server.pauses.pauseCount.Add(1)
+	backend.executeCall(write)
+	backend.executeCall(read)
+	backend.executeCall(backend.expectCall(t, "put queued 1"))
+	client.ExpectReplies("-UNAVAILABLE ", "$-1\r\n", "-UNAVAILABLE ")
+	client.SendBytes(" 1\nSET later 1\n")
+	backend.executeCall(backend.expectCall(t, "put later 1"))
+	client.ExpectReplies("-UNAVAILABLE ", resp.OK)
+}
+
+func TestHeldBackInputEndsWhenSenderHasCaughtUp(t *testing.T) {
+	for _, testCase := range []struct {
+		name                string
+		firstBytes          int
+		laterBytes          int
+		interval, roundTrip time.Duration
+		expected            time.Duration
+	}{
+		{"socket did not fill", 7000, 0, time.Millisecond, 0, 0},
+		{"silent client", chunkBytes, 0, retryInterval, 0, catchUpTime},
+		{"client that sends continuously", chunkBytes, 1000, time.Millisecond, 0, catchUpTime},
+		{"distant client", chunkBytes, 0, time.Millisecond, 10 * time.Millisecond, 890 * time.Millisecond},
+		{"late gateway", chunkBytes, chunkBytes, 100 * time.Millisecond, 0, 6400 * time.Millisecond},
+		{"bulk load", chunkBytes, chunkBytes, time.Microsecond, 0, maxHeldBackBytes / chunkBytes * time.Microsecond},
+	} {
+		const startTime = time.Hour
+		heldBack, now := heldBackInput{isActive: true}, startTime
+		heldBack.recordRead(testCase.firstBytes, true, now)
+		for !heldBack.hasCaughtUp(testCase.roundTrip) {
+			now += testCase.interval
+			heldBack.recordRead(testCase.laterBytes, true, now)
+		}
+		if actual := now - startTime; actual != testCase.expected {
+			t.Errorf("%s: caught up after %v, expected %v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
