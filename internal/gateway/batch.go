@@ -42,6 +42,7 @@ type batch struct {
 	commands       []command
 	accesses       []access
 	arena          []byte // Names, small values and encoded replies. Growth leaves earlier slices valid.
+	results        []byte // The buffers for small results.
 	readTime       time.Duration
 	deadline       time.Duration
 	pauseCount     uint64 // The number of pauses of the process before readTime.
@@ -61,6 +62,16 @@ func (b *batch) copyBytes(data []byte) []byte {
 	start := len(b.arena)
 	b.arena = append(b.arena, data...)
 	return b.arena[start:]
+}
+
+// allocateResult returns an empty buffer, valid until the batch is released, into which the coordinator copies a value.
+func (b *batch) allocateResult(capacity int) []byte {
+	if len(b.results)+capacity > cap(b.results) {
+		b.results = make([]byte, 0, max(capacity*len(b.accesses), min(2*cap(b.results), maxPooledBytes)))
+	}
+	start := len(b.results)
+	b.results = b.results[:start+capacity]
+	return b.results[start : start : start+capacity]
 }
 
 // retainValue is copyBytes for a value that is immutable if it is large.
@@ -84,11 +95,11 @@ func (b *batch) addAccess(kind coordinator.Kind, name, value []byte) *access {
 }
 
 func (b *batch) release() {
-	if cap(b.arena) > maxPooledBytes {
+	if cap(b.arena) > maxPooledBytes || cap(b.results) > maxBatchLength*maxSmallValueBytes {
 		return
 	}
 	clear(b.commands)
 	clear(b.accesses)
-	*b = batch{commands: b.commands[:0], accesses: b.accesses[:0], arena: b.arena[:0]}
+	*b = batch{commands: b.commands[:0], accesses: b.accesses[:0], arena: b.arena[:0], results: b.results[:0]}
 	batchPool.put(b)
 }

@@ -13,7 +13,6 @@ type call struct {
 	coordinator.Call
 	callOptions
 	runs          []run
-	resultBuffers [][]byte     // Reusable buffers for small results, by operation index.
 	reservedBytes atomic.Int64 // The usage of the result budget.
 	nextEnded     *call
 }
@@ -45,8 +44,8 @@ func newCall(options callOptions) *call {
 // addOperation adds the operation that answers planned. It sets only the inputs, since Submit resets the other fields.
 func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
 	index := len(c.runs)
-	if kind == coordinator.KindGet && index < len(c.resultBuffers) {
-		value = c.resultBuffers[index]
+	if kind == coordinator.KindGet { // The last batch of the run is released last, so all accesses can share its buffer.
+		value = planned.last.batch.allocateResult(c.connection.smallResultBytes)
 	}
 	c.runs = append(c.runs, planned)
 	c.hasSuccessor = c.hasSuccessor || planned.last.next != nil
@@ -72,9 +71,6 @@ func (c *call) notifyConnection() {
 func (c *call) release() *call {
 	for index := range c.Operations {
 		operation := &c.Operations[index]
-		if operation.Kind == coordinator.KindGet {
-			c.keepResultBuffer(index, operation.Value)
-		}
 		operation.Name, operation.Value, operation.Err = "", nil, nil
 	}
 	next := c.nextEnded
@@ -82,14 +78,4 @@ func (c *call) release() *call {
 	c.Operations, c.runs, c.connection, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil
 	callPool.put(c)
 	return next
-}
-
-func (c *call) keepResultBuffer(index int, buffer []byte) {
-	for index >= len(c.resultBuffers) {
-		c.resultBuffers = append(c.resultBuffers, nil)
-	}
-	if cap(buffer) > maxSmallValueBytes { // The accesses own a large result.
-		buffer = nil
-	}
-	c.resultBuffers[index] = buffer[:0]
 }

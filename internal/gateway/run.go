@@ -90,7 +90,10 @@ func (r run) setResults(operation *coordinator.Operation) {
 	for current := r.first; ; current = current.next {
 		current.isDone, current.isFound, current.err = true, state.exists, err
 		if err == nil && state.exists && (current.kind == coordinator.KindGet || current.kind == coordinator.KindLookup) {
-			current.value = current.batch.retainValue(state.value)
+			current.value = state.value
+			if r.first.kind == coordinator.KindPut { // The batch of the Put may be released first.
+				current.value = current.batch.retainValue(state.value)
+			}
 		}
 		if current == r.last {
 			return

@@ -18,6 +18,7 @@ type scheduler struct {
 	endedCalls atomic.Pointer[call] // A stack linked by nextEnded.
 
 	resultBytes         atomic.Int64 // The usage of the result budget.
+	smallResultBytes    int          // The size of the largest small result so far.
 	lastResultBytes     int          // The size of the last large result, which predicts the next ones.
 	resultWaitStartTime time.Duration
 }
@@ -86,8 +87,12 @@ func (c *connection) finishCall(ended *call) {
 
 func (c *connection) finishRun(ended run, operation *coordinator.Operation) {
 	ended.setResults(operation)
-	if operation.Kind == coordinator.KindGet && len(ended.last.value) > maxSmallValueBytes {
+	switch valueBytes := len(ended.last.value); {
+	case operation.Kind != coordinator.KindGet:
+	case valueBytes > maxSmallValueBytes:
 		c.retainResult(ended.last)
+	case valueBytes > c.smallResultBytes:
+		c.smallResultBytes = valueBytes
 	}
 	c.startSuccessor(ended.last)
 }
