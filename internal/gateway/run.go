@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 )
 
 // run is a sequence of accesses to one name, consecutive on their connection, that one operation answers. Without
@@ -91,6 +92,7 @@ func (r run) setResults(operation *coordinator.Operation) {
 		current.isDone, current.isFound, current.err = true, state.exists, err
 		if err == nil && state.exists && (current.kind == coordinator.KindGet || current.kind == coordinator.KindLookup) {
 			current.value = state.value
+			prefetch.Bytes(state.value)
 			if r.first.kind == coordinator.KindPut { // The batch of the Put may be released first.
 				current.value = current.batch.retainValue(state.value)
 			}

@@ -68,6 +68,7 @@ func (c *connection) applyResults() {
 }
 
 func (c *connection) finishCall(ended *call) {
+	c.prefetchCall(ended)
 	ended.runs[0].first.batch.recordCall(&ended.Call)
 	for index, endedRun := range ended.runs {
 		switch operation := &ended.Operations[index]; {

@@ -15,6 +15,14 @@ const (
 const OK = "+OK\r\n"
 
 func appendHeader(buffer []byte, marker byte, number int) []byte {
+	switch digits := uint(number); { // Most numbers are short, for which strconv is slower.
+	case digits < 10:
+		return append(buffer, marker, '0'+byte(digits), '\r', '\n')
+	case digits < 100:
+		return append(buffer, marker, '0'+byte(digits/10), '0'+byte(digits%10), '\r', '\n')
+	case digits < 1000:
+		return append(buffer, marker, '0'+byte(digits/100), '0'+byte(digits/10%10), '0'+byte(digits%10), '\r', '\n')
+	}
 	return append(strconv.AppendInt(append(buffer, marker), int64(number), 10), '\r', '\n')
 }
 
