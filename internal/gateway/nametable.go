@@ -29,9 +29,29 @@ func (t *nameTable) swapLast(last *access) *access {
 			return previous
 		}
 	}
-	*link = last
+	*link, last.bucketNext = last, nil
 	t.entryCount++
 	return nil
+}
+
+// addLastAccesses adds those of accesses that are unfinished and last in their queues.
+func (t *nameTable) addLastAccesses(accesses []access) {
+	for index := range accesses {
+		if current := &accesses[index]; !current.isDone && current.next == nil {
+			t.swapLast(current)
+		}
+	}
+}
+
+// removeAll empties a table whose entries are all among accesses.
+func (t *nameTable) removeAll(accesses []access) {
+	if t.entryCount == 0 {
+		return
+	}
+	for index := range accesses {
+		*t.getBucket(&accesses[index]) = nil
+	}
+	t.entryCount = 0
 }
 
 // removeEntry requires that entry is in the table.

@@ -24,7 +24,7 @@ func (c *connection) prefetchCall(ended *call) {
 	if accesses := ended.runs[0].first.batch.accesses; len(accesses) <= maxItemCount {
 		prefetchSlice(accesses)
 	}
-	if len(c.names.buckets) <= maxItemCount {
+	if c.names != nil && len(c.names.buckets) <= maxItemCount {
 		prefetchSlice(c.names.buckets)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // scheduler is the part of a connection that runs its accesses concurrently across names and in order per name. The
 // unfinished accesses to a name form a queue, of which only the first run is submitted.
 type scheduler struct {
-	names      *nameTable           // It is nil while every access is done.
+	names      *nameTable           // It is nil unless accesses of several batches have overlapped.
 	openCalls  []*call              // The calls that are not yet submitted.
 	callCount  int                  // The submitted calls whose results are not yet applied.
 	endedCalls atomic.Pointer[call] // A stack linked by nextEnded.
@@ -26,13 +26,31 @@ type scheduler struct {
 // scheduleBatch queues the accesses of added, and starts those whose names have no earlier unfinished access.
 func (c *connection) scheduleBatch(added *batch) {
 	// All accesses are linked before any starts, so that runs are as long as possible.
+	c.linkAccesses(added)
+	for index := range added.accesses {
+		if current := &added.accesses[index]; current.isRunnable {
+			c.startOrPostponeRun(current, added.deadline)
+		}
+	}
+	c.submitCalls()
+}
+
+// linkAccesses appends each access of added, which is the last batch, to the queue of its name.
+//
+// Most connections have one batch at a time. Such a batch returns the table at once, so that the next connection finds
+// it in the cache. The table is rebuilt only if another batch follows before this one is answered.
+func (c *connection) linkAccesses(added *batch) {
+	isOnlyBatch := added == c.firstBatch
+	if c.names == nil {
+		c.names = nameTablePool.get()
+		for earlier := c.firstBatch; earlier != added; earlier = earlier.next {
+			c.names.addLastAccesses(earlier.accesses)
+		}
+	}
 	for index := range added.accesses {
 		current := &added.accesses[index]
 		if current.isDone {
 			continue
-		}
-		if c.names == nil {
-			c.names = nameTablePool.get()
 		}
 		if previous := c.names.swapLast(current); previous != nil {
 			previous.next = current
@@ -40,12 +58,17 @@ func (c *connection) scheduleBatch(added *batch) {
 			current.isRunnable = true
 		}
 	}
-	for index := range added.accesses {
-		if current := &added.accesses[index]; current.isRunnable {
-			c.startOrPostponeRun(current, added.deadline)
-		}
+	if isOnlyBatch {
+		c.names.removeAll(added.accesses)
 	}
-	c.submitCalls()
+	c.releaseEmptyNameTable()
+}
+
+func (c *connection) releaseEmptyNameTable() {
+	if c.names != nil && c.names.entryCount == 0 {
+		nameTablePool.put(c.names)
+		c.names = nil
+	}
 }
 
 // applyResults completes the accesses of the calls that have ended, and starts their successors.
@@ -61,10 +84,7 @@ func (c *connection) applyResults() {
 		c.addResultBytes(-int(ended.reservedBytes.Swap(0)))
 	}
 	c.submitCalls()
-	if c.names != nil && c.names.entryCount == 0 {
-		nameTablePool.put(c.names)
-		c.names = nil
-	}
+	c.releaseEmptyNameTable()
 }
 
 func (c *connection) finishCall(ended *call) {
@@ -102,7 +122,9 @@ func (c *connection) finishRun(ended run, operation *coordinator.Operation) {
 func (c *connection) startSuccessor(done *access) {
 	successor := done.next
 	if successor == nil {
-		c.names.removeEntry(done)
+		if c.names != nil {
+			c.names.removeEntry(done)
+		}
 		return
 	}
 	deadline := successor.batch.deadline
