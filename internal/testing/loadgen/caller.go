@@ -7,10 +7,14 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/testing/history"
 	"github.com/korimo/quoreg/internal/testing/loadgen/checker"
 	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
+
+// prefetchCount is the number of operations whose cache misses overlap.
+const prefetchCount = 32
 
 var processStartTime = time.Now()
 
@@ -20,11 +24,9 @@ func readClock() time.Duration { return platform.System{}.Now() }
 type operation struct {
 	recordIndex uint32
 	hasFailed   bool
-	// class and nameByte are loaded in a short loop, where the cache misses of many records overlap.
-	class    recordClass
-	nameByte byte
-	floor    checker.Floor
-	stamp    checker.Stamp
+	class       recordClass
+	floor       checker.Floor
+	stamp       checker.Stamp
 }
 
 // caller sends requests through one session and checks the answers. It reuses all its buffers.
@@ -51,12 +53,29 @@ func (c *caller) sendRequest(isWrite bool, startTime time.Duration) (endTime tim
 	return c.sendReads(startTime)
 }
 
+// prefetchRecords loads the state of the next prefetchCount operations if index is a multiple of that count.
+func (c *caller) prefetchRecords(index int, isWrite bool) {
+	if index%prefetchCount == 0 {
+		c.prefetchOperations(c.operations[index:min(index+prefetchCount, len(c.operations))], isWrite)
+	}
+}
+
+func (c *caller) prefetchOperations(operations []operation, isWrite bool) {
+	for _, next := range operations {
+		prefetch.String(c.records.getName(next.recordIndex))
+		c.checker.PrefetchState(next.recordIndex, isWrite)
+		if c.records.classes != nil {
+			prefetch.Value(&c.records.classes[next.recordIndex])
+		}
+	}
+}
+
 func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err error) {
 	c.names = resizeSlice(c.names, len(c.operations))
 	for index := range c.operations {
+		c.prefetchRecords(index, false)
 		read := &c.operations[index]
-		name := c.records.getName(read.recordIndex)
-		c.names[index], read.nameByte = name, name[len(name)-1]
+		c.names[index] = c.records.getName(read.recordIndex)
 		read.class, read.floor = c.records.getClass(read.recordIndex), c.checker.BeginRead(read.recordIndex)
 	}
 	results := c.session.Read(c.names)
@@ -81,12 +100,9 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 func (c *caller) sendWrites(startTime time.Duration) (endTime time.Duration, err error) {
 	c.entries, c.values = resizeSlice(c.entries, len(c.operations)), c.values[:0]
 	for index := range c.operations {
-		write := &c.operations[index]
-		write.class = c.records.getClass(write.recordIndex)
-		c.checker.PrefetchState(write.recordIndex)
-	}
-	for index := range c.operations {
+		c.prefetchRecords(index, true)
 		write, offset := &c.operations[index], len(c.values)
+		write.class = c.records.getClass(write.recordIndex)
 		valueBytes := c.records.getValueBytes(write.recordIndex)
 		c.values, write.stamp = c.checker.BeginWrite(c.values, write.recordIndex, valueBytes, int64(startTime))
 		c.entries[index].Name, c.entries[index].Value = c.records.getName(write.recordIndex), c.values[offset:]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/korimo/quoreg/internal/testing/loadgen/eventloop"
 	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
@@ -22,6 +24,15 @@ const (
 	streamRequestRate   = 50_000
 	maxBatchBytes       = 8 << 20
 	concurrentOpenCount = 32
+
+	// RESP traffic runs in event loops from this many connections and requests per second. With less, goroutines cost
+	// little and add less latency.
+	minEventLoopSessionCount = 32
+	minEventLoopRequestRate  = 1000
+	// eventLoopRequestRate is the requests per second that keep one event loop about half busy. operationsPerRequest
+	// operations cost as much as one further request.
+	eventLoopRequestRate = 18_000
+	operationsPerRequest = 50
 )
 
 // Run is traffic in progress. One goroutine at a time may call its methods.
@@ -71,7 +82,7 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 		RecordCount: g.records.totalCount, OfferedRate: load.Rate / float64(dataset.GeneratorCount),
 	}
 	for _, current := range run.streams {
-		run.tasks.Go(current.dispatchRequests)
+		run.tasks.Go(current.runDispatcher)
 	}
 	go run.collectResults(ctx)
 	return run, nil
@@ -110,11 +121,22 @@ func (r *Run) addStreams(
 ) []*stream {
 	shape.BatchSize = min(shape.BatchSize, r.records.countFittingValues(maxBatchBytes))
 	requestRate := r.load.Rate * rateShare / float64(max(shape.BatchSize, 1))
-	streamCount := max(1, min(int(requestRate/streamRequestRate), runtime.GOMAXPROCS(0)/2))
+	streamCount := int(requestRate / streamRequestRate)
+	gateways, isRESP := store.(target.RESP)
+	usesEventLoops := eventloop.IsSupported && isRESP && shape.SessionCount >= minEventLoopSessionCount &&
+		requestRate/shape.getMeanGroupSize() >= minEventLoopRequestRate
+	if usesEventLoops {
+		demand := requestRate/shape.getMeanGroupSize() + r.load.Rate*rateShare/operationsPerRequest
+		streamCount = int(math.Ceil(demand / eventLoopRequestRate))
+	}
+	streamCount = max(1, min(streamCount, runtime.GOMAXPROCS(0)/2))
 	streams := make([]*stream, min(streamCount, shape.SessionCount, maxStreamCount))
 	for index := range streams {
 		streamShape, streamShare := shape, rateShare/float64(len(streams))
 		streamShape.SessionCount = (shape.SessionCount + index) / len(streams)
+		if usesEventLoops {
+			store = &target.ConnectionPool{RESP: gateways, RotatesConnections: r.load.RotateSessions}
+		}
 		streams[index] = r.addStream(isWrite, store, streamShape, computeSpacing(r.load.Rate*streamShare))
 		streams[index].rateShare = streamShare
 		streams[index].schedule.getRateFactor = r.load.GetRateFactor
@@ -129,7 +151,7 @@ func computeSpacing(rate float64) float64 {
 
 func (r *Run) addStream(isWrite bool, store target.Target, shape Shape, spacing float64) *stream {
 	added := &stream{
-		run: r, isWrite: isWrite, workers: make([]worker, shape.SessionCount),
+		run: r, isWrite: isWrite, store: store, workers: make([]worker, shape.SessionCount),
 		schedule: schedule{
 			shape: shape, nextTime: -float64(r.load.Warmup), spacing: spacing, baseSpacing: spacing,
 			endTime: maxDuration,
@@ -142,38 +164,48 @@ func (r *Run) addStream(isWrite bool, store target.Target, shape Shape, spacing 
 		added.recorder.completions = &r.writeCompletions
 	}
 	for index := range added.workers {
-		added.workers[index].store = store
+		added.workers[index].random.Seed(rand.Uint64(), rand.Uint64())
 		added.idle = append(added.idle, &added.workers[index])
 	}
 	r.streams = append(r.streams, added)
 	return added
 }
 
-func (r *Run) listWorkers() (workers []*worker) {
+func (r *Run) openSessions(ctx context.Context, generator *Generator) (err error) {
 	for _, current := range r.streams {
-		for index := range current.workers {
-			workers = append(workers, &current.workers[index])
+		if pool, isPool := current.store.(*target.ConnectionPool); isPool {
+			pool.Loop, err = eventloop.New()
+			if err != nil {
+				return err
+			}
+			current.loop = pool.Loop
 		}
 	}
-	return workers
-}
-
-func (r *Run) openSessions(ctx context.Context, generator *Generator) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(concurrentOpenCount)
-	for index, current := range r.listWorkers() {
-		tasks.Go(func() (err error) {
-			current.caller, err = generator.openCaller(ctx, current.store, index)
-			return err
-		})
+	sessionCount := 0
+	for _, current := range r.streams {
+		firstIndex := sessionCount
+		sessionCount += len(current.workers)
+		for index := range current.workers {
+			tasks.Go(func() (err error) {
+				current.workers[index].caller, err = generator.openCaller(ctx, current.store, firstIndex+index)
+				return err
+			})
+		}
 	}
 	return tasks.Wait()
 }
 
 func (r *Run) closeSessions() {
-	for _, current := range r.listWorkers() {
-		if current.session != nil {
-			current.session.Close()
+	for _, current := range r.streams {
+		for index := range current.workers {
+			if session := current.workers[index].session; session != nil {
+				session.Close()
+			}
+		}
+		if current.loop != nil {
+			current.loop.Close()
 		}
 	}
 }

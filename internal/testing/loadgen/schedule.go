@@ -91,3 +91,11 @@ func (s *Shape) drawRequestSize() int {
 	}
 	return max(s.BatchSize, 1)
 }
+
+// getMeanGroupSize returns the mean number of operations that are scheduled together.
+func (s *Shape) getMeanGroupSize() float64 {
+	if s.BatchSize <= 1 && s.GroupSize > 1 {
+		return s.SingleShare + (1-s.SingleShare)*float64(s.GroupSize)
+	}
+	return 1
+}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/testing/loadgen/eventloop"
 	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
 
@@ -16,6 +17,10 @@ const (
 	maxDispatchInterval = 50 * time.Millisecond
 )
 
+// eventLoopInterval is the period at which an event loop sends requests and reads replies. On average it adds that
+// much latency: half before a request and half after its reply.
+const eventLoopInterval = 400 * time.Microsecond
+
 // stream is an independent part of the traffic, with its own schedule, sessions, measurements and lock.
 type stream struct {
 	run     *Run
@@ -24,7 +29,11 @@ type stream struct {
 	rateShare float64
 	// writeOrder holds the records through which a write stream cycles.
 	writeOrder []uint32
+	store      target.Target
 	workers    []worker
+	// loop, if set, runs the workers as tasks on the goroutine of the dispatcher.
+	loop     *eventloop.Loop
+	assigned []*worker
 	// progress is the number of operations sent in a closed loop, times progressScale, divided by rateShare.
 	progress atomic.Int64
 
@@ -40,36 +49,24 @@ type assignment struct {
 	startTime time.Duration
 }
 
-// worker is a goroutine, started on first use, with one session.
+// worker is a goroutine or a task, started on first use, with one session.
 type worker struct {
 	caller
-	store      target.Target
 	random     rand.PCG
 	assignment assignment
 	isAssigned chan struct{}
+	task       *eventloop.Task
 }
 
-// dispatchRequests assigns ready requests to idle workers until the schedule ends.
-func (s *stream) dispatchRequests() {
-	var assigned []*worker
+// runDispatcher assigns requests to workers until the schedule ends.
+func (s *stream) runDispatcher() {
+	if s.loop != nil {
+		s.runEventLoop()
+		return
+	}
 	for isActive := true; isActive; {
-		s.mutex.Lock()
-		now := readClock()
-		s.dropBacklog(now)
-		for assigned = assigned[:0]; len(s.idle) > 0; {
-			next, isReady := s.takeAssignment(now, s.schedule.shape.WakeDelay)
-			if !isReady {
-				break
-			}
-			selected := s.takeIdleWorker()
-			selected.assignment, assigned = next, append(assigned, selected)
-		}
-		isActive = s.schedule.hasOperationBefore(s.run.timeline.getEndTime())
-		delay := s.run.origin + s.schedule.getReadyTime() + s.schedule.shape.WakeDelay - now
-		s.mutex.Unlock()
-		for _, selected := range assigned {
-			s.wakeWorker(selected)
-		}
+		var delay time.Duration
+		delay, isActive = s.dispatchRequests(s.wakeGoroutine)
 		time.Sleep(min(max(delay, minDispatchInterval), maxDispatchInterval))
 	}
 	for index := range s.workers {
@@ -77,6 +74,45 @@ func (s *stream) dispatchRequests() {
 			close(isAssigned)
 		}
 	}
+}
+
+func (s *stream) runEventLoop() {
+	for isActive := true; isActive || s.loop.HasActiveTasks(); {
+		startTime := readClock()
+		_, isActive = s.dispatchRequests(s.startTask)
+		s.loop.RunReadyTasks()
+		eventloop.Sleep(startTime + eventLoopInterval - readClock())
+	}
+	for index := range s.workers {
+		if task := s.workers[index].task; task != nil {
+			task.Release()
+		}
+	}
+}
+
+// dispatchRequests assigns the ready requests to idle workers, and calls startWorker for each. It returns the time
+// until the next request is ready, and whether there is one.
+func (s *stream) dispatchRequests(startWorker func(*worker)) (delay time.Duration, isActive bool) {
+	s.mutex.Lock()
+	now := readClock()
+	s.dropBacklog(now)
+	s.assigned = s.assigned[:0]
+	for len(s.idle) > 0 {
+		next, isReady := s.takeAssignment(now, s.schedule.shape.WakeDelay)
+		if !isReady {
+			break
+		}
+		selected := s.takeIdleWorker()
+		selected.assignment = next
+		s.assigned = append(s.assigned, selected)
+	}
+	isActive = s.schedule.hasOperationBefore(s.run.timeline.getEndTime())
+	delay = s.run.origin + s.schedule.getReadyTime() + s.schedule.shape.WakeDelay - now
+	s.mutex.Unlock()
+	for _, selected := range s.assigned {
+		startWorker(selected)
+	}
+	return delay, isActive
 }
 
 // dropBacklog requires s.mutex.
@@ -103,7 +139,7 @@ func (s *stream) takeAssignment(now, minAge time.Duration) (next assignment, isR
 
 // takeIdleWorker requires s.mutex.
 func (s *stream) takeIdleWorker() (selected *worker) {
-	if s.run.load.RotateSessions {
+	if s.run.load.RotateSessions && s.loop == nil { // In an event loop, the target rotates the connections.
 		selected, s.idle = s.idle[0], s.idle[1:]
 	} else {
 		selected, s.idle = s.idle[len(s.idle)-1], s.idle[:len(s.idle)-1]
@@ -111,10 +147,16 @@ func (s *stream) takeIdleWorker() (selected *worker) {
 	return selected
 }
 
-func (s *stream) wakeWorker(w *worker) {
+func (s *stream) startTask(w *worker) {
+	if w.task == nil {
+		w.task = s.loop.NewTask(func() { s.sendRequests(w) })
+	}
+	w.task.Start()
+}
+
+func (s *stream) wakeGoroutine(w *worker) {
 	if w.isAssigned == nil {
 		w.isAssigned = make(chan struct{}, 1)
-		w.random.Seed(rand.Uint64(), rand.Uint64())
 		s.run.tasks.Go(func() {
 			for range w.isAssigned {
 				s.sendRequests(w)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/testing/history"
 )
 
@@ -66,11 +67,12 @@ func (c *Checker) isSampled(recordIndex uint32) bool {
 	return (recordIndex^firstSampledIndex)&c.sampleMask == 0 || recordIndex >= c.firstHotIndex
 }
 
-// PrefetchState loads the state that a write of the record changes. An atomic update waits for its cache miss, whereas
-// the misses of consecutive loads overlap.
-func (c *Checker) PrefetchState(recordIndex uint32) {
-	c.floors[recordIndex].Load()
-	c.writes[recordIndex].window.Load()
+// PrefetchState starts loading the state that a read or a write of the record needs into the CPU's cache.
+func (c *Checker) PrefetchState(recordIndex uint32, isWrite bool) {
+	prefetch.Value(&c.floors[recordIndex])
+	if isWrite {
+		prefetch.Value(&c.writes[recordIndex])
+	}
 }
 
 // BeginWrite appends the record's next value to buffer. The write must be sent after startTime, and be ended by

@@ -11,15 +11,12 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/testing/loadgen/eventloop"
 	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 )
 
-const (
-	// A deadline is 1/deadlineSlackDivisor later than the timeout requires, so that most requests need not move it.
-	deadlineSlackDivisor = 8
-	// openTimeout allows for thousands of simultaneous TLS handshakes.
-	openTimeout = 30 * time.Second
-)
+// openTimeout allows for thousands of simultaneous TLS handshakes.
+const openTimeout = 30 * time.Second
 
 // RESP is a Target for gateways and Valkey. Each session is one connection, and each request one pipeline. After a
 // connection error, a session resends nothing and connects to the next address.
@@ -42,93 +39,120 @@ type RESP struct {
 
 // OpenSession implements Target.
 func (r RESP) OpenSession(ctx context.Context, index int) (Session, error) {
-	if r.PrefersFirstAddress {
-		index = 0
-	}
-	session := &respSession{config: r, addressIndex: index}
-	if err := session.connect(ctx, openTimeout); err != nil {
+	session, err := r.openSession(ctx, index, nil)
+	if err != nil {
 		return nil, err
 	}
 	return session, nil
 }
 
+func (r *RESP) openSession(ctx context.Context, index int, loop *eventloop.Loop) (*respSession, error) {
+	if r.PrefersFirstAddress {
+		index = 0
+	}
+	session := &respSession{config: r, loop: loop, connection: &respConnection{addressIndex: index}}
+	session.connect(ctx, openTimeout)
+	return session, session.replies.err
+}
+
 // GetClientStats implements Target.
 func (RESP) GetClientStats() report.ClientStats { return report.ClientStats{} }
 
-type respSession struct {
-	config       RESP
+// respConnection is a connection that can be reopened.
+type respConnection struct {
+	// socket is nil while the connection is closed. stream is socket, or TLS over it.
+	socket *eventloop.Socket
+	stream net.Conn
+	// addressIndex selects the address of the next attempt to connect.
 	addressIndex int
-	connection   net.Conn
-	deadline     time.Time
-	replies      replyReader
-	commands     []byte
-	results      []quoreg.Result
-	failures     []error
 }
 
-func (s *respSession) connect(ctx context.Context, timeout time.Duration) error {
-	address := s.config.Addresses[s.addressIndex%len(s.config.Addresses)]
-	s.addressIndex++
-	err := s.openConnection(ctx, address, timeout)
-	if err == nil {
-		greeting := []string{"PING"}
-		if s.config.Password != "" {
-			greeting = []string{"AUTH", s.config.Password}
-		}
-		s.writeCommands(resp.AppendBulkArray(nil, greeting...), timeout)
-		err = s.replies.readStatus()
-		s.deadline = time.Time{} // The next request sets its own, which may be earlier.
+// close sends no TLS alert, which could block.
+func (c *respConnection) close() {
+	if c.socket != nil {
+		c.socket.Close()
+		c.socket, c.stream = nil, nil
 	}
-	if err != nil {
-		s.Close()
+}
+
+type respSession struct {
+	config *RESP
+	// loop is nil unless the session runs in its tasks.
+	loop       *eventloop.Loop
+	connection *respConnection
+	replies    replyReader
+	commands   []byte
+	results    []quoreg.Result
+	failures   []error
+}
+
+// connect opens s.connection, or leaves an error in s.replies.
+func (s *respSession) connect(ctx context.Context, timeout time.Duration) {
+	address := s.config.Addresses[s.connection.addressIndex%len(s.config.Addresses)]
+	s.connection.addressIndex++
+	if err := s.connectTo(ctx, address, timeout); err != nil {
+		s.connection.close()
 		s.replies.err = fmt.Errorf("%w: connect to %s: %v", quoreg.ErrUnavailable, address, err)
 	}
-	return s.replies.err
 }
 
-// openConnection leaves the TLS handshake to the first write.
-func (s *respSession) openConnection(ctx context.Context, address string, timeout time.Duration) error {
-	connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+func (s *respSession) connectTo(ctx context.Context, address string, timeout time.Duration) error {
+	dialed, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
-	s.connection = connection
-	raw, err := newRawConnection(connection.(*net.TCPConn))
-	if err != nil {
-		return err
-	}
-	s.connection = raw
+	socket := &eventloop.Socket{Conn: dialed}
+	s.connection.socket, s.connection.stream = socket, socket
 	if config := s.config.TLS.Clone(); config != nil {
 		host, _, _ := net.SplitHostPort(address) // The dial has validated the address.
 		config.ServerName = cmp.Or(config.ServerName, host)
 		config.DynamicRecordSizingDisabled = true // Otherwise the first pipelines take one system call per 1.2 kB.
-		s.connection = tls.Client(raw, config)
+		s.connection.stream = tls.Client(socket, config)
 	}
-	s.replies, s.deadline = replyReader{input: s.connection}, time.Time{}
-	return nil
+	greeting := []string{"PING"}
+	if s.config.Password != "" {
+		greeting = []string{"AUTH", s.config.Password}
+	}
+	s.writeCommands(resp.AppendBulkArray(nil, greeting...), timeout)
+	if err := s.replies.readStatus(); err != nil || s.loop == nil {
+		return err
+	}
+	return socket.Attach(s.loop)
 }
 
 func (s *respSession) writeCommands(commands []byte, timeout time.Duration) {
 	s.replies.releaseValues()
-	if time.Until(s.deadline) < timeout {
-		s.deadline = time.Now().Add(timeout + timeout/deadlineSlackDivisor)
-		s.replies.err = s.connection.SetDeadline(s.deadline)
-	}
+	s.replies.input = s.connection.stream
+	s.replies.err = s.connection.socket.SetDeadline(time.Now().Add(timeout))
 	if s.replies.err == nil {
-		_, s.replies.err = s.connection.Write(commands)
+		_, s.replies.err = s.connection.stream.Write(commands)
 	}
+}
+
+// resetConnection closes s.connection, and discards its error and its unparsed input.
+func (s *respSession) resetConnection() {
+	s.connection.close()
+	s.replies = replyReader{}
 }
 
 // sendCommands leaves any error in s.replies, which returns it for every reply.
 func (s *respSession) sendCommands() {
 	if s.replies.err != nil {
-		s.Close()
-		if s.connect(context.Background(), s.config.Timeout) != nil {
-			return
-		}
+		s.resetConnection()
 	}
-	s.writeCommands(s.commands, s.config.Timeout)
+	switch {
+	case s.connection.socket != nil:
+	case s.loop != nil:
+		s.loop.RunBlocking(s.reconnect)
+	default:
+		s.reconnect()
+	}
+	if s.replies.err == nil {
+		s.writeCommands(s.commands, s.config.Timeout)
+	}
 }
+
+func (s *respSession) reconnect() { s.connect(context.Background(), s.config.Timeout) }
 
 func (s *respSession) Read(names []string) []quoreg.Result {
 	s.commands, s.results = s.commands[:0], s.results[:0]
@@ -213,9 +237,4 @@ func (s *respSession) readSyncReply() error {
 	return s.replies.err
 }
 
-func (s *respSession) Close() {
-	if s.connection != nil {
-		s.connection.Close()
-		s.connection = nil
-	}
-}
+func (s *respSession) Close() { s.connection.close() }

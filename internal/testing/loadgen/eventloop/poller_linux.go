@@ -1,0 +1,50 @@
+package eventloop
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// IsSupported reports whether New works on this operating system.
+const IsSupported = true
+
+const maxEventCount = 256
+
+// poller reports edge-triggered events of sockets.
+type poller struct {
+	descriptor int
+	events     [maxEventCount]unix.EpollEvent
+}
+
+func newPoller() (*poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &poller{descriptor: descriptor}, os.NewSyscallError("epoll_create1", err)
+}
+
+// addSocket watches descriptor until it is closed.
+func (p *poller) addSocket(descriptor int) error {
+	const events = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
+}
+
+// pollEvents iterates over the pending events.
+func (p *poller) pollEvents(yield func(descriptor int, isPeerClosed bool) bool) {
+	eventCount, _ := unix.EpollWait(p.descriptor, p.events[:], 0) // After EINTR, the next call returns the events.
+	for _, event := range p.events[:max(eventCount, 0)] {
+		if !yield(int(event.Fd), event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0) {
+			return
+		}
+	}
+}
+
+func (p *poller) close() { _ = unix.Close(p.descriptor) }
+
+// Sleep blocks the thread for at most about duration. time.Sleep would round up to 1 ms, and wake other threads.
+func Sleep(duration time.Duration) {
+	if duration > 0 {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(duration))), nil) // A signal only shortens the sleep.
+	}
+}
