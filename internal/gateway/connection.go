@@ -75,7 +75,7 @@ func (c *connection) start() {
 		c.closeAccepted()
 		return
 	}
-	c.descriptor, err = detachSocket(c.accepted)
+	c.descriptor, err = rawsocket.Detach(c.accepted)
 	if err != nil {
 		if !errors.Is(err, net.ErrClosed) {
 			c.server.logWarning("accept failed", c.remoteAddress, err)
