@@ -59,8 +59,7 @@ type Node struct {
 	repair      repairState
 	reclamation reclamationState
 	hotNames    hotNameSampler
-	// finishedStores holds the stores of the current commit whose replies are queued. It belongs to the commit task.
-	finishedStores []*pendingStore
+	replies     replyFlusher
 
 	discovery             discoveryState
 	storeLatency          latencyMeter
@@ -86,6 +85,7 @@ func Open(config Config) (*Node, error) {
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout = peerIdleTimeout
 	n.link = n.newRelayLink()
+	n.replies.signal = runtime.NewSignal()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
 	var err error
 	n.replica, err = replica.Open(replica.Config{
@@ -97,6 +97,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.hotNames.countdown.Store(meanSampleGap)
 	n.hotNames.rotate(runtime.Now())
+	runtime.Go(n.runReplyFlusher)
 	runtime.Go(n.runLifecycle)
 	runtime.Go(n.runMaintenance)
 	if config.Relay.Address != "" {
@@ -116,7 +117,8 @@ func (n *Node) Drain() {
 	n.replica.Store.StopRetries()
 	// These empty commits follow the bulk and the other requests. If they fail, nothing is left to answer.
 	_ = n.replica.CommitFromPeer(nil)
-	_ = n.replica.Commit(nil, nil)
+	_ = n.replica.Commit(nil, n.flushStoreReplies)
+	n.replies.flushDelayed()
 }
 
 // Close stops the node and releases its data directory.
@@ -127,6 +129,7 @@ func (n *Node) Close() error {
 	n.isDraining.Store(true)
 	n.replica.Store.StopRetries()
 	n.closeSignal.Notify()
+	n.replies.signal.Notify()
 	n.joins.Wake()
 	n.pool.Close()
 	n.reclamation.stop()

@@ -16,7 +16,6 @@ const lookupBatchLength = 256
 type queryScratch struct {
 	queries [lookupBatchLength]wire.Query
 	keys    [lookupBatchLength]table.Key
-	records [lookupBatchLength]register.Record
 	answers []byte
 }
 
@@ -35,8 +34,10 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		count := 0
 		for ; count < lookupBatchLength && len(body) > 0; count++ {
 			query, remaining, isValid := wire.CutQuery(body)
-			if entryCount++; !isValid || entryCount > wire.MaxBatchEntries {
-				return fmt.Errorf("%w: query entry %d is invalid or above the limit of %d", wire.ErrMalformed, entryCount, wire.MaxBatchEntries)
+			entryCount++
+			if !isValid || entryCount > wire.MaxBatchEntries {
+				return fmt.Errorf("%w: query entry %d is invalid or above the limit of %d",
+					wire.ErrMalformed, entryCount, wire.MaxBatchEntries)
 			}
 			body, scratch.queries[count] = remaining, query
 			scratch.keys[count] = table.Key{Hash: register.HashName(query.Name()), Name: query.Name()}
@@ -56,31 +57,28 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 	if flags&wire.FlagBulk != 0 {
 		maxValueBytes = register.MaxValueBytes
 	}
-	records := n.replica.Store.Table()
-	records.RLock()
-	defer records.RUnlock()
-	// A shard is dropped only after its new placement is published, so this directory is no older than the records (R9).
-	current := n.replica.Directory()
-	records.FindBatch(scratch.keys[:count], scratch.records[:count])
-	answers := scratch.answers
-	for index, query := range scratch.queries[:count] {
-		record, answerFlags := scratch.records[index], wire.AnswerExists
+	reader := n.replica.Store.Table().OpenReader()
+	defer reader.Close()
+	answers, needsValues := scratch.answers, flags&wire.FlagValues != 0
+	reader.VisitBatch(scratch.keys[:count], needsValues, func(index int, record register.Record) {
+		query, answerFlags := scratch.queries[index], wire.AnswerExists
+		// The record cannot change during this call, so the directory that is read here is of the same instant (R9).
 		switch {
-		case current.GetFingerprint(scratch.keys[index].Hash) != query.Fingerprint():
+		case n.replica.Directory().GetFingerprint(scratch.keys[index].Hash) != query.Fingerprint():
 			answers = wire.AppendAnswer(answers, register.Version{}, wire.AnswerMismatch, nil)
-			continue
+			return
 		case record == nil:
 			answers = wire.AppendAnswer(answers, register.Version{}, 0, nil)
-			continue
+			return
 		case record.IsTombstone():
 			answerFlags = 0
-		case flags&wire.FlagValues == 0 || !query.NeedsValue():
+		case !needsValues || !query.NeedsValue():
 		case len(record.Value()) > maxValueBytes || len(answers)+len(record.Value()) > wire.MaxReplyValueBytes:
 			answerFlags |= wire.AnswerTooLarge
 		default:
 			answerFlags |= wire.AnswerHasValue
 		}
 		answers = wire.AppendAnswer(answers, record.Version(), answerFlags, record.Value())
-	}
+	})
 	scratch.answers = answers
 }

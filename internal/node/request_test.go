@@ -100,6 +100,25 @@ func TestStoresAreInvisibleUntilSyncedAndShareOneSocketWrite(t *testing.T) {
 	}
 }
 
+func TestPacedAcknowledgementWaitsForTheNextRequestOrItsTimeout(t *testing.T) {
+	runWithNode(t, storage.Options{}, func(t *testing.T, n *testNode) {
+		for index, endDelay := range []func(){
+			func() { time.Sleep(maxReplyDelay) },
+			func() { testkit.RequireNoError(t, n.HandleFrame(new(recordingConn), n.encodeQuery(0, "name"))) },
+		} {
+			testkit.RequireNoError(t, n.HandleFrame(n.conn, n.encodeStore(wire.FlagPaced, uint64(1+index), nil, "name")))
+			synctest.Wait()
+			queuedCount := n.conn.countQueued()
+			endDelay()
+			synctest.Wait()
+			if remainingCount := n.conn.countQueued(); queuedCount != 1 || remainingCount != 0 {
+				t.Errorf("case %d: queued replies = %d and then %d, expected 1 and 0", index, queuedCount, remainingCount)
+			}
+			n.exchangeFrames()
+		}
+	})
+}
+
 // R9 and R28.
 func TestEntryOfAnotherPlacementIsNeitherStoredNorAnswered(t *testing.T) {
 	runWithNode(t, storage.Options{}, func(t *testing.T, n *testNode) {

@@ -56,6 +56,8 @@ func (n *Node) handleStore(r request, body []byte) error {
 		return n.replica.Store.CommitBulk(records, pending.callback)
 	case r.header.Flags&wire.FlagDeferred != 0:
 		return n.replica.Store.CommitDeferred(records, pending.callback)
+	case r.header.Flags&wire.FlagPaced != 0:
+		return n.replica.Store.CommitPaced(records, pending.callback)
 	}
 	return n.replica.Store.Commit(records, pending.callback)
 }
@@ -97,7 +99,7 @@ func (p *pendingStore) addLateMismatches(current *directory.Directory) {
 // finish queues the reply. It runs on the commit task, which then calls flushStoreReplies.
 func (p *pendingStore) finish(err error) {
 	n := p.node
-	n.finishedStores = append(n.finishedStores, p)
+	n.replies.finished = append(n.replies.finished, p)
 	if err != nil {
 		p.refuse(err)
 		return
@@ -108,18 +110,4 @@ func (p *pendingStore) finish(err error) {
 		n.replica.DropForeignShards()
 	}
 	p.reply(p.snapshot, wire.StatusOK, p.mismatches)
-}
-
-// flushStoreReplies transmits the replies of one commit, with one write per socket.
-func (n *Node) flushStoreReplies() {
-	now := n.config.Runtime.Now()
-	for _, finished := range n.finishedStores {
-		finished.conn.Flush()
-		if finished.header.Flags&(wire.FlagBulk|wire.FlagDeferred) == 0 {
-			n.storeLatency.record(finished.arrivalTime, now)
-		}
-		*finished = pendingStore{callback: finished.callback, shards: finished.shards[:0]}
-		pendingStorePool.Put(finished)
-	}
-	n.finishedStores = n.finishedStores[:0]
 }

@@ -120,12 +120,12 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	if written.isBulk {
 		c.nextBulkTime = written.endTime + computeBulkPause(written.syncDuration, len(written.buffer))
 	} else {
-		pause = c.pacer.computePause(written.syncDuration, len(written.buffer))
+		pause = c.pacer.computePause(written.syncDuration, len(written.buffer), written.isPaced)
 	}
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	queue := &c.store.queue
-	if pause > 0 && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
+	if pause > 0 && (written.isPaced || len(written.callbacks) > 1 || len(queue.batches) > 0) {
 		queue.earliestStartTime = written.endTime + pause
 		queue.latestStartTime = queue.earliestStartTime + pause/2
 	}
@@ -168,7 +168,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	if err := c.selectSegment(len(current.buffer)); err != nil {
 		return written, err
 	}
-	c.compactor.addDebt(requestBytes, &c.usage, c.isRemovingDamage)
+	c.compactor.addDebt(store.table, requestBytes, &c.usage, c.isRemovingDamage)
 	maxCopyBytes := min(c.active.preparedBytes-c.active.appendOffset-int64(len(current.buffer)), bulkSliceBytes)
 	c.compactor.copyLiveRecords(store.table, current, c.active.tableGeneration, int(maxCopyBytes))
 	if len(current.records()) > 0 {

@@ -22,11 +22,25 @@ type compactor struct {
 	// lastCleanupGeneration is the newest segment that existed at the last request. Cleanup stops after it, so an idle
 	// store copies each record at most once.
 	lastCleanupGeneration uint64
+	// isOldestLive is the result of the last sample since a segment was added.
+	isOldestLive bool
 }
 
 func (c *compactor) addSegment(full *segment) {
 	c.full = append(c.full, full)
 	c.fullBytes += full.fileBytes
+	c.isOldestLive = false
+}
+
+// isOldestNearlyDead reports whether compacting the oldest segment is so cheap that it need not wait for the threshold.
+// Records that are rewritten in a cycle thus take little more space than their size. After a negative result it samples
+// the table again only when another segment is full.
+func (c *compactor) isOldestNearlyDead(source *table.Table) bool {
+	if !c.isOldestLive {
+		liveBytes := source.EstimatePassBytes(c.full[0].tableGeneration, compactionSampleLength)
+		c.isOldestLive = 100*liveBytes > nearlyDeadPercent*c.full[0].fileBytes
+	}
+	return !c.isOldestLive
 }
 
 // hasCleanup reports whether compaction has to run even without requests: to remove damage, or because deletes or
@@ -49,14 +63,14 @@ func (c *compactor) stallsRequests(usage *usage) bool {
 }
 
 // addDebt accounts for a batch with requestBytes of requests, and starts a pass if one is due.
-func (c *compactor) addDebt(requestBytes int, usage *usage, isRemovingDamage bool) {
+func (c *compactor) addDebt(source *table.Table, requestBytes int, usage *usage, isRemovingDamage bool) {
 	hasCleanup := c.hasCleanup(usage, isRemovingDamage)
 	if c.passSegmentCount == 0 {
 		excessBytes := c.fullBytes
 		if !hasCleanup {
 			excessBytes -= usage.compactionThresholdBytes()
 		}
-		if len(c.full) == 0 || excessBytes < 0 {
+		if len(c.full) == 0 || (excessBytes < 0 && !c.isOldestNearlyDead(source)) {
 			c.debtBytes = 0
 			return
 		}

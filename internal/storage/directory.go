@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/vfs"
@@ -53,10 +54,9 @@ func (d *dataDirectory) hasFreeSpace(byteCount int64) (bool, error) {
 	return freeBytes >= byteCount+reserveFileBytes, err
 }
 
-// createZeroFile creates a file of byteCount zeros through write, and syncs it. It leaves no file after a shortage.
-func (d *dataDirectory) createZeroFile(
-	name string, byteCount int64, write func(file vfs.File, zeros []byte, offset int64) (int, error),
-) error {
+// createZeroFile creates a file of byteCount zeros and syncs it. It calls shouldWrite before each slice, and only
+// allocates the remainder once that returns false. It leaves no file after a shortage.
+func (d *dataDirectory) createZeroFile(name string, byteCount int64, shouldWrite func() bool) error {
 	file, err := d.fileSystem.Create(d.joinPath(name))
 	if errors.Is(err, fs.ErrExist) {
 		if err := d.removeFile(name); err != nil {
@@ -68,7 +68,13 @@ func (d *dataDirectory) createZeroFile(
 		return err
 	}
 	for offset := int64(0); offset < byteCount && err == nil; offset += bulkSliceBytes {
-		_, err = write(file, getZeroBuffer()[:min(bulkSliceBytes, byteCount-offset)], offset)
+		if !shouldWrite() {
+			err = file.Allocate(byteCount)
+			if !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINTR) {
+				break
+			}
+		}
+		_, err = file.WriteAt(getZeroBuffer()[:min(bulkSliceBytes, byteCount-offset)], offset)
 	}
 	if err == nil {
 		err = file.Sync()
@@ -84,7 +90,7 @@ func (d *dataDirectory) restoreReserve(byteCount int64) error {
 	if d.hasReserve.Load() {
 		return nil
 	}
-	err := d.createZeroFile(reserveFileName, byteCount, vfs.File.WriteAt)
+	err := d.createZeroFile(reserveFileName, byteCount, func() bool { return true })
 	d.hasReserve.Store(err == nil)
 	return err
 }

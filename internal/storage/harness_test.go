@@ -40,7 +40,7 @@ func newHarness(t testing.TB, seed uint64) *harness {
 		TB:           t,
 		runtime:      platform.System{},
 		disk:         vfstest.NewMemoryDisk(seed),
-		options:      Options{Directory: "/data", MaxSegmentBytes: 8 * vfs.BlockBytes},
+		options:      Options{Directory: "/data", MaxSegmentBytes: 8 * vfs.BlockBytes, CommitInterval: time.Nanosecond},
 		random:       rand.New(rand.NewPCG(seed, 1)),
 		acknowledged: map[string]register.Record{},
 	}

@@ -36,6 +36,10 @@ const (
 	// so maxCommitPause and two syncs of 1 ms stay within 10 ms, which is half of the latency target of a write.
 	minCommitPause = time.Millisecond
 	maxCommitPause = 5 * time.Millisecond
+	// pacedCommitPause is the least pause after a batch of paced requests, if that has at most pacedBatchBytes. Such a
+	// batch costs less CPU time than the wakeups and system calls of its commit. The pause falls for larger batches.
+	pacedCommitPause = 3500 * time.Microsecond
+	pacedBatchBytes  = 24 << 10
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond
 
@@ -110,6 +114,10 @@ const (
 	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction
 	// starts.
 	spaceAmplificationPercent = 250
+	// Compaction starts earlier if a sample of compactionSampleLength records shows that at most nearlyDeadPercent of
+	// the oldest segment is live. That share is about 25 of the sampled records.
+	nearlyDeadPercent      = 5
+	compactionSampleLength = 2048
 	// Each byte of requests pays for compacting compactionSpeedFactor bytes of segments, or stallSpeedFactor bytes above
 	// stallPercent. At the latter, the files grow by 3% of the live data while compaction copies all of it.
 	compactionSpeedFactor = 4

@@ -181,7 +181,6 @@ func (m *maintainer) prepareSegment(segmentBytes int64) error {
 	return nil
 }
 
-// createSegmentFile writes every block of a new file, so that the sync of a batch updates no file system metadata.
 func (m *maintainer) createSegmentFile(created *segment) error {
 	directory := m.store.directory
 	hasSpace, err := directory.hasFreeSpace(created.fileBytes)
@@ -192,7 +191,7 @@ func (m *maintainer) createSegmentFile(created *segment) error {
 		err = directory.restoreReserve(min(vfs.RoundUpToBlock(created.fileBytes/2), reserveFileBytes))
 	}
 	if err == nil {
-		err = directory.createZeroFile(created.fileName(), created.fileBytes, m.writeZeros)
+		err = directory.createZeroFile(created.fileName(), created.fileBytes, m.newZeroFillCondition())
 	}
 	if err != nil {
 		return err
@@ -200,18 +199,20 @@ func (m *maintainer) createSegmentFile(created *segment) error {
 	return directory.sync()
 }
 
-// writeZeros is file.WriteAt followed by the pause of a bulk write, unless the committer has no prepared segment left.
-func (m *maintainer) writeZeros(file vfs.File, zeros []byte, offset int64) (int, error) {
-	store, startTime := m.store, m.store.runtime.Now()
-	byteCount, err := file.WriteAt(zeros, offset)
-	pause := computeBulkPause(store.runtime.Now()-startTime, len(zeros))
-	store.mutex.Lock()
-	isUrgent := len(store.prepared) == 0
-	store.mutex.Unlock()
-	if pause > 0 && !isUrgent {
-		m.signal.Wait(pause)
+// newZeroFillCondition returns the shouldWrite of a new segment file. In written blocks, the sync of a batch updates no
+// file system metadata, but the zeros double the bytes that a growing store writes. They are therefore omitted once a
+// slice has been queued at the disk, no prepared segment is left, or bulk requests wait.
+func (m *maintainer) newZeroFillCondition() func() bool {
+	store := m.store
+	var previousTime time.Duration
+	return func() bool {
+		now := store.runtime.Now()
+		isDiskBusy := previousTime != 0 && computeBulkPause(now-previousTime, bulkSliceBytes) > 0
+		previousTime = now
+		store.mutex.Lock()
+		defer store.mutex.Unlock()
+		return !isDiskBusy && len(store.prepared) > 0 && len(store.queue.bulkBatches) == 0
 	}
-	return byteCount, err
 }
 
 func (m *maintainer) writeManifest() error {

@@ -33,7 +33,7 @@ func (d *sharedDisk) delaySync(kind vfstest.OperationKind, _ string) error {
 
 func (d *sharedDisk) startStore(t *testing.T, seed uint64) *harness {
 	h := newVirtualClockHarness(t, seed)
-	h.options.MaxSegmentBytes = 0
+	h.options.MaxSegmentBytes, h.options.CommitInterval = 0, 0
 	h.restartStore()
 	h.requireSuccess(h.commitRequests(h.makeRecord("name", 0, 1)))
 	h.waitForPreparedSegments()

@@ -15,6 +15,7 @@ type priority int
 
 const (
 	priorityNormal priority = iota
+	priorityPaced
 	priorityDeferred
 	priorityBulk
 )
@@ -29,6 +30,8 @@ type commitBatch struct {
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
 	dueTime time.Duration
 	isBulk  bool
+	// isPaced is set if a request of the batch has priorityPaced.
+	isPaced bool
 }
 
 func (b *commitBatch) records() []byte { return b.buffer[batchHeaderBytes:] }
@@ -129,6 +132,12 @@ func (s *Store) Commit(records []byte, done func(error)) error {
 	return s.enqueueRequest(records, priorityNormal, done)
 }
 
+// CommitPaced is Commit for a sender that is under load and sends at regular intervals. Small batches of such requests
+// are committed less often.
+func (s *Store) CommitPaced(records []byte, done func(error)) error {
+	return s.enqueueRequest(records, priorityPaced, done)
+}
+
 // CommitDeferred is Commit for a request that no operation waits for. It joins the next batch of Commit, or waits up
 // to deferredCommitDelay for other deferred requests.
 func (s *Store) CommitDeferred(records []byte, done func(error)) error {
@@ -157,9 +166,10 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	} else {
 		last = queue.appendRecords(&queue.batches, records, int(min(s.usage.segmentBytes, maxBatchBytes)))
 	}
-	if class == priorityNormal {
+	last.isPaced = last.isPaced || class == priorityPaced
+	if class != priorityDeferred {
 		last.dueTime = 0
-	} else if class == priorityDeferred && len(last.callbacks) == 0 {
+	} else if len(last.callbacks) == 0 {
 		last.dueTime = now + deferredCommitDelay
 	}
 	last.callbacks = append(last.callbacks, done)

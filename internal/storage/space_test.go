@@ -218,3 +218,17 @@ func TestF36IdleStoreReturnsTheSpaceOfDeletedRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordsRewrittenInACycleTakeLittleExtraSpace(t *testing.T) {
+	const nameCount, valueBytes = 4000, 1000
+	h := newHarness(t, 1)
+	h.options.MaxSegmentBytes = 128 << 10
+	h.restartStore()
+	for range 5 {
+		h.requireSuccess(h.writeNames(nameCount, 0, valueBytes))
+	}
+	if actual, limit := h.disk.UsedBytes(), int64(nameCount*valueBytes*7/4); actual > limit {
+		t.Errorf("files use %d bytes, expected at most %d", actual, limit)
+	}
+	h.restartStore()
+}

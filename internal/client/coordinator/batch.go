@@ -63,7 +63,11 @@ func (q *groupQueue) sendBatch(phase abd.Phase, members memberSelection) {
 	case phase == abd.PhaseWideQuery:
 		q.transmit(b, q.getBroadcastMembers(), wire.FlagValues)
 	case l.isLoaded() && !q.isBulk:
-		q.transmit(b, members.preferred, 0)
+		var flags wire.Flags
+		if l.pacer.Interval() >= wire.MinPacedInterval {
+			flags = wire.FlagPaced
+		}
+		q.transmit(b, members.preferred, flags)
 		q.addToBacklog(b.body, members.preferred)
 	default:
 		q.transmit(b, q.getBroadcastMembers(), 0)

@@ -64,8 +64,13 @@ func (a *arena) getCell(location *slot) []byte {
 
 // prefetchCell is getCell that also starts loading the cell into the cache.
 func (a *arena) prefetchCell(location *slot) []byte {
+	return a.prefetchPrefix(location, maxPrefetchBytes)
+}
+
+// prefetchPrefix is prefetchCell for the first byteCount bytes.
+func (a *arena) prefetchPrefix(location *slot, byteCount int) []byte {
 	cell := a.getCell(location)
-	prefetch.Range(unsafe.Pointer(unsafe.SliceData(cell)), min(len(cell), maxPrefetchBytes))
+	prefetch.Range(unsafe.Pointer(unsafe.SliceData(cell)), min(len(cell), byteCount))
 	return cell
 }
 

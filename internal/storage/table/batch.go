@@ -31,9 +31,9 @@ func (c *chunk) add(hash uint64, owner *partition) {
 	prefetch.Range(unsafe.Pointer(owner), int(unsafe.Sizeof(*owner)))
 }
 
-// prefetchCells loads the slots and records of a chunk into the cache. It sets each of cells to the first cell whose
-// slot has the hash, or to nil.
-func (t *Table) prefetchCells(lookups *chunk, cells []register.Record) {
+// prefetchCells loads the slots of a chunk, and prefixBytes of each record, into the cache. It sets each of cells to
+// the first cell whose slot has the hash, or to nil.
+func (t *Table) prefetchCells(lookups *chunk, cells []register.Record, prefixBytes int) {
 	for index, owner := range lookups.partitions[:lookups.length] {
 		if len(owner.slots) > 0 {
 			prefetch.Range(unsafe.Pointer(owner.getSlot(lookups.hashes[index])), 2*int(slotBytes))
@@ -43,35 +43,63 @@ func (t *Table) prefetchCells(lookups *chunk, cells []register.Record) {
 		var cell []byte
 		if hash := lookups.hashes[index]; len(owner.slots) > 0 {
 			if probed := owner.getSlot(owner.probe(hash, hash)); !probed.isEmpty() {
-				cell = t.arena.prefetchCell(probed)
+				cell = t.arena.prefetchPrefix(probed, prefixBytes)
 			}
 		}
 		cells[index] = cell
 	}
 }
 
-// FindBatch sets results[i] to Find(keys[i]), faster than separate calls. results is at least as long as keys.
-func (t *Table) FindBatch(keys []Key, results []register.Record) {
+// Reader looks up user records while Merge overwrites others. No name is added or dropped, and no sweep changes, until
+// its Close.
+type Reader struct{ table *Table }
+
+// OpenReader returns a Reader. Its caller calls no other method of the table before Close.
+func (t *Table) OpenReader() Reader {
+	t.layoutMutex.RLock()
+	return Reader{t}
+}
+
+// Close releases the table.
+func (r Reader) Close() { r.table.layoutMutex.RUnlock() }
+
+// VisitBatch calls visit with the index of each of keys and the result of Find, faster than separate calls. The record
+// is valid during the call. needsValues only selects how much of each record is prefetched.
+func (r Reader) VisitBatch(keys []Key, needsValues bool, visit func(index int, record register.Record)) {
 	var lookups chunk
-	for ; len(keys) > 0; keys, results = keys[lookups.length:], results[lookups.length:] {
+	var cells [chunkLength]register.Record
+	for firstIndex := 0; firstIndex < len(keys); firstIndex += chunkLength {
+		chunkKeys := keys[firstIndex:min(firstIndex+chunkLength, len(keys))]
 		lookups.length = 0
-		for index := range min(len(keys), chunkLength) {
-			lookups.add(keys[index].Hash, t.getPartition(keys[index].Hash>>partitionShift))
+		for _, key := range chunkKeys {
+			lookups.add(key.Hash, r.table.getPartition(key.Hash>>partitionShift))
 		}
-		t.prefetchCells(&lookups, results)
-		for index, cell := range results[:lookups.length] {
-			switch {
-			case cell == nil:
-			case bytes.Equal(cell.Name(), keys[index].Name):
-				results[index] = register.FirstRecord(cell)
-				if t.isVoid(cell, keys[index].Hash) {
-					results[index] = nil
-				}
-			default: // Two names have the same hash.
-				results[index] = t.Find(keys[index])
+		prefixBytes := maxPrefetchBytes
+		if !needsValues {
+			prefixBytes = min(prefixBytes, register.RecordHeaderBytes+len(chunkKeys[0].Name))
+		}
+		r.table.prefetchCells(&lookups, cells[:], prefixBytes)
+		for index, key := range chunkKeys {
+			if cells[index] == nil {
+				visit(firstIndex+index, nil)
+				continue
 			}
+			lookups.partitions[index].cellMutex.Lock()
+			visit(firstIndex+index, r.table.resolveCell(key, cells[index]))
+			lookups.partitions[index].cellMutex.Unlock()
 		}
 	}
+}
+
+// resolveCell returns Find(key), given the first cell whose slot has the hash of key.
+func (t *Table) resolveCell(key Key, cell register.Record) register.Record {
+	switch {
+	case !bytes.Equal(cell.Name(), key.Name): // Two names have the same hash.
+		return t.Find(key)
+	case t.isVoid(cell, key.Hash):
+		return nil
+	}
+	return register.FirstRecord(cell)
 }
 
 // Merge merges each of the concatenated, valid records into the table (R25, R28), gives generation to those that
@@ -93,13 +121,13 @@ func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 				incoming[lookups.length], records = record, records[len(record):]
 				lookups.add(hash, t.getPartition(selectPartition(record, hash)))
 			}
-			t.prefetchCells(&lookups, cells[:])
+			t.prefetchCells(&lookups, cells[:], maxPrefetchBytes)
 			for index, record := range incoming[:lookups.length] {
 				t.mergeRecord(record, lookups.hashes[index], generation)
 			}
 			recordCount += lookups.length
 		}
-		t.mutex.Unlock()
+		t.unlock()
 	}
 	return recordCount
 }

@@ -73,18 +73,16 @@ func runBatchBenchmark(b *testing.B, runBatch func(workload *benchmarkWorkload, 
 	}
 }
 
-func BenchmarkFindBatch(b *testing.B) {
-	keys, results := make([]Key, 256), make([]register.Record, 256)
+func BenchmarkVisitBatch(b *testing.B) {
+	keys := make([]Key, 256)
 	var reply []byte
+	appendValue := func(_ int, record register.Record) { reply = append(reply, record.Value()...) }
 	runBatchBenchmark(b, func(workload *benchmarkWorkload, batchSize int) {
 		workload.fillKeys(keys[:batchSize])
-		workload.table.RLock()
-		workload.table.FindBatch(keys[:batchSize], results)
 		reply = reply[:0]
-		for _, record := range results[:batchSize] {
-			reply = append(reply, record.Value()...)
-		}
-		workload.table.RUnlock()
+		reader := workload.table.OpenReader()
+		reader.VisitBatch(keys[:batchSize], true, appendValue)
+		reader.Close()
 	})
 }
 

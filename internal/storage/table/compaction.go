@@ -69,3 +69,20 @@ func (t *Table) AdvancePass(
 		pass.partitionIndex++
 	}
 }
+
+// EstimatePassBytes estimates the size of the records that a pass with this Through would visit. It examines the
+// first partitions, until they have held sampleLength records. It takes the lock.
+func (t *Table) EstimatePassBytes(through Generation, sampleLength int) int64 {
+	t.RLock()
+	defer t.RUnlock()
+	var sampledBytes, partitionCount int64
+	for ; partitionCount < PartitionCount && sampleLength > 0; partitionCount++ {
+		for sampled := range t.getPartition(uint64(partitionCount)).occupiedSlots {
+			sampleLength--
+			if sampled.generation.countAfter(through) >= generationWindow {
+				sampledBytes += int64(len(t.arena.getCell(sampled)))
+			}
+		}
+	}
+	return sampledBytes * PartitionCount / partitionCount
+}

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"math/bits"
+	"sync"
 	"unsafe"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -34,6 +35,8 @@ type partition struct {
 	recordCount int
 	// oldestGeneration is at or before the generation of every record. It lets compaction skip the partition.
 	oldestGeneration Generation
+	// cellMutex excludes a Reader from the content of the cells while one of them is overwritten in place.
+	cellMutex sync.Mutex
 }
 
 // getSlot returns the slot at position modulo the slot count.
@@ -103,7 +106,7 @@ func (p *partition) resizeFor(recordCount int) (addedBytes int64) {
 	if 3*recordCount <= 2*len(p.slots) && 8*recordCount >= len(p.slots) {
 		return 0
 	}
-	previous := *p
+	previous := partition{slots: p.slots}
 	p.slots, p.recordCount = nil, 0
 	if recordCount > 0 {
 		p.slots = make([]slot, 1<<bits.Len(uint(3*recordCount/2)))

@@ -66,7 +66,8 @@ func (t *Table) listNonemptyPartitions(hashes register.HashRange) (partitionInde
 
 func (t *Table) dropFromPartition(partitionIndex uint64, shouldDrop func(*slot) bool) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlock()
+	t.lockLayout()
 	owner := t.getPartition(partitionIndex)
 	for position := range owner.slots {
 		// A removal can move a later slot to this position.

@@ -44,7 +44,12 @@ type Stats struct {
 // Table maps each name to the merge of its records (R25). A method that returns or visits records requires the caller
 // to hold RLock unless it says otherwise, and the records are valid until RUnlock.
 type Table struct {
-	mutex  sync.RWMutex
+	mutex sync.RWMutex
+	// layoutMutex is acquired after mutex by every change but an overwrite in place. A Reader holds only layoutMutex, so
+	// queries and overwrites run in parallel. hasLayoutLock is guarded by mutex.
+	layoutMutex   sync.RWMutex
+	hasLayoutLock bool
+
 	digest uint64
 	stats  Stats
 	arena  arena
@@ -80,6 +85,23 @@ func (t *Table) RLock() { t.mutex.RLock() }
 
 // RUnlock releases RLock.
 func (t *Table) RUnlock() { t.mutex.RUnlock() }
+
+// lockLayout excludes every Reader until unlock. The caller holds the write lock.
+func (t *Table) lockLayout() {
+	if !t.hasLayoutLock {
+		t.layoutMutex.Lock()
+		t.hasLayoutLock = true
+	}
+}
+
+// unlock releases the write lock, and the lock of lockLayout if it is held.
+func (t *Table) unlock() {
+	if t.hasLayoutLock {
+		t.hasLayoutLock = false
+		t.layoutMutex.Unlock()
+	}
+	t.mutex.Unlock()
+}
 
 // Find returns the user record of key, or nil if the name was never written or its record is void.
 func (t *Table) Find(key Key) register.Record {
@@ -159,11 +181,13 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	}
 	partitionIndex := selectPartition(record, hash)
 	if !t.hasGroup(partitionIndex) {
+		t.lockLayout()
 		t.groups[partitionIndex/partitionsPerGroup] = make([]partition, partitionsPerGroup)
 	}
 	owner := t.getPartition(partitionIndex)
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
 	if found == nil {
+		t.lockLayout()
 		if owner.recordCount == 0 {
 			owner.oldestGeneration = generation
 		}
@@ -177,12 +201,15 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 		}
 		t.countRecord(owner, hash, stored, -1)
 		if len(stored) != len(record) && !fitsCell(len(record), len(t.arena.getCell(found))) {
+			t.lockLayout()
 			t.freeCell(found)
 			t.arena.allocateCell(found, len(record))
 		}
 	}
 	found.generation = generation
+	owner.cellMutex.Lock()
 	copy(t.arena.getCell(found), record)
+	owner.cellMutex.Unlock()
 	t.countRecord(owner, hash, record, 1)
 }
 

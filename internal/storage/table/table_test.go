@@ -168,11 +168,13 @@ func (m *modelTest) checkLookups() {
 	for index, name := range m.names {
 		keys[index] = Key{register.HashNameString(name), []byte(name)}
 	}
-	m.table.FindBatch(keys, results)
+	reader := m.table.OpenReader()
+	reader.VisitBatch(keys, true, func(index int, record register.Record) { results[index] = bytes.Clone(record) })
+	reader.Close()
 	for index, name := range m.names {
 		if expected := m.model[modelKey{name: name}].record; !bytes.Equal(results[index], expected) ||
 			!bytes.Equal(m.table.Find(keys[index]), expected) {
-			m.Fatalf("FindBatch or Find of %q differs from the model", name)
+			m.Fatalf("VisitBatch or Find of %q differs from the model", name)
 		}
 	}
 	m.checkRecords("AppendSystemRecords", m.table.AppendSystemRecords(nil),

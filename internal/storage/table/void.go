@@ -13,7 +13,8 @@ type Sweeps interface {
 // placement of the same sweep (R9).
 func (t *Table) SetSweeps(sweeps Sweeps, publish func()) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlock()
+	t.lockLayout()
 	t.sweeps, t.highestSweep = sweeps, sweeps.GetHighestSweep()
 	publish()
 }

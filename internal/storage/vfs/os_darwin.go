@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ func computeAvailableBytes(status *unix.Statfs_t) int64 {
 }
 
 func syncDirectoryFile(directory *os.File) error { return directory.Sync() }
+
+func (osFile) Allocate(int64) error { return errors.ErrUnsupported }
 
 func (f osFile) WriteDurably(content []byte, offset int64) error {
 	return WriteAndSync(f, content, offset)

@@ -44,6 +44,10 @@ func (f osFile) WriteDurably(content []byte, offset int64) error {
 	return WrapPathError("write", f.Name(), err)
 }
 
+func (f osFile) Allocate(byteCount int64) error {
+	return WrapPathError("fallocate", f.Name(), unix.Fallocate(int(f.Fd()), 0, 0, byteCount))
+}
+
 func (f osFile) Sync() error { return syncFile(f.File, opcodeDataSync, unix.Fdatasync) }
 
 func syncDirectoryFile(directory *os.File) error { return syncFile(directory, opcodeSync, unix.Fsync) }

@@ -43,10 +43,13 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// Allocate reserves the blocks of the first byteCount bytes without writing them. New blocks read as zeros. The error
+	// matches errors.ErrUnsupported if the file system cannot do that.
+	Allocate(byteCount int64) error
 	// Sync makes the content and size of the file durable.
 	Sync() error
 	// WriteDurably writes content, which is not empty, and makes it durable. It is cheaper than WriteAndSync, but
-	// only for a file from Open and a range that has been written and synced before. It does not cover other writes.
+	// only for a file from Open and a range that has been allocated and synced. It does not cover other writes.
 	WriteDurably(content []byte, offset int64) error
 	// Stat returns the size and identity of the file.
 	Stat() (FileInfo, error)

@@ -203,6 +203,14 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (byteCount int, err er
 	return byteCount, err
 }
 
+func (f *memoryFile) Allocate(byteCount int64) error {
+	f.mount.disk.mutex.Lock()
+	size := f.inode.size()
+	f.mount.disk.mutex.Unlock()
+	_, err := f.WriteAt(vfs.NewAlignedBuffer(int(max(0, byteCount-size))), size)
+	return err
+}
+
 func (f *memoryFile) Sync() error {
 	return f.mount.runOperation(OperationSync, f.path, func(hookErr error) error {
 		if hookErr != nil {
