@@ -1,13 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/admin/redissource"
 	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/network/security"
 )
 
 // redisFlags are the flags of import that apply only to a URL.
@@ -71,12 +70,12 @@ func (f redisFlags) parseRedisURL(sourceURL string) (*redis.Options, error) {
 func (f redisFlags) loadSourceTLS() (*tls.Config, error) {
 	config := &tls.Config{}
 	if f.SourceCA != "" {
-		bundle, err := os.ReadFile(f.SourceCA)
+		bundle, err := security.ReadPEMFile(f.SourceCA)
 		if err != nil {
 			return nil, newUsageError("--source-ca: %w", err)
 		}
 		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(bytes.ReplaceAll(bundle, []byte("\ufeff"), nil)) {
+		if !config.RootCAs.AppendCertsFromPEM([]byte(bundle)) {
 			return nil, newUsageError("--source-ca=%q holds no PEM certificate", f.SourceCA)
 		}
 	}
