@@ -58,28 +58,27 @@ func planRun(first *access) (planned run, kind coordinator.Kind, value []byte, t
 
 func planPutRun(first *access) (planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
 	planned = run{first: first, last: first}
-	state := registerState{exists: true, value: first.value}
-	timestamp = first.batch.invocationTime
-	for next := first.next; next != nil && state.determinesResult(next.kind); next = next.next {
+	state, lastWrite := registerState{exists: true, value: first.value}, first
+	for next := first.next; next != nil && lastWrite.determinesResult(next); next = next.next {
 		planned.last = next
 		state.applyAccess(next)
 		if isPlainWriteKind(next.kind) {
-			timestamp = next.batch.invocationTime
+			lastWrite = next
 		}
 	}
 	if !state.exists {
-		return planned, coordinator.KindDelete, nil, timestamp
+		return planned, coordinator.KindDelete, nil, lastWrite.batch.invocationTime
 	}
-	return planned, coordinator.KindPut, state.value, timestamp
+	return planned, coordinator.KindPut, state.value, lastWrite.batch.invocationTime
 }
 
-// determinesResult reports whether an access of kind can be answered from s. A Get of a large value is not, because
-// only an operation reserves memory for its result.
-func (s *registerState) determinesResult(kind coordinator.Kind) bool {
-	if kind == coordinator.KindGet {
-		return len(s.value) <= maxSmallValueBytes
+// determinesResult reports whether later can be answered from the state that the write a leaves. A Get shares a large
+// value only within one batch, because the reservation for that value ends with the batch.
+func (a *access) determinesResult(later *access) bool {
+	if later.kind == coordinator.KindGet {
+		return len(a.value) <= maxSmallValueBytes || later.batch == a.batch
 	}
-	return kind != coordinator.KindLookup && kind != coordinator.KindPutAt
+	return later.kind != coordinator.KindLookup && later.kind != coordinator.KindPutAt
 }
 
 // setResults completes the accesses of r from its ended operation.

@@ -23,8 +23,7 @@ func findTimestampedQueueEnd(first *access) *access {
 		case next.kind == coordinator.KindPutAt && next.timestamp > newest.timestamp:
 			newest = next
 		case next.kind == coordinator.KindPutAt && next.timestamp < newest.timestamp:
-		case next.kind == coordinator.KindExists:
-		case next.kind == coordinator.KindGet && len(newest.value) <= maxSmallValueBytes:
+		case !isWriteKind(next.kind) && newest.determinesResult(next):
 		default: // This includes an equal timestamp, for which the hash of the value decides.
 			return last
 		}

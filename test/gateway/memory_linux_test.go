@@ -1,11 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,12 +13,14 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// readSlowly reads 2.5 MB per second until ctx ends or the connection closes.
-func readSlowly(ctx context.Context, client *resptest.Client) {
-	for buffer := make([]byte, 250_000); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+// readSlowly reads 10 MB in at least 4 s, unless the connection closes first.
+func readSlowly(client *resptest.Client) {
+	buffer := make([]byte, 250_000)
+	for range 40 {
 		if _, err := io.ReadFull(client.Conn, buffer); err != nil {
 			return
 		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 
@@ -35,17 +36,18 @@ func TestF38SlowReadersOfLargeValuesCostBoundedMemory(t *testing.T) {
 		observer.ExpectReplies(resp.OK)
 		request, expected = append(request, name), append(expected, resptest.EncodeBulk(value))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	var readers sync.WaitGroup
-	for range readerCount {
-		client := resptest.Dial(t, gateway.Address)
-		client.SendBytes(resptest.EncodeCommand(request...))
-		context.AfterFunc(ctx, func() { _ = client.Close() })
-		readers.Go(func() { readSlowly(ctx, client) })
+	var finishedCount atomic.Int64
+	readers := make([]*resptest.Client, readerCount)
+	for index := range readers {
+		readers[index] = resptest.Dial(t, gateway.Address)
+		readers[index].SendBytes(resptest.EncodeCommand(request...))
+		go func() {
+			readSlowly(readers[index])
+			finishedCount.Add(1)
+		}()
 	}
 	peakBytes := 0
-	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+	for ; finishedCount.Load() < readerCount; time.Sleep(50 * time.Millisecond) {
 		if peakBytes = max(peakBytes, getResidentBytes(t, gateway)); peakBytes > limitBytes {
 			t.Fatalf("resident bytes = %d, expected at most %d", peakBytes, limitBytes)
 		}
@@ -53,7 +55,10 @@ func TestF38SlowReadersOfLargeValuesCostBoundedMemory(t *testing.T) {
 		observer.ExpectReplies("$-1\r\n")
 	}
 	t.Logf("peak resident bytes: %d", peakBytes)
-	readers.Wait()
+	waitForInfoField(t, observer, "connected_clients", readerCount+1)
+	for _, reader := range readers {
+		_ = reader.Close()
+	}
 	if actual := observer.RunCommand(request...); actual != strings.Join(expected, "") {
 		t.Errorf("MGET = %.100q with %d bytes, expected the %d values", actual, len(actual), valueCount)
 	}
