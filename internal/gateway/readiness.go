@@ -57,7 +57,7 @@ func (b *ClusterBackend) probeCluster(connected *coordinator.Coordinator) error 
 		return nil // The cluster is slow, but operations succeed.
 	}
 	if errors.Is(err, wire.StatusWrongTarget) {
-		return fmt.Errorf("the nodes now belong to another cluster; restart the gateway to use that one: %w", err)
+		return fmt.Errorf("the nodes have another identity; if the cluster is new, restart the gateway: %w", err)
 	}
 	return fmt.Errorf("no group has a reachable quorum: %w", err)
 }

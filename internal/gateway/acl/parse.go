@@ -16,7 +16,8 @@ import (
 const supportedRules = "on, off, >PASSWORD, #SHA256, ~PATTERN, allkeys, +@read, +@write, +@admin or +@all"
 
 // redisRulePattern matches the other rules of Redis that hold no password. Only those are quoted in errors.
-var redisRulePattern = regexp.MustCompile(`^(?i:[-+]@?[a-z|]+|%[rw]+~.*|&\*|(no|all|reset)[a-z]*|[a-z-]+-payload)$`)
+var redisRulePattern = regexp.MustCompile(
+	`^(?i:[-+]@?[a-z|]+|%[rw]+~.*|&\*|(no|all|reset)(pass|keys|channels|commands)?|(skip-)?sanitize-payload)$`)
 
 // ParsePassword returns a default user that has all rights, and text without its line ending as its password. An empty
 // password is an error, so that a missing secret cannot turn authentication off.
@@ -64,7 +65,7 @@ func ParseUsers(text string) (*Users, error) {
 }
 
 func parseUser(fields []string) (*User, error) {
-	if len(fields) < 2 || !strings.EqualFold(fields[0], "user") {
+	if len(fields) < 2 || !strings.EqualFold(fields[0], "user") || strings.HasPrefix(fields[1], ">") {
 		return nil, errors.New(`expected "user NAME RULE..."`)
 	}
 	user := &User{Name: fields[1], needsPassword: true}

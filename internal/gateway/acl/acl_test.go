@@ -1,0 +1,55 @@
+package acl
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+func TestAuthenticate(t *testing.T) {
+	users, err := ParseUsers(fmt.Sprintf("# A comment.\r\n\r\n  USER analytics ON >First\t>Next +@READ \r\n"+
+		"user ingest on #%X\nuser former off >First\nuser certificate on", sha256.Sum256([]byte("hashed"))))
+	testkit.RequireNoError(t, err)
+	for credentials, expected := range map[[2]string]bool{
+		{"analytics", "First"}: true,
+		{"analytics", "Next"}:  true,
+		{"ingest", "hashed"}:   true,
+		{"analytics", "first"}: false,
+		{"Analytics", "First"}: false,
+		{"ingest", "First"}:    false,
+		{"former", "First"}:    false,
+		{"certificate", ""}:    false,
+		{"default", ""}:        false,
+	} {
+		if actual := users.Authenticate(credentials[0], credentials[1]) != nil; actual != expected {
+			t.Errorf("Authenticate(%q) succeeded = %t, expected %t", credentials, actual, expected)
+		}
+	}
+}
+
+func TestParseErrorsNameTheLineAndNoPassword(t *testing.T) {
+	for text, expected := range map[string]string{
+		"# Nothing.\n":            "no user is defined",
+		"user a on\n\nuser a off": `line 3: user "a" is defined twice`,
+		"secret":                  `line 1: expected "user NAME RULE..."`,
+		"user >secret on":         `line 1: expected "user NAME RULE..."`,
+		"user a on nopass":        `line 1: rule 2 of user "a": "nopass" is not supported`,
+		"user a +@all -@write":    `"-@write" is not supported`,
+		"user a +get":             `"+get" is not supported`,
+		"user a %R~driver/*":      `"%R~driver/*" is not supported`,
+		"user a >my secret":       `rule 2 of user "a": expected on, off`,
+		"user a >my notsecret":    `rule 2 of user "a": expected on, off`,
+		"user a <secret":          "expected on, off",
+		"user a > secret":         "the password has 0 bytes",
+		"user a #secret":          "64 hexadecimal digits",
+		"user a ~":                "expected on, off",
+	} {
+		_, err := ParseUsers(text)
+		if actual := fmt.Sprint(err); !strings.Contains(actual, expected) || strings.Contains(actual, "secret") {
+			t.Errorf("ParseUsers(%q) = %v, expected an error with %q and without the password", text, err, expected)
+		}
+	}
+}
