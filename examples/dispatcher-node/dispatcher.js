@@ -21,7 +21,7 @@ class Gateways {
     this.#urls = urls;
   }
 
-  /** Runs a read, or a write by the name's only writer, which writes nothing else to it meanwhile. */
+  /** Runs a read or a QUOREG.SETAT. */
   async runRepeatableCommand(...command) {
     for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       this.#client ??= createClient(this.#urls[0].trim());
@@ -30,7 +30,7 @@ class Gateways {
       } catch (error) {
         if (error.name === "ReplyError" && !TRANSIENT_ERROR_CODES.test(error.message)) throw error;
         console.error(`${command[0]} failed, switching gateway: ${error.message}`);
-        this.close(); // A paused gateway then drops the write. commandTimeout alone leaves the connection open.
+        this.close();
         this.#urls.push(this.#urls.shift());
         await sleep(RETRY_DELAY_MS);
       }
@@ -47,8 +47,7 @@ class Gateways {
 function createClient(url) {
   return new Redis(url, {
     password: process.env.QUOREG_PASSWORD,
-    autoResendUnfulfilledCommands: false, // No resends: each would be a second write.
-    retryStrategy: null,
+    retryStrategy: null, // Each retry goes to the next gateway instead.
     connectTimeout: TIMEOUT_MS,
     commandTimeout: TIMEOUT_MS,
   }).on("error", (error) => console.error(`connection error: ${error.message}`));
@@ -67,7 +66,7 @@ class Dispatcher {
 
   /** Returns the driver of trip, or null if no driver is free. Calls must not overlap. */
   async assignTrip(trip) {
-    // Read only at start. Afterwards a delayed write with an unknown outcome cannot make a driver appear free.
+    // This process is their only writer, so it reads the assignments once.
     this.#assignments ??= new Map(await this.#readRecords("assignment"));
     for (const [driver, assignment] of this.#assignments) {
       if (assignment.trip === trip.trip) return driver; // The trip was delivered twice.
@@ -78,10 +77,18 @@ class Dispatcher {
     if (candidates.length === 0) return null;
     const [driver, position] = candidates[0];
     const assignment = { trip: trip.trip, sequence: position.completed_sequence + 1 };
-    // A failed SET may still take effect, so repeat the same decision and never choose another driver.
-    await this.#gateways.runRepeatableCommand("SET", `driver/${driver}/assignment`, JSON.stringify(assignment));
-    this.#assignments.set(driver, assignment);
+    await this.#storeAssignment(driver, assignment);
     return driver;
+  }
+
+  async #storeAssignment(driver, assignment) {
+    // A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
+    const name = `driver/${driver}/assignment`;
+    const timestamp = Date.now() * 1000;
+    if (!(await this.#gateways.runRepeatableCommand("QUOREG.SETAT", name, timestamp, JSON.stringify(assignment)))) {
+      throw new Error(`${name} has a version above ${timestamp}: it has another writer, or this clock is late`);
+    }
+    this.#assignments.set(driver, assignment);
   }
 
   #isFree(driver, position) {

@@ -30,14 +30,14 @@ class Gateways:
             redis.Redis.from_url(
                 url.strip(),
                 password=os.environ.get("QUOREG_PASSWORD"),
-                retry=Retry(NoBackoff(), retries=0),  # No resends: each would be a second write.
+                retry=Retry(NoBackoff(), retries=0),  # Each retry goes to the next gateway instead.
                 socket_timeout=TIMEOUT_SECONDS,  # redis-py closes the connection after a timeout.
             )
             for url in urls
         )
 
-    def run_repeatable_command(self, *command: str) -> list[bytes | None] | bool:
-        """Run a read, or a write by the name's only writer, which writes nothing else to it meanwhile."""
+    def run_repeatable_command(self, *command: str) -> list[bytes | None] | int:
+        """Run a read or a QUOREG.SETAT."""
         for _ in range(MAX_ATTEMPT_COUNT):
             try:
                 return self._clients[0].execute_command(*command)
@@ -56,7 +56,7 @@ class Dispatcher:
     def __init__(self, gateways: Gateways, drivers: range) -> None:
         self._gateways = gateways
         self._drivers = drivers
-        # Read only at start. Afterwards a delayed write with an unknown outcome cannot make a driver appear free.
+        # This process is their only writer, so it reads the assignments once.
         self._assignments = self._read_records("assignment")
 
     def assign_trip(self, trip: dict) -> int | None:
@@ -70,10 +70,15 @@ class Dispatcher:
             return None
         driver = min(free_drivers, key=lambda candidate: compute_distance(positions[candidate], trip))
         assignment = {"trip": trip["trip"], "sequence": positions[driver]["completed_sequence"] + 1}
-        # A failed SET may still take effect, so repeat the same decision and never choose another driver.
-        self._gateways.run_repeatable_command("SET", f"driver/{driver}/assignment", json.dumps(assignment))
-        self._assignments[driver] = assignment
+        self._store_assignment(driver, assignment)
         return driver
+
+    def _store_assignment(self, driver: int, assignment: dict) -> None:
+        # A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
+        name, timestamp = f"driver/{driver}/assignment", str(time.time_ns() // 1000)
+        if not self._gateways.run_repeatable_command("QUOREG.SETAT", name, timestamp, json.dumps(assignment)):
+            raise RuntimeError(f"{name} has a version above {timestamp}: it has another writer, or this clock is late")
+        self._assignments[driver] = assignment
 
     def _is_free(self, driver: int, position: dict) -> bool:
         assigned_sequence = self._assignments.get(driver, {}).get("sequence", 0)

@@ -1,10 +1,11 @@
-// Command ingest writes the positions of simulated drivers with the Go client. It is the only writer of
-// driver/<id>/position.
+// Command ingest writes the positions of simulated drivers with the Go client. The time of a report is the version of
+// its write, so a repeated or late report never replaces a newer position.
 package main
 
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -55,34 +56,40 @@ func ingestPositions(seeds []string, driverCount, roundCount uint, interval time
 		if err != nil {
 			return err
 		}
-		storedCount := 0
-		for batch := range slices.Chunk(entries, batchSize) {
-			for index, err := range client.PutMany(ctx, batch) {
-				if err != nil {
-					// Never resend a position: it could overwrite a newer one, and the next report replaces it anyway.
-					log.Printf("put %q: %v", batch[index].Name, err)
-					continue
-				}
-				storedCount++
-			}
-		}
-		fmt.Printf("stored %d of %d positions\n", storedCount, driverCount)
+		fmt.Printf("stored %d of %d positions\n", storeReports(ctx, client, entries), driverCount)
 	}
 	return nil
+}
+
+func storeReports(ctx context.Context, client *quoreg.Client, entries []quoreg.Entry) (storedCount int) {
+	for batch := range slices.Chunk(entries, batchSize) {
+		for index, err := range client.PutMany(ctx, batch) {
+			switch {
+			case err == nil:
+				storedCount++
+			case errors.Is(err, quoreg.ErrSuperseded): // The driver already has a later position.
+			default: // A retry would be safe, but the next report replaces this one anyway.
+				log.Printf("put %q: %v", batch[index].Name, err)
+			}
+		}
+	}
+	return storedCount
 }
 
 func simulateReports(driverCount uint) ([]quoreg.Entry, error) {
 	entries := make([]quoreg.Entry, driverCount)
 	for driver := range entries {
+		reportTime := time.Now()
 		value, err := json.Marshal(position{
 			Latitude:   60.15 + rand.Float64()/20,
 			Longitude:  24.90 + rand.Float64()/10,
-			ReportedAt: time.Now().Unix(),
+			ReportedAt: reportTime.Unix(),
 		})
 		if err != nil {
 			return nil, err
 		}
-		entries[driver] = quoreg.Entry{Name: fmt.Sprintf("driver/%d/position", driver), Value: value}
+		name := fmt.Sprintf("driver/%d/position", driver)
+		entries[driver] = quoreg.Entry{Name: name, Value: value, Timestamp: reportTime}
 	}
 	return entries, nil
 }

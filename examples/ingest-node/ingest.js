@@ -1,0 +1,23 @@
+// Stores each position report on stdin (one JSON object per line), unless the driver has a later one.
+// The time of the report is the version of the write, so reports may be repeated, resent or out of order.
+
+import { createInterface } from "node:readline";
+import { parseArgs } from "node:util";
+import { Redis } from "ioredis";
+
+const MICROSECONDS_PER_SECOND = 1_000_000;
+
+/** Returns false if the driver's position is from a later report. */
+async function storeReport(client, report) {
+  const name = `driver/${report.driver}/position`;
+  const timestamp = Math.round(report.reported_at * MICROSECONDS_PER_SECOND);
+  return (await client.call("QUOREG.SETAT", name, timestamp, JSON.stringify(report))) === 1;
+}
+
+const { values: options } = parseArgs({ options: { gateway: { type: "string", default: "redis://127.0.0.1:7379" } } });
+const client = new Redis(options.gateway, { password: process.env.QUOREG_PASSWORD });
+for await (const line of createInterface({ input: process.stdin })) {
+  if (line.trim() === "") continue;
+  console.log((await storeReport(client, JSON.parse(line))) ? "stored" : "superseded");
+}
+client.disconnect();

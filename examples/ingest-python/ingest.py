@@ -1,0 +1,32 @@
+"""Store each position report on stdin (one JSON object per line), unless the driver has a later one.
+
+The time of the report is the version of the write, so reports may be repeated, resent or out of order.
+"""
+
+import argparse
+import json
+import os
+import sys
+
+import redis
+
+MICROSECONDS_PER_SECOND = 1_000_000
+
+
+def store_report(client: redis.Redis, report: dict) -> bool:
+    """Return False if the driver's position is from a later report."""
+    timestamp = round(report["reported_at"] * MICROSECONDS_PER_SECOND)
+    value = json.dumps(report, separators=(",", ":"))
+    return client.execute_command("QUOREG.SETAT", f"driver/{report['driver']}/position", timestamp, value) == 1
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--gateway", default="redis://127.0.0.1:7379", help="URL of a gateway or a load balancer")
+    client = redis.Redis.from_url(parser.parse_args().gateway, password=os.environ.get("QUOREG_PASSWORD"))
+    for line in filter(str.strip, sys.stdin):
+        print("stored" if store_report(client, json.loads(line)) else "superseded", flush=True)
+
+
+if __name__ == "__main__":
+    main()
