@@ -19,7 +19,7 @@ import (
 func TestValkeyCLI(t *testing.T) {
 	url := "redis://" + startGateway(t)
 	runCLI := func(stdin string, arguments ...string) string {
-		return runProgram(t, stdin, append([]string{toolDirectory + "/bin/valkey-cli", "-u", url}, arguments...)...)
+		return runProgram(t, stdin, append([]string{valkeyCLIPath, "-u", url}, arguments...)...)
 	}
 	var pipeline strings.Builder
 	var expectedNames []string

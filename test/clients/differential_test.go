@@ -9,33 +9,21 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func startValkey(t *testing.T) string {
 	t.Helper()
-	reservation, err := localcluster.ReserveAddress()
+	address := reserveAddress(t)
+	host, port, err := net.SplitHostPort(address)
 	testkit.RequireNoError(t, err)
-	t.Cleanup(reservation.Release)
-	host, port, err := net.SplitHostPort(reservation.Address)
-	testkit.RequireNoError(t, err)
-	server := newCommand(t, toolDirectory+"/bin/valkey-server", "--bind", host, "--port", port, "--save", "", "--dir", t.TempDir())
-	testkit.RequireNoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() }) // The end of the test kills it.
-	testkit.PollUntil(t, 10*time.Millisecond, "valkey-server listens at "+reservation.Address, func() bool {
-		conn, err := net.Dial("tcp", reservation.Address)
-		if err == nil {
-			conn.Close()
-		}
-		return err == nil
-	})
-	return reservation.Address
+	startListener(t, address, toolDirectory+"/bin/valkey-server",
+		"--bind", host, "--port", port, "--save", "", "--dir", t.TempDir())
+	return address
 }
 
 type commandGenerator struct{ *rand.Rand }
@@ -62,9 +50,9 @@ func (g commandGenerator) generateValue() string {
 func (g commandGenerator) generateCommand() string {
 	switch g.IntN(10) {
 	case 0, 1, 2:
-		return resptest.EncodeCommand(g.chooseOne("SET", "set"), g.generateName(), g.generateValue())
+		return resptest.EncodeCommand(g.chooseOne("SET", "set", "MSET"), g.generateName(), g.generateValue())
 	case 3, 4:
-		return resptest.EncodeCommand(g.chooseOne("GET", "Get"), g.generateName())
+		return resptest.EncodeCommand(g.chooseOne("GET", "Get", "GET", "STRLEN", "TYPE", "TTL", "PTTL"), g.generateName())
 	case 5, 6:
 		arguments := []string{g.chooseOne("MGET", "MGET", "DEL", "UNLINK", "EXISTS")}
 		for range g.IntN(5) {
@@ -77,7 +65,8 @@ func (g commandGenerator) generateCommand() string {
 	return g.chooseOne(`SET a "x\x00\n\"y\q"`, `  set  b  'it\'s'`, `SET a ""`, "GET\ta", "MGET a b", "PING", "SELECT 0",
 		"CLIENT SETNAME worker", "CLIENT SETNAME ''", "CLIENT GETNAME", "CLIENT SETINFO LIB-NAME test", "CONFIG GET save",
 		"CONFIG GET absent", "COMMAND INFO absent", "INFO absent", "AUTH default any",
-		"GET", "GET a b", "SET a", "ECHO", "PING a b", "SCAN", "SELECT") + g.chooseOne("\r\n", "\n")
+		"GET", "GET a b", "SET a", "ECHO", "PING a b", "SCAN", "SELECT",
+		"MSET a 1 b", "ROLE", "DBSIZE a") + g.chooseOne("\r\n", "\n")
 }
 
 // listNames returns the sorted result of a whole scan, because cursors and page boundaries are specific to a server.

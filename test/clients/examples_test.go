@@ -25,6 +25,20 @@ func TestNodeDispatcher(t *testing.T) {
 	checkDispatcher(t, "node", copyNodeScript(t, exampleDirectory+"dispatcher-node/dispatcher.js"))
 }
 
+func TestIngestExamplesIgnoreALateReport(t *testing.T) {
+	reports, err := os.ReadFile(exampleDirectory + "reports.jsonl")
+	testkit.RequireNoError(t, err)
+	for interpreter, script := range map[string]string{
+		pythonPath: exampleDirectory + "ingest-python/ingest.py",
+		"node":     copyNodeScript(t, exampleDirectory+"ingest-node/ingest.js"),
+	} {
+		address := startGateway(t)
+		output := runProgram(t, strings.Repeat(string(reports), 2), interpreter, script, "--gateway", "redis://"+address)
+		expectTexts(t, output, "stored\nsuperseded\nstored\nsuperseded\n")
+		expectTexts(t, resptest.Dial(t, address).RunCommand("GET", "driver/100/position"), `"reported_at":1700000004`)
+	}
+}
+
 func readAssignment(t *testing.T, output *json.Decoder) (trip string, driver int) {
 	t.Helper()
 	var assignment struct {

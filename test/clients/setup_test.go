@@ -6,6 +6,7 @@ package clients
 
 import (
 	"context"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 const (
 	toolDirectory = "../../.tools/clients"
 	pythonPath    = toolDirectory + "/bin/python"
+	valkeyCLIPath = toolDirectory + "/bin/valkey-cli"
 	password      = "correct-password"
 )
 
@@ -36,6 +38,33 @@ func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stderr = t.Output()
 	return command
+}
+
+func startProcess(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	testkit.RequireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+}
+
+func reserveAddress(t *testing.T) string {
+	t.Helper()
+	reservation, err := localcluster.ReserveAddress()
+	testkit.RequireNoError(t, err)
+	t.Cleanup(reservation.Release)
+	return reservation.Address
+}
+
+// startListener starts a server, and returns when it accepts connections at address.
+func startListener(t *testing.T, address string, arguments ...string) {
+	t.Helper()
+	startProcess(t, newCommand(t, arguments...))
+	testkit.WaitUntil(t, arguments[0]+" listens at "+address, func() bool {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		return err == nil
+	})
 }
 
 // runProgram returns the stdout of a program that must succeed.
