@@ -77,7 +77,8 @@ func runSchedule(schedule string) (lastResult string, err error) {
 			results = append(results, lastResult)
 		}
 	}
-	if !porcupine.CheckOperations(registerModel, c.history) {
+	model := porcupine.Model{Init: func() any { return absent }, Step: c.applyOperation}
+	if !porcupine.CheckOperations(model, c.history) {
 		c.recordViolation(fmt.Errorf("safety violation: the results %q of the Gets are not linearizable", results))
 	}
 	return lastResult, c.violation
@@ -183,24 +184,32 @@ func describeResult(get *abd.Operation) string {
 	return string(get.Value)
 }
 
-// registerModel is the sequential specification. The output of an operation is true if it has succeeded.
-var registerModel = porcupine.Model{
-	Init: func() any { return absent },
-	Step: func(state, input, output any) (bool, any) {
-		operation, _ := input.(*abd.Operation)
-		isUnwritten := state == absent || state == ""
-		switch {
-		case operation.Kind == abd.KindGet:
-			return output != true || describeResult(operation) == state, state
-		case operation.Kind == abd.KindDelete:
-			return true, absent
-		case operation.Kind == abd.KindCreate && state == absent:
-			return true, ""
-		case operation.Kind == abd.KindCreate, operation.Kind == abd.KindRestore && operation.Found:
-			return true, state
-		case operation.Kind == abd.KindRestore && !isUnwritten:
-			return output != true, state
+// applyOperation is the sequential specification. output is true if the operation has succeeded.
+func (c *cluster) applyOperation(state, input, output any) (isLegal bool, nextState any) {
+	operation, _ := input.(*abd.Operation)
+	value, _ := state.(string)
+	switch {
+	case operation.Kind == abd.KindGet:
+		return output != true || describeResult(operation) == value, value
+	case operation.Kind == abd.KindDelete:
+		return true, absent
+	case operation.Kind == abd.KindCreate && value == absent:
+		return true, ""
+	case operation.Kind == abd.KindCreate, operation.Kind == abd.KindRestore && operation.Found:
+		return true, value
+	case operation.Kind == abd.KindRestore && !c.mayRestoreOver(operation, value):
+		return output != true, value
+	}
+	return true, string(operation.Value)
+}
+
+// mayRestoreOver reports whether restore may replace value: only if no Put wrote it, or one that has not succeeded and
+// is below the fence of restore (R5).
+func (c *cluster) mayRestoreOver(restore *abd.Operation, value string) bool {
+	for _, recorded := range c.history {
+		if put, _ := recorded.Input.(*abd.Operation); put.Kind == abd.KindPut && string(put.Value) == value {
+			return recorded.Output != true && put.EncodeResult().Counter() < restore.EncodeResult().Counter()
 		}
-		return true, string(operation.Value)
-	},
+	}
+	return true
 }

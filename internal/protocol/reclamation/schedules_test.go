@@ -84,6 +84,14 @@ func TestWriteOutranksAbandonedWrites(t *testing.T) {
 	}
 }
 
+// get1 returns the abandoned Put between the query and the store of the Restore. R5 documents this case.
+func TestRestoreOutranksAbandonedPutBelowTheFence(t *testing.T) {
+	actual, err := runSchedule("put1 ABC E; cycle1 ABC ABC ABC; restore1 ABC; get1 CDE*; restore1 ABC*; get2 ABC*")
+	if expected := "restore1"; actual != expected || err != nil {
+		t.Fatalf("Get = %q, %v, expected %q", actual, err, expected)
+	}
+}
+
 func TestRandomSchedules(t *testing.T) {
 	for seed := range *scheduleCount {
 		schedule := drawSchedule(rand.New(rand.NewPCG(seed, 0)))

@@ -1,0 +1,44 @@
+# Reclaiming tombstones
+
+## Problem
+
+Under a limit of 8 MiB, creating and deleting about 90,000 names left a cluster that held no value and refused every new
+name for good. R25 to R29 remove tombstones safely. This entry records how they were fitted into the code. The rejected
+options were estimated, and not built.
+
+`TestFullEmptyClusterAcceptsWritesAgain` repeats the case with two members down: the cluster was full after 90,400 names,
+and accepted new ones 11.6 s later (one run on a busy 2-core machine).
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where a mark is | 8 bytes in every record: 5% more bytes in frames and segments for a 145-byte record, and a migration that rewrites every segment | A flag, and 8 bytes only if the mark exceeds the counter. Current writes never have one, and format 1 is a subset of format 2, so the migration is one rename. |
+| Where thresholds are | One register per shard: 4,096 signed registers (233 KB) per step, which every coordinator fetches while its operations wait | Registers over aligned blocks of shards: one per step for one group, at most 24 for any range |
+| When void records go | On the commit task, which would stall commits for the whole table | They become invisible under the lock that publishes the placement, and a background task frees them in slices of 0.5 ms. |
+| Replay | Applying sweeps in log order fails because compaction moves the sweep's register behind later records. Applying the final sweep first needs two passes. | Log each record that a merge combines, and keep the highest (mark, tag). That is independent of order, and combines nothing in a damaged log. |
+| Who runs a cycle | An election | The serving member with the lowest index. Others wait for a time that grows with the table. |
+| The clock of a cycle | The slowest of a quorum: one slow clock would stop reclamation. | The second slowest if three members confirm it, and otherwise the slowest |
+
+## Faults that the rules alone did not show
+
+- A node stored the records of a frame even when their placement mismatched, and only withheld the acknowledgement. A
+  Create from after a sweep would then give its mark to a deleted value at a member that lacked the sweep. Such records
+  are now dropped.
+- The first replay rule assumed that (mark, tag) only rises at one member. Drops are not logged, so a shard that leaves
+  and returns can bring a higher tag with a lower mark, which replay would lose. `FinishReplay` merges those records once
+  the sweeps are known. The schedule is `replay-forgets-returned-shard`.
+- **Restore is not below every Put.** The first 8,000 random schedules passed, and a run of 25,000 found this: a Put is
+  abandoned at one member, a cycle raises the fence above it, a Restore reads nothing, a Get finds and returns the Put,
+  and the Restore then replaces it. No other counter avoids that: at 0, a delayed Create replaces the Restore
+  (`restore-at-counter-zero`), and such a Create can have a higher tag than the Put. A Put that succeeded is never
+  replaced, because it was at a quorum before the fence rose. The rule stays, R5 now states the exception, and the model
+  of the schedules allows exactly that case (`TestRestoreOutranksAbandonedPutBelowTheFence`).
+
+## Testing
+
+The directed schedules run the production operations, cycle, table and directory as coroutines, without a network or a
+disk, so a mutant builds and runs in about 1 s of CPU time. Five mutations survived at first. Two changed only the
+table, and the logged combined record repaired the result; they now change `Version.Merge`. Two new schedules did not
+reach their state. `no-fence-for-write-backs` survived because the code decides on the second query with the current
+fence, and not that of the first query; its patch now removes both checks.
