@@ -43,21 +43,25 @@ func (m *mover) copyRecords(
 	c.request = wire.MoveRequest{Hashes: hashes, Fingerprint: placement.Fingerprint, UsesReserve: usesReserve}
 	err := c.copyConcurrently(ctx, hashes)
 	m.result.RecordCount += c.recordCount.Load()
-	m.result.ByteCount += c.byteCount.Load()
+	m.lastRunBytes = c.byteCount.Load()
+	m.result.ByteCount += m.lastRunBytes
 	return err
 }
 
-// copyConcurrently copies one chunk, which completes a small run, and divides the rest of hashes among several tasks.
+// copyConcurrently divides hashes among several tasks. Unless the previous run was large, it first tries one chunk.
 func (c *copier) copyConcurrently(ctx context.Context, hashes register.HashRange) error {
-	lastHash, err := c.copyChunk(ctx, hashes)
-	if err != nil || lastHash == hashes.Last {
-		return err
+	if c.lastRunBytes <= defaultChunkBytes {
+		lastHash, err := c.copyChunk(ctx, hashes)
+		if err != nil || lastHash == hashes.Last {
+			return err
+		}
+		hashes.First = lastHash + 1
 	}
 	taskCount := maxCopyTasks
 	if c.BytesPerSecond != 0 {
 		taskCount = 1
 	}
-	parts := splitHashRange(register.HashRange{First: lastHash + 1, Last: hashes.Last}, taskCount)
+	parts := splitHashRange(hashes, taskCount)
 	return c.runConcurrently(len(parts), func(index int) error {
 		if err := c.copyRange(ctx, parts[index]); err != nil && c.failure.CompareAndSwap(nil, &err) {
 			return err
@@ -105,7 +109,7 @@ func (c *copier) copyChunk(ctx context.Context, hashes register.HashRange) (last
 		}
 	}
 	c.recordCount.Add(int64(len(chunk.Entries)))
-	c.sleepUntil(ctx, max(resumeTime, runtime.Now()+transfer.ComputePause(chunk.StoreLatency)))
+	c.sleepUntil(ctx, max(resumeTime, runtime.Now()+transfer.ComputePause(chunk.StoreDelay)))
 	return chunk.LastHash, nil
 }
 

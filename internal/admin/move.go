@@ -22,6 +22,8 @@ type mover struct {
 	MoveOptions
 	connection *cluster.Client
 	result     MoveResult
+	// lastRunBytes is the size of the records that the previous run of shards copied.
+	lastRunBytes int64
 }
 
 // moveRun moves shards that have one placement (R11). It returns cluster.ErrObsolete if another command changes that

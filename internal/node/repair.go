@@ -40,20 +40,25 @@ func (n *Node) scheduleRepair(memberIndex int) {
 	n.startTask(&n.repair.isRunning, "repair", n.runRepair)
 }
 
-// runRepair visits the differing peers in turn. While the group receives stores, tables always differ, so it then
-// visits one peer per heartbeat interval.
+// runRepair visits the differing peers in turn. While the node receives stores, tables always differ, so it then
+// visits one peer per heartbeat interval. Otherwise it rests for as long as a visit took, which bounds the cost of a
+// node that reaches its peers and no client.
 func (n *Node) runRepair() error {
+	runtime := n.config.Runtime
 	for n.repair.differingPeers.Load() != 0 {
 		for memberIndex := range quorum.MemberCount {
 			member := uint32(quorum.SetOf(memberIndex))
 			if n.repair.differingPeers.And(^member)&member == 0 {
 				continue
 			}
-			hasStores, err := n.repairFrom(memberIndex)
-			if err != nil {
+			startTime, hasStores := runtime.Now(), n.storeCount.Load() != n.repair.previousStoreCount.Load()
+			switch err := n.repairFrom(memberIndex, hasStores); {
+			case err != nil:
 				n.config.Logger.Debug("repair failed", "member_index", memberIndex, "error", err)
-			} else if hasStores {
-				platform.Sleep(n.config.Runtime, heartbeatInterval)
+			case hasStores:
+				platform.Sleep(runtime, heartbeatInterval)
+			default:
+				platform.Sleep(runtime, min(runtime.Now()-startTime, heartbeatInterval))
 			}
 		}
 	}
@@ -61,31 +66,26 @@ func (n *Node) runRepair() error {
 }
 
 // repairFrom merges the newer records of a peer. A node that receives stores compares a sample first, and the whole
-// table only if the sample shows that it is behind. hasStores reports that either of the two nodes receives stores.
-func (n *Node) repairFrom(memberIndex int) (hasStores bool, err error) {
+// table only if the sample shows that it is behind.
+func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 	runtime, endpoint := n.config.Runtime, n.getPeerEndpoint(memberIndex)
-	var hasPeerStores atomic.Bool
 	peer := replication.Peer{OnMerge: n.countRepairedRecords}
 	peer.Call = func(request wire.TransferRequest, payload []byte) (reply rpc.Reply[wire.TransferReply], err error) {
 		if err := n.checkServing(n.Snapshot()); err != nil {
 			return reply, err
 		}
 		reply, err = rpc.Call(endpoint, wire.Transfer, request, payload)
-		hasPeerStores.Store(reply.Message.StoreLatency > 0)
-		storeLatency := max(reply.Message.StoreLatency, n.storeLatency.getMean(runtime.Now()))
-		if pause := transfer.ComputePause(storeLatency); pause > 0 {
-			platform.Sleep(runtime, pause)
+		if delay := max(reply.Message.StoreDelay, n.storeLatency.getExcess(runtime.Now())); delay > 0 {
+			platform.Sleep(runtime, transfer.ComputePause(delay))
 		}
 		return reply, err
 	}
-	hasStores = n.storeCount.Load() != n.repair.previousStoreCount.Load()
 	if hasStores {
 		if isBehind, err := n.repair.sampler.MergeSample(n.replica, peer); err != nil || !isBehind {
-			return true, err
+			return err
 		}
 	}
-	err = replication.NewReceiver(n.replica).MergeTable(peer)
-	return hasStores || hasPeerStores.Load(), err
+	return replication.NewReceiver(n.replica).MergeTable(peer)
 }
 
 func (n *Node) countRepairedRecords(records []byte) {

@@ -3,40 +3,12 @@ package node
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
-
-const (
-	// latencySampleCount is the approximate number of stores over which a latencyMeter averages.
-	latencySampleCount = 8
-	// latencyLifetime is the time without a store after which a node counts as idle.
-	latencyLifetime = 500 * time.Millisecond
-)
-
-// latencyMeter is a moving average of the time from the arrival of a client's store to its acknowledgement.
-type latencyMeter struct{ mean, expiryTime atomic.Int64 }
-
-// record adds one store. If two calls overlap, one of their samples may be lost.
-func (m *latencyMeter) record(receivedAt, now time.Duration) {
-	sample := now - receivedAt
-	mean := cmp.Or(m.getMean(now), sample)
-	m.mean.Store(int64(max(mean+(sample-mean)/latencySampleCount, 1)))
-	m.expiryTime.Store(int64(now + latencyLifetime))
-}
-
-// getMean returns the average, which is zero only if no store has been acknowledged for latencyLifetime.
-func (m *latencyMeter) getMean(now time.Duration) time.Duration {
-	if int64(now) > m.expiryTime.Load() {
-		return 0
-	}
-	return time.Duration(m.mean.Load())
-}
 
 type transferCall = controlCall[wire.TransferRequest, wire.TransferReply]
 
@@ -50,7 +22,7 @@ func (n *Node) handleTransfer(call transferCall) error {
 		return err
 	}
 	*buffer = payload
-	reply.StoreLatency = n.storeLatency.getMean(n.config.Runtime.Now())
+	reply.StoreDelay = n.storeLatency.getExcess(n.config.Runtime.Now())
 	return call.respond(reply, payload)
 }
 

@@ -77,7 +77,7 @@ func (r *reclaimer) ReadChunk(hashes register.HashRange) (records []register.Rec
 	if r.OnScan != nil {
 		r.OnScan(r.Directory().GetShard(chunk.LastHash) - r.Directory().GetShard(hashes.First))
 	}
-	platform.Sleep(r.Pool.Runtime, transfer.ComputePause(chunk.StoreLatency))
+	platform.Sleep(r.Pool.Runtime, transfer.ComputePause(chunk.StoreDelay))
 	return records, chunk.LastHash, nil
 }
 

@@ -28,8 +28,8 @@ type Entry struct {
 type Chunk struct {
 	Entries  []Entry
 	LastHash uint64
-	// StoreLatency is the highest wire.TransferReply.StoreLatency of the members that were read.
-	StoreLatency time.Duration
+	// StoreDelay is the highest wire.TransferReply.StoreDelay of the members that were read.
+	StoreDelay time.Duration
 }
 
 // ReadChunk reads the start of request.Hashes from a quorum of every group of placement, which each shard in that range
@@ -54,7 +54,7 @@ func ReadChunk(
 		}
 		for _, reply := range replies[:quorum.Size] {
 			chunk.LastHash = min(chunk.LastHash, reply.Message.LastHash)
-			chunk.StoreLatency = max(chunk.StoreLatency, reply.Message.StoreLatency)
+			chunk.StoreDelay = max(chunk.StoreDelay, reply.Message.StoreDelay)
 			payloads = append(payloads, reply.Payload)
 		}
 	}

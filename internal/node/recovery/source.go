@@ -165,7 +165,7 @@ func (s *source) acceptChunk(reply *rpc.Reply[wire.TransferReply], stamp quorum.
 	r.updateState(func() {
 		s.lastReplyTime = r.Pool.Runtime.Now()
 		if r.isGroupServing() {
-			pause = transfer.ComputePause(reply.Message.StoreLatency)
+			pause = transfer.ComputePause(reply.Message.StoreDelay)
 		}
 	})
 	if pause > 0 {

@@ -153,8 +153,8 @@ type TransferReply struct {
 	LastHash uint64 `json:"last_hash"`
 	// RecordBytes is the size of all the records in a summary.
 	RecordBytes int64 `json:"record_bytes,omitempty"`
-	// StoreLatency is the recent mean time in which the sender has acknowledged clients' stores, or zero without any.
-	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
+	// StoreDelay is the time by which the sender's recent acknowledgements of clients' stores were later than usual.
+	StoreDelay time.Duration `json:"store_delay_ns,omitempty"`
 }
 
 // MoveRequest is the request of Move.

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLatencyMeterReportsOnlyRecentExcess(t *testing.T) {
+	for _, testCase := range []struct{ usual, recent, idleDuration, expected time.Duration }{
+		{usual: time.Millisecond, recent: 7 * time.Millisecond},
+		{usual: time.Millisecond, recent: 12 * time.Millisecond, expected: 4 * time.Millisecond},
+		{usual: time.Millisecond, recent: 12 * time.Millisecond, idleDuration: time.Second},
+		{usual: 20 * time.Millisecond, recent: 24 * time.Millisecond},
+		{usual: 20 * time.Millisecond, recent: 30 * time.Millisecond, expected: 5 * time.Millisecond},
+	} {
+		var meter latencyMeter
+		now := time.Hour
+		for _, latency := range []time.Duration{testCase.usual, testCase.recent} {
+			for range 200 {
+				now += time.Millisecond
+				meter.record(now-latency, now)
+			}
+		}
+		if actual := meter.getExcess(now + testCase.idleDuration).Round(time.Millisecond); actual != testCase.expected {
+			t.Errorf("getExcess = %v, expected %+v", actual, testCase)
+		}
+	}
+}
