@@ -66,9 +66,12 @@ func (q *groupQueue) sendBacklog(flags wire.Flags) {
 	getFingerprint := func(index int) uint64 { return backlog.fingerprints[index] }
 	l.backlogBody = wire.AppendStorePrefix(l.backlogBody[:0], len(backlog.fingerprints), getFingerprint)
 	l.backlogBody = append(l.backlogBody, backlog.records...)
-	store := request{kind: wire.KindStore, flags: flags, body: l.backlogBody, group: q.group}
 	for memberIndex := range (q.getBroadcastMembers() &^ backlog.preferred).All() {
 		member := &q.links[memberIndex]
+		store := request{kind: wire.KindStore, flags: flags, body: l.backlogBody, group: q.group}
+		if member.health.IsAvoided(l.now) {
+			store.flags &^= wire.FlagDeferred // A prompt reply shows that the member can be preferred again.
+		}
 		member.send(store, member.selectRelay(len(l.backlogBody)))
 	}
 	backlog.fingerprints, backlog.records = backlog.fingerprints[:0], backlog.records[:0]

@@ -62,7 +62,7 @@ func (m *Member) RecordReply(now, expectedDelay time.Duration) {
 	switch {
 	case m.HasOutage(now, expectedDelay):
 		m.recoveryTime = max(m.recoveryTime, now+outageScore)
-	case m.getSilence(now) > expectedDelay && m.recoveryTime-now >= avoidedScore:
+	case m.getSilence(now) > expectedDelay && m.IsAvoided(now):
 		m.recoveryTime = max(m.recoveryTime, now+avoidedScore+avoidancePenalty)
 	}
 	m.silenceStartTime, m.isOverdue, m.isDown = 0, false, false
@@ -85,6 +85,9 @@ func (m *Member) RecordFailure() { m.isDown = true }
 func (m *Member) getSilence(now time.Duration) time.Duration {
 	return now - cmp.Or(m.silenceStartTime, now)
 }
+
+// IsAvoided reports whether the member's score makes others preferable.
+func (m *Member) IsAvoided(now time.Duration) bool { return m.recoveryTime-now >= avoidedScore }
 
 // IsSilent reports whether the member has not replied for SilenceTimeout beyond expectedDelay.
 func (m *Member) IsSilent(now, expectedDelay time.Duration) bool {
@@ -120,7 +123,7 @@ func (g *Group) Rank(now, expectedDelay time.Duration, firstIndex int) (order [q
 			costs[index] = math.MaxInt64
 		case member.isOverdue:
 			costs[index] = maxScore + 1
-		case member.recoveryTime-now >= avoidedScore:
+		case member.IsAvoided(now):
 			costs[index] = member.recoveryTime - now
 		}
 	}
