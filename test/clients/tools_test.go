@@ -89,11 +89,11 @@ func TestSlowLogNamesPhasesAndMember(t *testing.T) {
 	client := redis.NewClient(&redis.Options{Addr: cluster.Gateways[0].Address})
 	defer client.Close()
 	entries, err := client.SlowLogGet(t.Context(), 10).Result()
-	expected := regexp.MustCompile(`^SET driver/1 \(queue_us=\d+ query_us=\d{6,} store_us=[1-9]\d* slowest_member=127\.`)
+	expected := regexp.MustCompile(`^SET driver/1 \(queue_us=\d+ query_us=\d{6,} store_us=[1-9]\d* ` +
+		"slowest_member=" + regexp.QuoteMeta(cluster.Nodes[0].Address))
 	if len(entries) != 1 || !expected.MatchString(strings.Join(entries[0].Args, " ")) {
 		t.Errorf("SlowLogGet = %+v, %v, expected one entry that matches %s", entries, err, expected)
 	}
-	t.Log(entries, cluster.Nodes[0].Address)
 }
 
 func TestClusterModeClients(t *testing.T) {

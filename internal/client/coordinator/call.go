@@ -61,6 +61,7 @@ type Trace struct {
 	// Queue is the time until the first request was sent, Query the time from then until the last query ended, and Store
 	// the remainder.
 	Queue, Query, Store time.Duration
-	// SlowestMember is the address of the member whose reply ended the call. It is empty if no reply did.
+	// SlowestMember is the address of the member whose reply ended the longer of Query and Store. It is empty if no
+	// reply did.
 	SlowestMember string
 }

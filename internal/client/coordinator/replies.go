@@ -112,7 +112,8 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 		shard := l.routes.directory.GetShard(operation.Hash())
 		operation.Location = &Location{Shard: shard, Group: b.group.ID.String(), Replicas: b.group.Addresses()}
 	}
-	t.valueLength, t.call.queryEndTime = int32(result.ValueLength()), l.now
+	t.valueLength = int32(result.ValueLength())
+	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
 	action := operation.HandleQueryResult(&result, isFinal)
 	switch {
 	case action == abd.ActionAdmitWrite && t.isTooLate():

@@ -18,6 +18,7 @@ type pendingCall struct {
 	// Each task uses these fields, so they share a cache line.
 	remainingCount                                    int
 	submitTime, deadline, firstSendTime, queryEndTime time.Duration
+	queryEndAddress                                   string // This is the member whose reply ended the last query.
 
 	loop  *loop
 	call  *Call
@@ -120,6 +121,9 @@ func (l *loop) finishCall(finished *pendingCall) {
 	finished.call.Trace = Trace{
 		Queue: firstSendTime - finished.submitTime, Query: queryEndTime - firstSendTime, Store: l.now - queryEndTime,
 		SlowestMember: l.replyAddress,
+	}
+	if trace := &finished.call.Trace; finished.queryEndTime != 0 && trace.Query > trace.Store {
+		trace.SlowestMember = finished.queryEndAddress
 	}
 	l.completedCalls = append(l.completedCalls, finished.call)
 	finished.call = nil
