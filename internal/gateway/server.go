@@ -19,8 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
@@ -54,7 +52,8 @@ type Config struct {
 	MaxOutputBytes int
 	// Version is the release that INFO reports.
 	Version string
-	Logger  *slog.Logger
+	// Logger should limit the rate of each message, as logging.NewLogger does, because clients cause most records.
+	Logger *slog.Logger
 }
 
 // Stats is a snapshot of the counters of a Server. All but ConnectionCount are cumulative.
@@ -76,7 +75,6 @@ type Server struct {
 	config          Config
 	listener        *net.TCPListener
 	startTime       time.Time
-	logLimiter      *rate.Limiter
 	budgets         *budgets
 	dispatcher      *dispatcher
 	pauses          pauseDetector
@@ -111,7 +109,6 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		config:        config,
 		listener:      listener,
 		startTime:     time.Now(),
-		logLimiter:    rate.NewLimiter(1, 10),
 		budgets:       newBudgets(config.MaxOutputBytes),
 		dispatcher:    dispatcher,
 		stopHeartbeat: stopHeartbeat,
@@ -188,9 +185,7 @@ func (s *Server) removeConnection(connection *connection) {
 	s.openSockets.Done()
 }
 
-// logWarning is rate-limited, because clients cause these events.
+// logWarning logs an event of the connection with address.
 func (s *Server) logWarning(message string, address net.Addr, err error) {
-	if s.logLimiter.Allow() {
-		s.config.Logger.Warn(message, "address", address.String(), "error", err)
-	}
+	s.config.Logger.Warn(message, "address", address.String(), "error", err)
 }

@@ -27,6 +27,8 @@ func (s scrape) addGatewayStats(stats gateway.Stats) {
 	s.addCounter("gateway_error_replies_total", "Commands answered with an error.", float64(stats.ErrorReplyCount))
 	s.addCounter("gateway_protocol_errors_total", "Connections closed for malformed or oversized input.",
 		float64(stats.ProtocolErrorCount))
+	s.addCounter("gateway_permission_refusals_total", "Commands refused because their user lacks a right.",
+		float64(stats.PermissionRefusalCount))
 	s.addCounter("gateway_authentication_failures_total", "Wrong passwords and failed TLS handshakes.",
 		float64(stats.AuthenticationFailureCount))
 	s.addCounter("gateway_output_limit_disconnects_total", "Connections closed because of unread replies.",
