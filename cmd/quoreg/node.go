@@ -13,6 +13,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/node"
@@ -123,7 +124,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			PhysicalMemoryBytes: int64(physicalMemoryBytes),
 			CommitInterval:      c.CommitInterval,
 		},
-		Relay: node.RelayConfig{Network: transport.UnixDialer{}, Address: c.RelaySocket, Port: c.RelayPort},
+		Relay: node.RelayConfig{Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort},
 
 		Address:             address,
 		Seeds:               c.Seeds,

@@ -36,8 +36,12 @@ func (s *Stream) Handshake(ctx context.Context, wrapTLS func(net.Conn) *tls.Conn
 // SetDescriptor makes all later calls use descriptor, which is that of the connection or a duplicate of it.
 func (s *Stream) SetDescriptor(descriptor uintptr) {
 	s.socket.descriptor = descriptor
+	s.socket.writeDescriptor = descriptor
 	s.socket.hasDescriptor = true
 }
+
+// SetWriteDescriptor follows SetDescriptor for a connection that may have a socket for each direction.
+func (s *Stream) SetWriteDescriptor(descriptor uintptr) { s.socket.writeDescriptor = descriptor }
 
 // MarkReadable reports a readiness event. If isPeerClosed is true, Read continues until it returns the FIN or reset.
 func (s *Stream) MarkReadable(isPeerClosed bool) {
@@ -73,7 +77,7 @@ func (s *Stream) Write(data []byte) error {
 		return s.Flush()
 	}
 	if s.BacklogBytes() == 0 {
-		byteCount, err := writeAvailable(s.socket.descriptor, data)
+		byteCount, err := writeAvailable(s.socket.writeDescriptor, data)
 		if err != nil || byteCount == len(data) {
 			return err
 		}
@@ -83,7 +87,7 @@ func (s *Stream) Write(data []byte) error {
 }
 
 // Flush sends as much of the backlog as the kernel accepts.
-func (s *Stream) Flush() error { return s.socket.backlog.flush(s.socket.descriptor) }
+func (s *Stream) Flush() error { return s.socket.backlog.flush(s.socket.writeDescriptor) }
 
 // BacklogBytes returns the size of the output that the kernel has not accepted yet.
 func (s *Stream) BacklogBytes() int { return int(s.socket.backlog.byteCount.Load()) }
@@ -100,6 +104,7 @@ func (s *Stream) EndOutput() error {
 type socket struct {
 	net.Conn
 	descriptor       uintptr
+	writeDescriptor  uintptr
 	hasDescriptor    bool
 	isDrained        bool
 	wasLastReadShort bool

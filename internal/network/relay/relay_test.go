@@ -7,9 +7,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -71,7 +74,7 @@ func (h *testHost) countAnnouncedNodes() int {
 func (h *testHost) startNode(memberIndex int, incarnation uint64, handler platform.Handler) *Link {
 	expectedCount := h.countAnnouncedNodes() + 1
 	link := NewLink(LinkConfig{
-		Runtime: platform.System{}, Network: transport.UnixDialer{}, Address: h.socketPath,
+		Runtime: platform.System{}, Network: Dialer{}, Address: h.socketPath,
 		Handler: handler, Logger: discardLogger,
 		GetIdentity: func() Identity { return Identity{getTarget(memberIndex), register.Tag{Counter: incarnation}} },
 	})
@@ -207,12 +210,50 @@ func TestPausedNodeAndSlowSenderBlockNoOther(t *testing.T) {
 	})
 }
 
+func TestFullSocketResumesAndCloseEndsABlockedWrite(t *testing.T) {
+	host := startHost(t)
+	host.startNode(0, 1, echoNode{})
+	largeBody := strings.Repeat("v", 2<<20)
+	sender := host.connectSender()
+	for range 2 {
+		if reply := sender.callNode(0, largeBody); reply.body != largeBody {
+			t.Fatalf("reply has %d bytes and error %v, expected %d bytes", len(reply.body), reply.err, len(largeBody))
+		}
+	}
+
+	listener, err := listenForNodes("other/socket")
+	testkit.RequireNoError(t, err)
+	defer listener.Close()
+	pausedNode, err := net.Dial("unix", "other/socket")
+	testkit.RequireNoError(t, err)
+	defer pausedNode.Close()
+	accepted, err := listener.Accept()
+	testkit.RequireNoError(t, err)
+	raw, err := accepted.(*splitConn).SyscallConn()
+	testkit.RequireNoError(t, err)
+	var writeErr error
+	attemptCount := 0
+	testkit.RequireNoError(t, raw.Write(func(descriptor uintptr) (isFinished bool) {
+		for writeErr = nil; writeErr == nil; {
+			_, writeErr = rawsocket.Write(descriptor, []byte(largeBody))
+		}
+		attemptCount++
+		if attemptCount == 2 { // This attempt precedes the wait.
+			go accepted.Close()
+		}
+		return !errors.Is(writeErr, syscall.EAGAIN)
+	}))
+	if !errors.Is(writeErr, syscall.EPIPE) {
+		t.Errorf("error of a write that waited during Close = %v, expected %v", writeErr, syscall.EPIPE)
+	}
+}
+
 func TestSocketDirectoryBecomesPrivate(t *testing.T) {
 	t.Chdir(t.TempDir())
 	testkit.RequireNoError(t, os.Mkdir("relay", 0o755))
 	socketPath := filepath.Join("relay", "socket")
 	testkit.RequireNoError(t, os.WriteFile(socketPath, nil, 0o600)) // Stands for the socket of a killed relay.
-	listener, err := listenPrivately(socketPath)
+	listener, err := listenForNodes(socketPath)
 	testkit.RequireNoError(t, err)
 	defer listener.Close()
 	info, err := os.Stat("relay")

@@ -3,18 +3,12 @@ package relay
 import (
 	"crypto/tls"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 )
-
-// MaxSocketPathBytes is the longest path of a Unix socket on macOS. Linux allows 4 bytes more.
-const MaxSocketPathBytes = 103
 
 // Server is a Relay on the real clock and network.
 type Server struct {
@@ -22,10 +16,9 @@ type Server struct {
 	senders, nodes *transport.Server
 }
 
-// Serve accepts coordinators on listener, and nodes on a Unix socket at socketPath. It makes the directory of
-// socketPath private to the user, because the two ends of that socket trust each other.
+// Serve accepts coordinators on listener, and nodes at socketPath, whose directory it makes private to the user.
 func Serve(listener net.Listener, tlsConfig *tls.Config, socketPath string, logger *slog.Logger) (*Server, error) {
-	nodeListener, err := listenPrivately(socketPath)
+	socketListener, err := listenForNodes(socketPath)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
@@ -33,22 +26,8 @@ func Serve(listener net.Listener, tlsConfig *tls.Config, socketPath string, logg
 	return &Server{
 		Relay:   relay,
 		senders: transport.Serve(listener, tlsConfig, relay.SenderHandler(), logger),
-		nodes:   transport.Serve(nodeListener, nil, relay.NodeHandler(), logger),
+		nodes:   transport.Serve(socketListener, nil, relay.NodeHandler(), logger),
 	}, nil
-}
-
-func listenPrivately(socketPath string) (net.Listener, error) {
-	directory := filepath.Dir(socketPath)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(directory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := os.Remove(socketPath); err != nil && !errors.Is(err, fs.ErrNotExist) { // A killed relay leaves it.
-		return nil, err
-	}
-	return net.Listen("unix", socketPath)
 }
 
 // Close closes the listeners and every connection.

@@ -45,7 +45,7 @@ type conn struct {
 	// isWritable is a try-lock on the next three fields. It is false until the handshake ends and during a write.
 	isWritable atomic.Bool
 	// writeCallback writes unwritten and sets writeErr. It is created once, because a closure allocates.
-	writeCallback func(descriptor uintptr)
+	writeCallback func(descriptor uintptr) (isFinished bool)
 	unwritten     []byte
 	writeErr      error
 
@@ -59,7 +59,10 @@ type conn struct {
 func newConn(parent context.Context) *conn {
 	c := &conn{role: platform.RoleAdmin}
 	c.lifetime, c.cancel = context.WithCancelCause(parent)
-	c.writeCallback = func(uintptr) { c.writeErr = c.stream.Write(c.unwritten) }
+	c.writeCallback = func(uintptr) bool {
+		c.writeErr = c.stream.Write(c.unwritten)
+		return true
+	}
 	return c
 }
 
@@ -81,7 +84,7 @@ func (c *conn) Flush() {
 // write transmits and releases buffer. It returns false if the connection failed or a goroutine continues the write.
 func (c *conn) write(buffer *bytes.Buffer) (isComplete bool) {
 	c.unwritten = buffer.Bytes()
-	closedErr := c.raw.Control(c.writeCallback)
+	closedErr := c.raw.Write(c.writeCallback)
 	c.unwritten = nil
 	releaseBuffer(buffer)
 	if err := cmp.Or(closedErr, c.writeErr); err != nil {
@@ -134,7 +137,13 @@ func (c *conn) establish(connection net.Conn, wrapTLS func(net.Conn) *tls.Conn) 
 			return err
 		}
 	}
-	return c.raw.Control(c.stream.SetDescriptor)
+	if err := c.raw.Control(c.stream.SetDescriptor); err != nil {
+		return err
+	}
+	return c.raw.Write(func(descriptor uintptr) (isFinished bool) {
+		c.stream.SetWriteDescriptor(descriptor)
+		return true
+	})
 }
 
 func (c *conn) runHandshake(wrapTLS func(net.Conn) *tls.Conn) error {
