@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
@@ -56,4 +57,23 @@ func TestBlockedSubmissionDoesNotBlockGarbageCollection(t *testing.T) {
 	runtime.GC()
 	_, err = io.Copy(io.Discard, reader)
 	requireError(t, errors.Join(err, <-result), nil)
+}
+
+// F42. A full pipe blocks io_submit as btrfs does. With one processor, the reader can only run if the scheduler knows of
+// the system call.
+func TestF42SubmissionAfterABlockedOneLetsOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, processorCount := range []int{2, 1, 1} {
+		runtime.GOMAXPROCS(processorCount)
+		reader, writer, err := os.Pipe()
+		requireError(t, err, nil)
+		result := make(chan error, 1)
+		go func() {
+			time.Sleep(50 * time.Millisecond)
+			_, err := io.Copy(io.Discard, reader)
+			result <- errors.Join(err, reader.Close())
+		}()
+		requireError(t, errors.Join(vfs.WrapOSFile(writer).WriteDurably(makeBlocks(512, 1), 0), writer.Close()), nil)
+		requireError(t, <-result, nil)
+	}
 }
