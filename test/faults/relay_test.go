@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/network/security"
@@ -17,11 +18,9 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-const relayedGroupCount = 2
-
-// startRelayedCluster starts two groups with TLS on five hosts. Host I has the nodes I and I+5, one of each group.
-// The second result has the relay of host I in place of node I.
-func startRelayedCluster(t *testing.T) (nodes, relays *testCluster) {
+// startRelayedCluster starts groupCount groups with TLS on five hosts. Host I has the nodes I, I+5 and so on, one of
+// each group. The second result has the relay of host I in place of node I.
+func startRelayedCluster(t *testing.T, groupCount int) (nodes, relays *testCluster) {
 	sockets, err := process.NewTemporaryDirectory("relay") // The path of t.TempDir is too long for a socket.
 	testkit.RequireNoError(t, err)
 	t.Cleanup(sockets.Remove)
@@ -43,7 +42,7 @@ func startRelayedCluster(t *testing.T) (nodes, relays *testCluster) {
 		relays.Nodes = append(relays.Nodes, relay)
 	}
 	nodes = startCluster(t, localcluster.Options{
-		GroupCount: relayedGroupCount, TLS: true,
+		GroupCount: groupCount, TLS: true,
 		ConfigureNode: func(index int, node *localcluster.Server) {
 			relay := relays.Nodes[index%len(allMembers)]
 			_, port, _ := strings.Cut(relay.Address, ":")
@@ -61,7 +60,7 @@ func startRelayedCluster(t *testing.T) (nodes, relays *testCluster) {
 	relays.recoverNodes(allMembers...)
 	for hostIndex := range allMembers {
 		testkit.WaitUntil(t, "the nodes connect to their relay", func() bool {
-			return relays.getMetric(hostIndex, "quoreg_relay_nodes") == relayedGroupCount
+			return relays.getMetric(hostIndex, "quoreg_relay_nodes") == float64(groupCount)
 		})
 	}
 	return nodes, relays
@@ -84,29 +83,36 @@ func waitForRelayedTraffic(relays *testCluster, hostIndexes ...int) {
 
 func TestNoOperationFailsDuringOutageOfRelaysAndTwoMembers(t *testing.T) {
 	t.Parallel()
-	for _, memberFault := range []outage{pauseOutage, killOutage} {
-		t.Run(memberFault.name, func(t *testing.T) {
-			t.Parallel()
-			nodes, relays := startRelayedCluster(t)
-			load := startWorkload(nodes, workloadOptions{})
-			memberFault.begin(nodes, memberA, memberB, len(allMembers)+memberA, len(allMembers)+memberB)
-			for _, relayFault := range []outage{pauseOutage, killOutage} {
-				for _, hostIndexes := range [][]int{{memberC}, allMembers} {
-					waitForRelayedTraffic(relays, memberC, memberD, memberE)
-					relayFault.begin(relays, hostIndexes...)
-					load.waitForProgress()
-					relayFault.end(relays, hostIndexes...)
-				}
-			}
-			relays.pauseNodes(allMembers...) // The client of the final check never gets an answer from a relay.
-			load.finishAndCheck()
+	const groupCount, namesPerCall = 5, 48 // A client uses relays only for a flush to 5 or more groups.
+	nodes, relays := startRelayedCluster(t, groupCount)
+	load := startWorkload(nodes, workloadOptions{})
+	for _, client := range load.clients {
+		load.startCaller(func() {
+			load.runPutMany(t.Context(), client, load.names[:namesPerCall])
+			load.runGetMany(t.Context(), client, load.names[:namesPerCall])
+			time.Sleep(scanInterval)
 		})
 	}
+	for _, memberFault := range []outage{pauseOutage, killOutage} {
+		for groupIndex := range groupCount {
+			memberFault.begin(nodes, groupIndex*len(allMembers)+memberA, groupIndex*len(allMembers)+memberB)
+		}
+		for _, relayFault := range []outage{pauseOutage, killOutage} {
+			for _, hostIndexes := range [][]int{{memberC}, allMembers} {
+				waitForRelayedTraffic(relays, memberC, memberD, memberE)
+				relayFault.begin(relays, hostIndexes...)
+				load.waitForProgress()
+				relayFault.end(relays, hostIndexes...)
+			}
+		}
+	}
+	relays.pauseNodes(allMembers...) // The client of the final check never gets an answer from a relay.
+	load.finishAndCheck()
 }
 
 func TestRelayGrantsNoRoleThatItsSenderLacks(t *testing.T) {
 	t.Parallel()
-	nodes, relays := startRelayedCluster(t)
+	nodes, relays := startRelayedCluster(t, 1)
 	openEndpoint := func(address, certificateName string, target wire.Target) rpc.Endpoint {
 		var dialer transport.Dialer
 		if certificateName != "" {
@@ -118,7 +124,8 @@ func TestRelayGrantsNoRoleThatItsSenderLacks(t *testing.T) {
 		t.Cleanup(peer.Close)
 		return rpc.Endpoint{Peer: peer, Target: target, Timeout: progressTimeout}
 	}
-	direct, err := rpc.Call(openEndpoint(nodes.Nodes[0].Address, "client", wire.Target{}), wire.GetStatus, wire.Empty{}, nil)
+	directEndpoint := openEndpoint(nodes.Nodes[0].Address, "client", wire.Target{})
+	direct, err := rpc.Call(directEndpoint, wire.GetStatus, wire.Empty{}, nil)
 	testkit.RequireNoError(t, err)
 	relayAddress, target := relays.Nodes[0].Address, direct.Message.Target
 

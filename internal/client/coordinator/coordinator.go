@@ -31,6 +31,8 @@ type Config struct {
 	BatchInterval time.Duration
 	// MinLoopCount is the number of event loops without load. It is at least 1.
 	MinLoopCount int
+	// MinRelayedGroupCount is the number of groups in one flush from which relays are used. The default is 5.
+	MinRelayedGroupCount int
 	// Logger, if set, gets a record when a member becomes slow or recovers.
 	Logger *slog.Logger
 }
@@ -49,6 +51,7 @@ type Coordinator struct {
 // Connect reads the directory from one of config.Seeds.
 func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.MinRelayedGroupCount = cmp.Or(config.MinRelayedGroupCount, defaultMinRelayedGroupCount)
 	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	pool := rpc.NewPool(config.Runtime, config.Network)

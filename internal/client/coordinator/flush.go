@@ -67,7 +67,7 @@ func (l *loop) flushQueues() (flushTime time.Duration) {
 func (l *loop) flushAllQueues(isOnlyCall bool) {
 	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
 	isQueryDue := l.now >= l.nextQueryTime
-	l.usesRelays = len(l.readyQueues) > 1
+	l.usesRelays = len(l.readyQueues) >= l.config.MinRelayedGroupCount
 	for _, queue := range l.readyQueues {
 		switch {
 		case isOnlyCall || queue.isUrgent():

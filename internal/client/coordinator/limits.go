@@ -38,6 +38,9 @@ const (
 	fullQueueLength = 1024
 	// prefetchLength tasks, of about 500 bytes each with their buffers, fit in the first-level cache.
 	prefetchLength = 32
+	// defaultMinRelayedGroupCount keeps small clusters direct. With 4 groups, relays saved no CPU time and nearly
+	// doubled the latency of reads (journal/relay.md).
+	defaultMinRelayedGroupCount = 5
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
 	maxRelayedBytes = 32 << 10
 	// backlogInterval is the time between two bulk stores to the members outside the preferred quorum. With a rewrite

@@ -36,7 +36,8 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 	started.id = c.processCount
 	config := coordinator.Config{
 		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout, MinLoopCount: drawElement(c.Scheduler, 1, 1, 3),
-		BatchInterval: c.config.batchInterval,
+		BatchInterval:        c.config.batchInterval,
+		MinRelayedGroupCount: min(len(c.relays), 1), // The few groups of a run use its relays, if it has any.
 	}
 	started.Go(func() {
 		for {
