@@ -13,6 +13,10 @@ type output struct {
 	conn platform.Conn
 	// isPending reports that a flush of conn will start later.
 	isPending atomic.Bool
+	// hasQuery reports that the next flush to a node includes a query.
+	hasQuery atomic.Bool
+	// awaitedSequence identifies the queryRound that awaits an answer of a node.
+	awaitedSequence uint64
 }
 
 // flusher flushes the connections of one direction together, so that each receiver is woken once for the frames of
@@ -20,11 +24,14 @@ type output struct {
 type flusher struct {
 	runtime platform.Runtime
 	signal  platform.Signal
+	// replyFlusher is nil if this is the flusher of replies.
+	replyFlusher *flusher
 
 	frameCount, dropCount, writeCount atomic.Uint64
 
 	mutex          sync.Mutex
 	pacer          platform.Pacer
+	round          queryRound
 	pending, spare []*output
 	isFlushing     bool
 	// isScheduled reports that the task will examine pending without another notification.
@@ -32,8 +39,8 @@ type flusher struct {
 	isClosed    bool
 }
 
-func startFlusher(runtime platform.Runtime) *flusher {
-	f := &flusher{runtime: runtime, signal: runtime.NewSignal()}
+func startFlusher(runtime platform.Runtime, replyFlusher *flusher) *flusher {
+	f := &flusher{runtime: runtime, signal: runtime.NewSignal(), replyFlusher: replyFlusher}
 	runtime.Go(f.run)
 	return f
 }
@@ -60,7 +67,7 @@ func (f *flusher) requestFlush(frameCount int, isBusy bool, now time.Duration) {
 	f.frameCount.Add(uint64(frameCount))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if isPaced := isBusy || f.pacer.IsLoaded(); !isPaced || now >= f.pacer.NextFlushTime() {
+	if isPaced := isBusy || f.pacer.IsLoaded(); !isPaced || now >= f.getFlushTime() {
 		f.flushPending(now)
 	}
 	f.schedulePending()
@@ -74,8 +81,12 @@ func (f *flusher) flushPending(startTime time.Duration) {
 	}
 	outputs := f.pending
 	f.pending, f.isFlushing = f.spare, true
+	f.round.isComplete = false
 	f.mutex.Unlock()
 
+	if f.replyFlusher != nil {
+		f.replyFlusher.beginRound(outputs, startTime)
+	}
 	for _, destination := range outputs {
 		destination.isPending.Store(false)
 		destination.conn.Flush()
@@ -109,14 +120,14 @@ func (f *flusher) flushIfDue() (timeout time.Duration, isClosed bool) {
 	now := f.runtime.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if now >= f.pacer.NextFlushTime() {
+	if now >= f.getFlushTime() {
 		f.flushPending(now)
 	}
 	f.isScheduled = len(f.pending) > 0 && !f.isFlushing
 	if !f.isScheduled {
 		return platform.NoTimeout, f.isClosed
 	}
-	return max(0, f.pacer.NextFlushTime()-f.runtime.Now()), f.isClosed
+	return max(0, f.getFlushTime()-f.runtime.Now()), f.isClosed
 }
 
 func (f *flusher) close() {

@@ -20,6 +20,9 @@ const (
 	busyRequestCount = 4 * quorum.MemberCount
 	// busyDuration is how long pacing continues afterwards. It spans several flushes of a loaded coordinator.
 	busyDuration = 10 * time.Millisecond
+	// maxHoldDuration is how long replies wait for the slowest node, from the start of a flush of queries. That flush
+	// takes about 0.4 ms for 40 nodes, and a node answers about 0.2 ms later.
+	maxHoldDuration = time.Millisecond
 
 	// redialDelay is the time between two attempts of a node to reach its relay. It adds a tenth to the default delay
 	// of a restart.

@@ -11,8 +11,11 @@ import (
 type nodeConn struct {
 	output
 	// identity is guarded by Relay.mutex.
-	identity        Identity
+	identity Identity
+	// batchFrameCount is the number of replies in the current read, and hasAnswer reports that one is to a query.
 	batchFrameCount int
+	hasAnswer       bool
+	replyHeader     wire.ReplyHeader
 }
 
 // nodeHandler forwards replies and maintains the routes.
@@ -39,6 +42,10 @@ func (r nodeHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 	default:
 		r.toSenders.send(&sender.output, nil, content)
 		node.batchFrameCount++
+		if !node.hasAnswer {
+			_, err := node.replyHeader.Parse(content)
+			node.hasAnswer = err == nil && node.replyHeader.Kind == wire.KindQuery
+		}
 	}
 	return nil
 }
@@ -55,9 +62,12 @@ func (r nodeHandler) findSender(id senderID) *senderConn {
 
 func (r nodeHandler) HandleBatchEnd(conn platform.Conn) {
 	if node := r.nodes.get(conn); node != nil && node.batchFrameCount > 0 {
+		if node.hasAnswer {
+			r.toSenders.recordAnswer(&node.output)
+		}
 		now := r.runtime.Now()
 		r.toSenders.requestFlush(node.batchFrameCount, r.load.update(-node.batchFrameCount, now), now)
-		node.batchFrameCount = 0
+		node.batchFrameCount, node.hasAnswer = 0, false
 	}
 }
 

@@ -36,7 +36,8 @@ type Relay struct {
 
 // New returns a Relay without connections. The caller accepts them for SenderHandler and NodeHandler.
 func New(runtime platform.Runtime) *Relay {
-	r := &Relay{runtime: runtime, toNodes: startFlusher(runtime), toSenders: startFlusher(runtime)}
+	r := &Relay{runtime: runtime, toSenders: startFlusher(runtime, nil)}
+	r.toNodes = startFlusher(runtime, r.toSenders)
 	r.routes.Store(new(map[wire.Target]*nodeConn))
 	r.sendersByIndex.Store(new([]atomic.Pointer[senderConn]))
 	return r

@@ -42,6 +42,9 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		r.refuseRequest(sender, header)
 		return nil
 	}
+	if header.Kind == wire.KindQuery && !node.hasQuery.Load() {
+		node.hasQuery.Store(true)
+	}
 	r.toNodes.send(&node.output, sender.envelope, frame)
 	sender.batchFrameCount++
 	return nil
