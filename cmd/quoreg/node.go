@@ -107,6 +107,10 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	runtime, err := platform.NewPolledSystem()
+	if err != nil {
+		return err
+	}
 	listener, err := security.Listen(string(c.Listen), credentials != nil || c.Insecure)
 	if err != nil {
 		return err
@@ -117,6 +121,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	physicalMemoryBytes, _ := getPhysicalMemoryBytes() // 0 means unknown.
 	listener = transport.ReserveDescriptors(listener, nodeDescriptorReserve)
 	server, err := nodeserver.Start(listener, credentials, node.Config{
+		Runtime: runtime,
 		Storage: storage.Options{
 			Directory:           c.DataDir,
 			MaxMemoryBytes:      int64(c.MaxMemoryBytes),

@@ -2,6 +2,7 @@
 package nodeserver
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net"
 
@@ -18,10 +19,10 @@ type Server struct {
 	connections *transport.Server
 }
 
-// Start opens a node and serves it on listener, which it closes on failure. It sets the runtime, network and file
-// system of config, whose Logger is required. credentials is nil without TLS.
+// Start opens a node and serves it on listener, which it closes on failure. It sets the network and file system
+// of config, whose Logger is required and whose Runtime defaults to platform.System. credentials is nil without TLS.
 func Start(listener net.Listener, credentials *security.Credentials, config node.Config) (*Server, error) {
-	config.Runtime = platform.System{}
+	config.Runtime = cmp.Or(config.Runtime, platform.Runtime(platform.System{}))
 	config.Network = transport.Dialer{TLS: credentials.ClientConfig()}
 	config.Storage.FileSystem = vfs.OS{}
 	opened, err := node.Open(config)

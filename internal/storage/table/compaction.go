@@ -1,11 +1,20 @@
 package table
 
-import "github.com/korimo/quoreg/internal/protocol/register"
+import (
+	"unsafe"
+
+	"github.com/korimo/quoreg/internal/platform/prefetch"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
 
 // Generation identifies the segment that holds a record. It wraps around, so fewer than 2^15 may be in use at a time.
 type Generation uint16
 
-const generationWindow = 1 << 15
+const (
+	generationWindow = 1 << 15
+	// prefetchPartitionCount is the distance at which a pass prefetches the indexes, which are scattered in memory.
+	prefetchPartitionCount = 4
+)
 
 // countAfter returns the number of generations between earlier and g. It is at least generationWindow if g is at or
 // before earlier.
@@ -44,6 +53,7 @@ func (t *Table) AdvancePass(
 		}
 		owner, through := t.getPartition(pass.partitionIndex), pass.Through
 		if owner.oldestGeneration.countAfter(through) >= generationWindow {
+			t.prefetchSlots(min(pass.partitionIndex+prefetchPartitionCount, systemPartitionIndex))
 			// An interrupted partition is scanned again from its start, because its slots may have moved.
 			slots, oldestCount := owner.slots, newGeneration.countAfter(through)
 			for index := range slots {
@@ -67,6 +77,12 @@ func (t *Table) AdvancePass(
 			owner.oldestGeneration = through + 1 + Generation(oldestCount)
 		}
 		pass.partitionIndex++
+	}
+}
+
+func (t *Table) prefetchSlots(partitionIndex uint64) {
+	if slots := t.getPartition(partitionIndex).slots; len(slots) > 0 {
+		prefetch.Range(unsafe.Pointer(&slots[0]), min(len(slots)*int(slotBytes), 2*maxPrefetchBytes))
 	}
 }
 

@@ -42,6 +42,8 @@ const (
 
 	// maxSubmitDuration is several times the duration of a submission that does not wait for the device.
 	maxSubmitDuration = 200 * time.Microsecond
+	// maxSlowSubmitCount tolerates the submissions that are slow because the thread was preempted.
+	maxSlowSubmitCount = 3
 )
 
 // This fails to compile where controlBlock has another layout.
@@ -75,9 +77,9 @@ var idleContexts struct {
 	contexts []*asyncContext
 }
 
-// isSubmitFast is set if the submission of the last durable write took at most maxSubmitDuration. It stays clear on
-// file systems that complete such a write inside io_submit, as btrfs does.
-var isSubmitFast atomic.Bool
+// rawSubmitCredit is positive if one of the last maxSlowSubmitCount submissions of a durable write took at most
+// maxSubmitDuration. It stays 0 on file systems that complete such a write inside io_submit, as btrfs does.
+var rawSubmitCredit atomic.Int32
 
 func acquireContext() (*asyncContext, error) {
 	idleContexts.Lock()
@@ -158,13 +160,15 @@ func (c *asyncContext) poll(uintptr) (isDone bool) {
 // their submissions are fast, because an accounted call wakes another thread each time (journal/thread-wakeups.md).
 func (c *asyncContext) submitRequest() (errno syscall.Errno) {
 	request, isCommit, startTime := &c.request, c.request.writeFlags != 0, time.Now()
-	if isCommit && isSubmitFast.Load() && runtime.GOMAXPROCS(0) == 1 {
+	if isCommit && rawSubmitCredit.Load() > 0 && runtime.GOMAXPROCS(0) == 1 {
 		_, _, errno = unix.RawSyscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
 	} else {
 		_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
 	}
-	if isCommit {
-		isSubmitFast.Store(time.Since(startTime) <= maxSubmitDuration)
+	if isCommit && time.Since(startTime) <= maxSubmitDuration {
+		rawSubmitCredit.Store(maxSlowSubmitCount)
+	} else if isCommit {
+		rawSubmitCredit.Store(max(0, rawSubmitCredit.Load()-1))
 	}
 	return errno
 }

@@ -61,9 +61,9 @@ func TestBlockedSubmissionDoesNotBlockGarbageCollection(t *testing.T) {
 
 // F42. A full pipe blocks io_submit as btrfs does. With one processor, the reader can only run if the scheduler knows of
 // the system call.
-func TestF42SubmissionAfterABlockedOneLetsOtherGoroutinesRun(t *testing.T) {
+func TestF42SubmissionAfterBlockedOnesLetsOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for _, processorCount := range []int{2, 1, 1} {
+	for _, processorCount := range []int{2, 2, 2, 1, 1} {
 		runtime.GOMAXPROCS(processorCount)
 		reader, writer, err := os.Pipe()
 		requireError(t, err, nil)
