@@ -17,18 +17,20 @@ type queryScratch struct {
 	queries [lookupBatchLength]wire.Query
 	keys    [lookupBatchLength]table.Key
 	answers []byte
+	// replacedBytes is the size of the records of the entries that need no value, as those of writes do not.
+	replacedBytes int
 }
 
 var queryScratchPool = sync.Pool{New: func() any { return new(queryScratch) }}
 
 func (n *Node) handleQuery(r request, body []byte) error {
-	basis := n.Snapshot()
-	if err := n.checkServing(basis); err != nil {
+	snapshot := n.Snapshot()
+	if err := n.checkServing(snapshot); err != nil {
 		return err
 	}
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
-	scratch.answers = scratch.answers[:0]
+	scratch.answers, scratch.replacedBytes = scratch.answers[:0], 0
 	entryCount := 0
 	for len(body) > 0 {
 		count := 0
@@ -47,7 +49,10 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))
-	r.reply(basis, wire.StatusOK, scratch.answers)
+	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
+		r.lacksSpace = !n.replica.Store.ReserveGrowth(int64(growthBytes))
+	}
+	r.reply(snapshot, wire.StatusOK, scratch.answers)
 	return nil
 }
 
@@ -62,6 +67,9 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 	answers, needsValues := scratch.answers, flags&wire.FlagValues != 0
 	reader.VisitBatch(scratch.keys[:count], needsValues, func(index int, record register.Record) {
 		query, answerFlags := scratch.queries[index], wire.AnswerExists
+		if !query.NeedsValue() {
+			scratch.replacedBytes += len(record)
+		}
 		// The record cannot change during this call, so the directory that is read here is of the same instant (R9).
 		switch {
 		case n.replica.Directory().GetFingerprint(scratch.keys[index].Hash) != query.Fingerprint():

@@ -16,6 +16,8 @@ type request struct {
 	node   *Node
 	conn   platform.Conn
 	header wire.RequestHeader
+	// lacksSpace makes the reply carry FlagNearLimit even if the node is not yet near a limit.
+	lacksSpace bool
 }
 
 // HandleFrame implements platform.Handler. It returns an error only for a malformed frame.
@@ -100,18 +102,18 @@ func (n *Node) checkServing(current *replica.Snapshot) error {
 // headerBufferPool saves an allocation per reply: an argument of an interface method cannot be on the stack.
 var headerBufferPool = sync.Pool{New: func() any { return new([wire.ReplyHeaderBytes]byte) }}
 
-// reply sends body. basis is the snapshot under which the node accepted the request: the reply carries that
+// reply sends body. snapshot is the state under which the node accepted the request: the reply carries that
 // incarnation, and the view as it is now (R15).
-func (r request) reply(basis *replica.Snapshot, status wire.Status, body []byte) {
+func (r request) reply(snapshot *replica.Snapshot, status wire.Status, body []byte) {
 	header := wire.ReplyHeader{Kind: r.header.Kind, Status: status, ID: r.header.ID}
 	header.Clock = r.node.config.Runtime.WallClock() / 1000
 	switch current := r.node.Snapshot(); {
-	case status == wire.StatusOK && basis == current && r.header.StampHash != 0 && r.header.StampHash == current.StampHash:
+	case status == wire.StatusOK && snapshot == current && r.header.StampHash != 0 && r.header.StampHash == current.StampHash:
 		header.Flags = wire.FlagExpectedStamp
 	case status != wire.StatusWrongTarget:
-		header.Stamp.Incarnation, header.Stamp.View = basis.Stamp.Incarnation, current.Stamp.View
+		header.Stamp.Incarnation, header.Stamp.View = snapshot.Stamp.Incarnation, current.Stamp.View
 	}
-	if r.node.replica.Store.IsNearLimit() {
+	if r.lacksSpace || r.node.replica.Store.IsNearLimit() {
 		header.Flags |= wire.FlagNearLimit
 	}
 	buffer, _ := headerBufferPool.Get().(*[wire.ReplyHeaderBytes]byte)

@@ -79,6 +79,11 @@ const (
 	capacityPercent = 80
 	// spareSegmentCount covers the active, prepared and recyclable segments at 1.5 times the size of a new one.
 	spareSegmentCount = (1 + preparedSegmentCount + maxRecyclableCount) * 3 / 2
+	// reservablePercent is the share of the free capacity that queries may reserve. A write reserves at three members
+	// and is stored at five.
+	reservablePercent = 60
+	// reservationHalfLife releases the reservations of writes that have failed.
+	reservationHalfLife = time.Second
 	// reserveFileBytes is the space that a full volume still has for replacing the manifest and the metadata. The
 	// metadata of a cluster of 1,000 nodes has about 50 KiB. A store with small segments reserves half of one.
 	reserveFileBytes = 64 << 10

@@ -76,7 +76,9 @@ func (s *Store) IsNearLimit() bool { return s.isNearLimit.Load() }
 // refreshUsage recomputes usage and IsNearLimit from the table. The caller holds mutex.
 func (s *Store) refreshUsage() {
 	u, options := &s.usage, &s.options
+	previousBytes := u.table.RecordBytes
 	u.table = s.table.Stats()
+	s.reservedBytes = max(0, s.reservedBytes-max(0, u.table.RecordBytes-previousBytes))
 	u.memoryLimitBytes = normalizeLimit(options.MaxMemoryBytes)
 	u.memoryLimitBytes = min(u.memoryLimitBytes, s.computeMemoryCapacity())
 	u.diskLimitBytes = min(normalizeLimit(options.MaxDiskBytes), u.volumeBytes())
@@ -99,6 +101,24 @@ func normalizeLimit(limitBytes int64) int64 {
 
 func (s *Store) computeMemoryCapacity() int64 {
 	return normalizeLimit(s.options.PhysicalMemoryBytes) * capacityPercent / 100
+}
+
+// ReserveGrowth reports whether the volume and the physical memory can hold growthBytes besides the earlier
+// reservations. A node calls it for the query of writes, which coordinators can still refuse as not applied. If each
+// member instead refused other stores of a burst, their union would fit on none of them.
+func (s *Store) ReserveGrowth(growthBytes int64) bool {
+	now := s.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if halvingCount := (now - s.reservationTime) / reservationHalfLife; halvingCount > 0 {
+		s.reservedBytes >>= halvingCount
+		s.reservationTime = now
+	}
+	isGranted := s.reservedBytes+growthBytes <= s.computeAvailableBytes()*reservablePercent/100
+	if isGranted {
+		s.reservedBytes += growthBytes
+	}
+	return isGranted
 }
 
 // admitGrowth returns an upper bound on the bytes that records add, or ErrNoSpace if the volume or the physical memory

@@ -3,8 +3,11 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
@@ -231,4 +234,21 @@ func TestRecordsRewrittenInACycleTakeLittleExtraSpace(t *testing.T) {
 		t.Errorf("files use %d bytes, expected at most %d", actual, limit)
 	}
 	h.restartStore()
+}
+
+func TestReservationsEndWithTheirCommitOrExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const growthBytes = 250_000
+		h := newVirtualClockHarness(t, 1)
+		h.options.PhysicalMemoryBytes = 4 * growthBytes
+		h.restartStore()
+		actual := []bool{h.store.ReserveGrowth(growthBytes), h.store.ReserveGrowth(growthBytes)}
+		time.Sleep(10 * reservationHalfLife)
+		actual = append(actual, h.store.ReserveGrowth(growthBytes))
+		h.requireSuccess(h.commitRequests(h.makeRecord("name", 0, growthBytes)))
+		actual = append(actual, h.store.ReserveGrowth(growthBytes), h.store.ReserveGrowth(growthBytes))
+		if expected := []bool{true, false, true, true, false}; !slices.Equal(actual, expected) {
+			t.Errorf("results of ReserveGrowth = %v, expected %v", actual, expected)
+		}
+	})
 }

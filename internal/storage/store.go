@@ -87,6 +87,10 @@ type Store struct {
 
 	usage   usage
 	metrics commitMetrics
+	// reservedBytes is the growth that ReserveGrowth has granted and the table has not yet had. It was last halved at
+	// reservationTime.
+	reservedBytes   int64
+	reservationTime time.Duration
 
 	// retryingTaskCount counts the tasks that repeat a file operation. lastShortage is the error of the latest one.
 	retryingTaskCount int

@@ -29,6 +29,8 @@ type delivery struct {
 	entryCount int
 	// size is the bytes of the request, and of the values known to be in its reply.
 	size int
+	// writeBytes is the size of the records of the operations that have an input value.
+	writeBytes int
 	// outstanding members were sent the request and have not answered it. relayed ones got it only through a relay.
 	outstanding, relayed quorum.Set
 	isHedged, hasQuorum  bool
@@ -94,6 +96,9 @@ func (q *groupQueue) fillBatch(b *batch) {
 		t.call.firstSendTime = cmp.Or(t.call.firstSendTime, l.now)
 		b.tasks, b.entryCount = append(b.tasks, t), l.builder.EntryCount()
 		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
+		if kind := t.operation.Kind; kind == KindPut || kind == KindPutAt || kind == KindRestore {
+			b.writeBytes += register.RecordHeaderBytes + len(t.operation.Name) + len(t.operation.Value)
+		}
 	}
 	q.waiting[b.phase] = slices.Delete(waiting, 0, takenCount)
 	b.body = l.builder.AppendBody(b.body[:0])
@@ -103,6 +108,7 @@ func (q *groupQueue) fillBatch(b *batch) {
 // transmit queues b for members, and returns whether any of them accepted it.
 func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (isQueued bool) {
 	request := request{kind: wire.KindQuery, flags: flags, sequence: b.sequence, body: b.body, group: b.group}
+	request.writeBytes = b.writeBytes
 	if b.phase == abd.PhaseStore {
 		request.kind = wire.KindStore
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/health"
@@ -33,6 +34,8 @@ type request struct {
 	flags    wire.Flags
 	sequence uint64
 	body     []byte
+	// writeBytes is wire.RequestHeader.WriteBytes.
+	writeBytes int
 	// group has the view that a reply without a stamp stands for. A batch keeps its own when it is sent again.
 	group *groupDescription
 }
@@ -56,7 +59,7 @@ func (m *link) newHeader(r request, isRelayed bool) wire.RequestHeader {
 	id := requestID{sequence: r.sequence, queueIndex: m.queue.index, memberIndex: m.memberIndex, isRelayed: isRelayed}
 	return wire.RequestHeader{
 		Kind: r.kind, Flags: r.flags, ID: id.encode(), Target: m.getTarget(),
-		StampHash: r.group.stampHashes[m.memberIndex],
+		StampHash: r.group.stampHashes[m.memberIndex], WriteBytes: uint32(min(r.writeBytes, math.MaxUint32)),
 	}
 }
 

@@ -1,6 +1,7 @@
 // Package wire encodes the frames that nodes and their clients exchange. Integers are little-endian.
 //
-//	request: version (1) | kind (1) | flags (1) | member index (1) | ID (8) | cluster (8) | group (8) | stamp hash (8) | body
+//	request: version (1) | kind (1) | flags (1) | member index (1) | ID (8) | cluster (8) | group (8) | stamp hash (8) |
+//	         write bytes (4) | body
 //	reply:   version (1) | kind (1) | flags (1) | status (1) | ID (8) | clock (8) | incarnation (24) | view (120) | body
 //
 // A reply with FlagExpectedStamp omits the incarnation and the view.
@@ -20,7 +21,7 @@ import (
 const (
 	Version            = 2
 	MaxFrameBytes      = 6 << 20
-	RequestHeaderBytes = 36
+	RequestHeaderBytes = 40
 	// ReplyHeaderBytes is the size of a reply header with its stamp.
 	ReplyHeaderBytes = shortReplyHeaderBytes + quorum.StampBytes
 
@@ -81,6 +82,8 @@ type RequestHeader struct {
 	Target Target
 	// StampHash is the hash of the stamp that the sender expects in the reply, or 0.
 	StampHash uint64
+	// WriteBytes, in a query, is the size of the records that its writes are about to store.
+	WriteBytes uint32
 }
 
 // Append appends the encoding of h to buffer.
@@ -89,7 +92,8 @@ func (h RequestHeader) Append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, h.ID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.Target.Cluster))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.Target.Group))
-	return binary.LittleEndian.AppendUint64(buffer, h.StampHash)
+	buffer = binary.LittleEndian.AppendUint64(buffer, h.StampHash)
+	return binary.LittleEndian.AppendUint32(buffer, h.WriteBytes)
 }
 
 // ParseRequest splits frame into its header and body.
@@ -104,6 +108,7 @@ func ParseRequest(frame []byte) (header RequestHeader, body []byte, err error) {
 		MemberIndex: int(frame[3]),
 	}
 	header.StampHash = binary.LittleEndian.Uint64(frame[28:])
+	header.WriteBytes = binary.LittleEndian.Uint32(frame[36:])
 	return header, frame[RequestHeaderBytes:], nil
 }
 
