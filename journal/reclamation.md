@@ -35,6 +35,14 @@ and accepted new ones 11.6 s later (one run on a busy 2-core machine).
   replaced, because it was at a quorum before the fence rose. The rule stays, R5 now states the exception, and the model
   of the schedules allows exactly that case (`TestRestoreOutranksAbandonedPutBelowTheFence`).
 
+## Speed of a scan
+
+The first version read one chunk of 64 KiB at a time. On an overloaded 2-core machine, where a read took 255 ms, no cycle
+finished during 33 s of `BenchmarkChurn`. A scan now reads up to 16 chunks at once, in proportion to the time that its
+last step took. In the simulator, with 8 MB of tombstones and a latency of 50 ms each way, that alone shortened
+`reclaim` from 31.4 s to 6.5 s. A second run of the benchmark, with less interference, completed five cycles and held the
+table between 33 and 37 MiB at 20,000 names per second.
+
 ## Testing
 
 The directed schedules run the production operations, cycle, table and directory as coroutines, without a network or a

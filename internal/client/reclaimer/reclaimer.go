@@ -9,12 +9,9 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/reclamation"
-	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // Safety depends on none of these limits.
@@ -25,8 +22,6 @@ const (
 	ShortestAge = 10 * time.Second
 	// defaultFenceDelay exceeds the default timeout of an operation.
 	defaultFenceDelay = coordinator.DefaultTimeout * 5 / 4
-	// chunkBytes is about 1,400 tombstones. Listing or merging them delays a node's requests by less than 1 ms.
-	chunkBytes = 64 << 10
 )
 
 // Options select the tombstones to reclaim.
@@ -61,24 +56,7 @@ type reclaimer struct {
 	*cluster.Client
 	ctx         context.Context
 	coordinator *coordinator.Coordinator
-}
-
-// ReadChunk implements reclamation.Cluster.
-func (r *reclaimer) ReadChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error) {
-	request := wire.TransferRequest{Hashes: hashes, OmitValues: true, MaxBytes: chunkBytes}
-	chunk, err := r.coordinator.ReadChunk(r.ctx, request)
-	if err != nil {
-		return nil, 0, err
-	}
-	records = make([]register.Record, len(chunk.Entries))
-	for index, entry := range chunk.Entries {
-		records[index] = entry.Record
-	}
-	if r.OnScan != nil {
-		r.OnScan(r.Directory().GetShard(chunk.LastHash) - r.Directory().GetShard(hashes.First))
-	}
-	platform.Sleep(r.Pool.Runtime, transfer.ComputePause(chunk.StoreDelay))
-	return records, chunk.LastHash, nil
+	lastStep    scanStep
 }
 
 // StoreThresholds implements reclamation.Cluster.

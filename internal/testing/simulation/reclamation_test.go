@@ -227,3 +227,34 @@ func TestCyclesFailNoOperation(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+// With one chunk at a time, the two scans alone need 250 round trips, or 25 s.
+func TestCycleOverlapsChunksOnSlowNetwork(t *testing.T) {
+	const tombstoneCount, maxDuration = 8000, 12 * time.Second
+	t.Parallel()
+	config := newTestConfig()
+	config.storage.MinSegmentBytes = 4 << 20
+	runSeed(t, 0, config, func(s *schedule) {
+		s.formCluster(1)
+		caller := s.connectClient()
+		var names []string
+		for index := range tombstoneCount {
+			names = append(names, fmt.Sprintf("%01000d", index))
+		}
+		for batch := range slices.Chunk(names, 500) {
+			s.requireSuccess(caller, newOperations(coordinator.KindDelete, batch))
+		}
+		s.RunFor(2 * testTombstoneAge)
+		s.network.Conditions.Latency = 50 * time.Millisecond
+		startTime := s.Now()
+		s.runCommand(procedure{"reclaim", func(client *admin.Client) error {
+			result, err := client.Reclaim(s.t.Context(), admin.ReclaimOptions{MinAge: testTombstoneAge})
+			duration := s.Now() - startTime
+			s.t.Logf("Reclaim = %+v after %v", result, duration)
+			if result.ReclaimedCount != tombstoneCount || duration > maxDuration {
+				s.t.Errorf("expected %d tombstones within %v", tombstoneCount, maxDuration)
+			}
+			return err
+		}})
+	})
+}
