@@ -26,8 +26,8 @@ import (
 const (
 	// minMemoryBytes rejects a number of megabytes or gigabytes whose unit was omitted.
 	minMemoryBytes = 256 << 10
-	// Accepted connections leave httpDescriptorReserve descriptors for 8 files, 3 eventfds and the connections to peers.
-	// Those of the node port leave 8 more, so that the monitoring endpoints still answer.
+	// Accepted connections leave httpDescriptorReserve descriptors for 8 files, 3 eventfds and the connections to
+	// peers. Those of the node port leave 8 more, so that the monitoring endpoints still answer.
 	httpDescriptorReserve = 24
 	nodeDescriptorReserve = httpDescriptorReserve + 8
 )
@@ -61,9 +61,16 @@ func (f *nodeFlags) normalize() (*security.Credentials, error) {
 	case f.DataDir != strings.TrimSpace(f.DataDir): // The node would start without its data in a new directory.
 		return nil, newUsageError("--data-dir=%q begins or ends with white space", f.DataDir)
 	case f.MaxMemoryBytes != 0 && f.MaxMemoryBytes < minMemoryBytes:
-		return nil, newUsageError("--max-memory-bytes=%d: expected at least %d, or a unit as in 512MiB", f.MaxMemoryBytes, minMemoryBytes)
+		return nil, newUsageError(
+			"--max-memory-bytes=%d: expected at least %d, or a unit as in 512MiB",
+			f.MaxMemoryBytes,
+			minMemoryBytes,
+		)
 	case f.Advertise == "" && hostport.IsWildcardHost(listenHost):
-		return nil, newUsageError("--listen=%s binds every interface, which needs --advertise=HOST:PORT, and TLS or --insecure", f.Listen)
+		return nil, newUsageError(
+			"--listen=%s binds every interface, which needs --advertise=HOST:PORT, and TLS or --insecure",
+			f.Listen,
+		)
 	case f.MaxDiskBytes != 0 && f.MaxDiskBytes < storage.MinDiskBytes:
 		return nil, newUsageError("--max-disk-bytes=%d: expected at least %d", f.MaxDiskBytes, storage.MinDiskBytes)
 	case f.CommitInterval < 0 || f.CommitInterval > time.Second:

@@ -93,7 +93,14 @@ func (n *testNode) startServing() {
 
 func (n *testNode) encodeHeader(kind wire.Kind, flags wire.Flags) []byte {
 	current := n.Snapshot()
-	return wire.RequestHeader{Kind: kind, Flags: flags, Target: current.Target, StampHash: current.StampHash}.Append(nil)
+	return wire.RequestHeader{
+		Kind:      kind,
+		Flags:     flags,
+		Target:    current.Target,
+		StampHash: current.StampHash,
+	}.Append(
+		nil,
+	)
 }
 
 // encodeQuery returns a frame that asks for the values of names under the current placement.

@@ -39,8 +39,10 @@ type sampleWindow struct {
 func (s *hotNameSampler) sample(queries []wire.Query, runtime platform.Runtime) {
 	countdown := s.countdown.Load()
 	for _, query := range queries {
-		for countdown -= int64(query.OperationCount()); countdown < 0; countdown += int64(runtime.Random() % (2*meanSampleGap + 1)) {
+		countdown -= int64(query.OperationCount())
+		for countdown < 0 {
 			s.add(query.Name())
+			countdown += int64(runtime.Random() % (2*meanSampleGap + 1))
 		}
 	}
 	s.countdown.Store(countdown)
@@ -50,11 +52,13 @@ func (s *hotNameSampler) add(name []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	counts := s.current.counts
-	if counts[string(name)]++; len(counts) <= maxSampledNames {
+	counts[string(name)]++
+	if len(counts) <= maxSampledNames {
 		return
 	}
 	for sampled := range counts {
-		if counts[sampled]--; counts[sampled] == 0 {
+		counts[sampled]--
+		if counts[sampled] == 0 {
 			delete(counts, sampled)
 		}
 	}
@@ -78,7 +82,10 @@ func (s *hotNameSampler) list(now time.Duration) (names []wire.HotName) {
 	}
 	elapsed := max(now-cmp.Or(s.previous.startedAt, s.current.startedAt), time.Second)
 	for name, count := range counts {
-		names = append(names, wire.HotName{Name: []byte(name), RatePerSecond: float64(count*meanSampleGap) / elapsed.Seconds()})
+		names = append(
+			names,
+			wire.HotName{Name: []byte(name), RatePerSecond: float64(count*meanSampleGap) / elapsed.Seconds()},
+		)
 	}
 	slices.SortFunc(names, func(a, b wire.HotName) int {
 		return cmp.Or(cmp.Compare(b.RatePerSecond, a.RatePerSecond), bytes.Compare(a.Name, b.Name))

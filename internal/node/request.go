@@ -49,12 +49,15 @@ func (n *Node) HandleClose(platform.Conn, error) {}
 // checkTarget applies R14.
 func (n *Node) checkTarget(header wire.RequestHeader) error {
 	current := n.Snapshot()
-	needsMembership := header.Target != wire.Target{} || (header.Kind != wire.GetStatus.Kind && header.Kind != wire.Join.Kind)
+	needsMembership := header.Target != wire.Target{} ||
+		(header.Kind != wire.GetStatus.Kind && header.Kind != wire.Join.Kind)
 	switch {
 	case needsMembership && current.State == wire.StateUninitialized:
 		return wire.StatusUninitialized.Refuse("it joins a cluster through init, group add or replace")
 	case !header.Target.Matches(current.Target):
-		return wire.StatusWrongTarget.Refuse(fmt.Sprintf("request is for %+v, node is %+v", header.Target, current.Target))
+		return wire.StatusWrongTarget.Refuse(
+			fmt.Sprintf("request is for %+v, node is %+v", header.Target, current.Target),
+		)
 	}
 	return nil
 }

@@ -86,7 +86,11 @@ func TestStoresAreInvisibleUntilSyncedAndShareOneSocketWrite(t *testing.T) {
 			early = append(early, n.exchangeFrames(
 				n.encodeStore(flags, 3, []byte("newest"), "a"), n.encodeStore(flags, 2, []byte("older"), "a", "b"))...)
 			if answer := n.queryName(0, "a"); len(early) > 0 || !answer.Tag().IsZero() {
-				t.Fatalf("before the sync: %d replies and tag %v, expected none and the zero tag", len(early), answer.Tag())
+				t.Fatalf(
+					"before the sync: %d replies and tag %v, expected none and the zero tag",
+					len(early),
+					answer.Tag(),
+				)
 			}
 			n.conn.writeCount = 0
 			close(syncResult)
@@ -106,13 +110,21 @@ func TestPacedAcknowledgementWaitsForTheNextRequestOrItsTimeout(t *testing.T) {
 			func() { time.Sleep(maxReplyDelay) },
 			func() { testkit.RequireNoError(t, n.HandleFrame(new(recordingConn), n.encodeQuery(0, "name"))) },
 		} {
-			testkit.RequireNoError(t, n.HandleFrame(n.conn, n.encodeStore(wire.FlagPaced, uint64(1+index), nil, "name")))
+			testkit.RequireNoError(
+				t,
+				n.HandleFrame(n.conn, n.encodeStore(wire.FlagPaced, uint64(1+index), nil, "name")),
+			)
 			synctest.Wait()
 			queuedCount := n.conn.countQueued()
 			endDelay()
 			synctest.Wait()
 			if remainingCount := n.conn.countQueued(); queuedCount != 1 || remainingCount != 0 {
-				t.Errorf("case %d: queued replies = %d and then %d, expected 1 and 0", index, queuedCount, remainingCount)
+				t.Errorf(
+					"case %d: queued replies = %d and then %d, expected 1 and 0",
+					index,
+					queuedCount,
+					remainingCount,
+				)
 			}
 			n.exchangeFrames()
 		}
@@ -194,7 +206,11 @@ func TestF36NodeAboveItsLimitSaysSoAndRefusesOnlyMoves(t *testing.T) {
 		for _, name := range []string{"a", "b"} {
 			reply := n.expectStatus(wire.StatusOK, n.encodeStore(0, 1, make([]byte, 20_000), name))
 			if reply.Flags&wire.FlagNearLimit == 0 || n.CheckReady() != nil {
-				t.Errorf("flags = %b and CheckReady() = %v, expected FlagNearLimit and nil", reply.Flags, n.CheckReady())
+				t.Errorf(
+					"flags = %b and CheckReady() = %v, expected FlagNearLimit and nil",
+					reply.Flags,
+					n.CheckReady(),
+				)
 			}
 		}
 		for name, expected := range map[string]wire.Status{"a": wire.StatusOK, "new": wire.StatusNoSpace} {

@@ -26,8 +26,8 @@ var NewPolledSystem = sync.OnceValues(func() (Runtime, error) {
 	}
 	system := &polledSystem{descriptor: descriptor, armedDeadline: NoTimeout}
 	go func() {
-		// The poller is edge-triggered and every expiry raises an edge, so the timerfd is never read. It is never closed
-		// either, so Read does not return.
+		// The poller is edge-triggered and every expiry raises an edge, so the timerfd is never read. It is never
+		// closed either, so Read does not return.
 		panic(events.Read(func(uintptr) bool {
 			system.expireWaiters()
 			return false

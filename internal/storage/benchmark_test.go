@@ -44,7 +44,8 @@ func (d *diskBenchmark) makeRequest(recordCount int) []byte {
 	d.records = d.records[:0]
 	for range recordCount {
 		number := d.counter
-		if d.counter++; number >= d.recordCount {
+		d.counter++
+		if number >= d.recordCount {
 			number = d.random.Uint64N(d.recordCount)
 		}
 		for index := range 8 {

@@ -50,7 +50,8 @@ func (c *compactor) hasCleanup(usage *usage, isRemovingDamage bool) bool {
 		return false
 	}
 	hasGarbage := c.fullBytes > usage.amplifiedBytes()+maxLagSegmentCount*usage.segmentBytes
-	return (isRemovingDamage && c.full[0].isUntrusted) || (hasGarbage && c.full[0].generation <= c.lastCleanupGeneration)
+	return (isRemovingDamage && c.full[0].isUntrusted) ||
+		(hasGarbage && c.full[0].generation <= c.lastCleanupGeneration)
 }
 
 // isBehind reports whether the debt is too large to leave to the next request.

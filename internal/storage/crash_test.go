@@ -95,11 +95,19 @@ func TestFaultAtEveryFileOperationLosesNothing(t *testing.T) {
 				c := crashTest{harness: newHarness(t, uint64(firstOperationIndex))}
 				operationIndex, faultIndex := firstOperationIndex, firstFaultIndex
 				for processIndex := range 6 {
-					wasInjected := c.injectAtOperation(operationIndex, func() error { return faults[faultIndex](c.disk) })
+					wasInjected := c.injectAtOperation(
+						operationIndex,
+						func() error { return faults[faultIndex](c.disk) },
+					)
 					err := c.runProcess(workloadStepCount)
 					c.closeStore()
 					if (errors.Is(err, vfstest.ErrCrashed) || errors.Is(err, syscall.EIO)) != wasInjected() {
-						t.Fatalf("seed=%d: process ended with %v, fault injected=%t", firstOperationIndex, err, wasInjected())
+						t.Fatalf(
+							"seed=%d: process ended with %v, fault injected=%t",
+							firstOperationIndex,
+							err,
+							wasInjected(),
+						)
 					}
 					if processIndex == 0 && !wasInjected() {
 						c.requireSuccess(err)

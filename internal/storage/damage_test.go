@@ -77,7 +77,12 @@ var damageCases = []struct {
 	{"corrupt manifest", flipBit(manifestPath, 0, 60), "corrupt", 0},
 	{"corrupt format version", flipBit(manifestPath, 0, envelopeVersionOffset), "corrupt", 0},
 	{"empty manifest", truncateFile(manifestPath, 0), "corrupt", 0},
-	{"old manifest", func(h *harness, old []byte) error { return h.overwriteFile(manifestPath, old) }, "not in the manifest", 0},
+	{
+		"old manifest",
+		func(h *harness, old []byte) error { return h.overwriteFile(manifestPath, old) },
+		"not in the manifest",
+		0,
+	},
 	{"missing metadata", removeFiles(metadataPath), "does not exist", 0},
 	{"corrupt metadata", flipBit(metadataPath, 0, envelopeHeaderBytes), "corrupt", 0},
 	{"only metadata remains", removeFiles(manifestPath, "/data/segment"), "does not exist", 17},
@@ -111,7 +116,8 @@ func TestDamageIsDetectedAndRemoved(t *testing.T) {
 			h.requireSuccess(testCase.damage(h, oldManifest))
 			for range 2 { // Open and Close preserve the evidence.
 				h.requireSuccess(h.openStore())
-				if damage := h.store.Damage(); damage == nil || !strings.Contains(damage.Error(), testCase.expectedEvidence) {
+				if damage := h.store.Damage(); damage == nil ||
+					!strings.Contains(damage.Error(), testCase.expectedEvidence) {
 					t.Fatalf("Damage() = %v, expected it to contain %q", damage, testCase.expectedEvidence)
 				}
 				if actual := h.countLostRecords(); actual != testCase.expectedLostCount {
@@ -172,7 +178,10 @@ func TestUnknownFormatVersionIsAnError(t *testing.T) {
 		content, err := h.disk.ReadFile(path)
 		h.requireSuccess(err)
 		binary.LittleEndian.PutUint32(content[envelopeVersionOffset:], FormatVersion+1)
-		binary.LittleEndian.PutUint64(content[envelopeChecksumOffset:], xxhash.Sum64(content[envelopeVersionOffset:vfs.BlockBytes]))
+		binary.LittleEndian.PutUint64(
+			content[envelopeChecksumOffset:],
+			xxhash.Sum64(content[envelopeVersionOffset:vfs.BlockBytes]),
+		)
 		h.requireSuccess(h.overwriteFile(path, content))
 		if err := h.openStore(); !errors.Is(err, ErrUnknownFormat) {
 			t.Errorf("Open() with a newer %s = %v, expected ErrUnknownFormat", path, err)

@@ -51,11 +51,21 @@ func encodeEnvelope(magic string, payload []byte) []byte {
 // decodeEnvelope returns the payload, errCorrupt or ErrUnknownFormat.
 func decodeEnvelope(magic string, envelope []byte) ([]byte, error) {
 	if len(envelope) < envelopeHeaderBytes || string(envelope[:len(magic)]) != magic ||
-		binary.LittleEndian.Uint64(envelope[envelopeChecksumOffset:]) != xxhash.Sum64(envelope[envelopeVersionOffset:]) {
+		binary.LittleEndian.Uint64(
+			envelope[envelopeChecksumOffset:],
+		) != xxhash.Sum64(
+			envelope[envelopeVersionOffset:],
+		) {
 		return nil, errCorrupt
 	}
 	if version := getFormatVersion(envelope); version < oldestFormatVersion || version > FormatVersion {
-		return nil, fmt.Errorf("%w %d, expected %d to %d", ErrUnknownFormat, version, oldestFormatVersion, FormatVersion)
+		return nil, fmt.Errorf(
+			"%w %d, expected %d to %d",
+			ErrUnknownFormat,
+			version,
+			oldestFormatVersion,
+			FormatVersion,
+		)
 	}
 	payload, length := envelope[envelopeHeaderBytes:], int(binary.LittleEndian.Uint32(envelope[envelopeLengthOffset:]))
 	if length > len(payload) {

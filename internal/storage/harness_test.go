@@ -93,10 +93,17 @@ func (h *harness) restartStore() {
 // makeRecord returns a record above all earlier ones.
 func (h *harness) makeRecord(name string, flags register.Flags, valueBytes int) register.Record {
 	h.counter++
-	return register.AppendRecord(nil, name, register.Tag{Counter: h.counter}, flags, bytes.Repeat([]byte{byte(h.counter) | 1}, valueBytes))
+	return register.AppendRecord(
+		nil,
+		name,
+		register.Tag{Counter: h.counter},
+		flags,
+		bytes.Repeat([]byte{byte(h.counter) | 1}, valueBytes),
+	)
 }
 
-// makeRandomRecord returns a record of up to several blocks. Some names are rewritten rarely, so compaction copies them.
+// makeRandomRecord returns a record of up to several blocks. Some names are rewritten rarely, so compaction copies
+// them.
 func (h *harness) makeRandomRecord() register.Record {
 	number, valueBytes := h.random.IntN(1+h.random.IntN(12)), h.random.IntN(300)
 	if h.random.IntN(5) == 0 {
@@ -134,7 +141,8 @@ func (h *harness) commitRequests(requests ...[]byte) (lastErr error) {
 func (h *harness) readAllRecords() map[string]register.Record {
 	records := h.store.Table().AppendSystemRecords(nil)
 	h.store.Table().RLock()
-	h.store.Table().VisitRange(allHashes, math.MaxInt, func(record register.Record) { records = append(records, record...) })
+	h.store.Table().
+		VisitRange(allHashes, math.MaxInt, func(record register.Record) { records = append(records, record...) })
 	h.store.Table().RUnlock()
 	recordsByName := map[string]register.Record{}
 	for record := range register.Records(records) {
@@ -147,7 +155,8 @@ func (h *harness) readAllRecords() map[string]register.Record {
 func (h *harness) countLostRecords() (lostCount int) {
 	stored := h.readAllRecords()
 	for name, expected := range h.acknowledged {
-		if actual := stored[name]; actual == nil || (!expected.Tag().Less(actual.Tag()) && !bytes.Equal(actual, expected)) {
+		if actual := stored[name]; actual == nil ||
+			(!expected.Tag().Less(actual.Tag()) && !bytes.Equal(actual, expected)) {
 			lostCount++
 		}
 	}

@@ -123,8 +123,8 @@ const (
 	// the oldest segment is live. That share is about 25 of the sampled records.
 	nearlyDeadPercent      = 5
 	compactionSampleLength = 2048
-	// Each byte of requests pays for compacting compactionSpeedFactor bytes of segments, or stallSpeedFactor bytes above
-	// stallPercent. At the latter, the files grow by 3% of the live data while compaction copies all of it.
+	// Each byte of requests pays for compacting compactionSpeedFactor bytes of segments, or stallSpeedFactor bytes
+	// above stallPercent. At the latter, the files grow by 3% of the live data while compaction copies all of it.
 	compactionSpeedFactor = 4
 	stallSpeedFactor      = 32
 	// maxLagSegmentCount is the number of segments by which compaction may fall behind. Beyond it, compaction runs

@@ -131,7 +131,10 @@ func TestNextSyncOverlapsCallbacksWithoutReorderingThem(t *testing.T) {
 		h.requireSuccess(h.store.Commit(h.makeRecord("second", 0, efficientBatchBytes), func(error) {}))
 		time.Sleep(time.Second)
 		if sequence := h.store.CommitSequence(); sequence != 3 || h.readAllRecords()["second"] != nil {
-			t.Errorf("CommitSequence() during the first callback = %d, expected 3 and the last batch unmerged", sequence)
+			t.Errorf(
+				"CommitSequence() during the first callback = %d, expected 3 and the last batch unmerged",
+				sequence,
+			)
 		}
 		close(resume)
 		if synctest.Wait(); h.readAllRecords()["second"] == nil {

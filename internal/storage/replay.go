@@ -172,19 +172,31 @@ func (r *replayer) replaySegment(replayed *segment) error {
 			return err
 		}
 	case header.segmentDescriptor != replayed.segmentDescriptor:
-		r.reportDamage(name, fmt.Errorf("segment header (generation %d) differs from the manifest entry (generation %d)",
-			header.generation, replayed.generation))
+		r.reportDamage(
+			name,
+			fmt.Errorf("segment header (generation %d) differs from the manifest entry (generation %d)",
+				header.generation, replayed.generation),
+		)
 	case !header.identity.IsSameFile(info.Identity):
-		r.reportDamage(name, fmt.Errorf("segment is a copy: identity is %+v, expected %+v", info.Identity, header.identity))
+		r.reportDamage(
+			name,
+			fmt.Errorf("segment is a copy: identity is %+v, expected %+v", info.Identity, header.identity),
+		)
 	case info.Size < replayed.preparedBytes:
-		r.reportDamage(name, fmt.Errorf("segment is truncated to %d bytes, expected %d", info.Size, replayed.preparedBytes))
+		r.reportDamage(
+			name,
+			fmt.Errorf("segment is truncated to %d bytes, expected %d", info.Size, replayed.preparedBytes),
+		)
 	}
 	for parsed := range replayed.parseBatches(content) {
 		// A lower sequence is no damage: after a batch was torn at the start of a segment, the next process can
 		// continue in the previous segment.
 		if parsed.sequence > r.sequence+1 {
-			r.reportDamage(name, fmt.Errorf("batch at offset %d has sequence %d, expected %d: an earlier batch is corrupt",
-				parsed.offset, parsed.sequence, r.sequence+1))
+			r.reportDamage(
+				name,
+				fmt.Errorf("batch at offset %d has sequence %d, expected %d: an earlier batch is corrupt",
+					parsed.offset, parsed.sequence, r.sequence+1),
+			)
 			r.sequence = parsed.sequence - 1
 		}
 		if parsed.isIntact {

@@ -33,7 +33,13 @@ func TestBatchesOfAnotherGenerationOrSaltAreIgnored(t *testing.T) {
 // FuzzParseSegment puts arbitrary records under valid checksums, overwrites part of the segment and truncates it.
 func FuzzParseSegment(f *testing.F) {
 	record := register.AppendRecord(nil, "driver/1", register.Tag{Counter: 1}, 0, []byte("position"))
-	largeRecord := register.AppendRecord(nil, "member", register.Tag{Counter: 1}, register.FlagSystem, make([]byte, 5000))
+	largeRecord := register.AppendRecord(
+		nil,
+		"member",
+		register.Tag{Counter: 1},
+		register.FlagSystem,
+		make([]byte, 5000),
+	)
 	f.Add(record, []byte{}, uint16(0), uint16(0))
 	f.Add(record[:len(record)-1], []byte{}, uint16(0), uint16(0))
 	f.Add(record, []byte{0xff}, uint16(envelopeLengthOffset), uint16(0))
@@ -41,7 +47,10 @@ func FuzzParseSegment(f *testing.F) {
 	f.Add(record, encodeTestBatch(testDescriptor, 1, record)[:batchHeaderBytes], uint16(3*vfs.BlockBytes), uint16(0))
 	f.Add(make([]byte, manifestHeaderBytes+descriptorBytes), []byte{}, uint16(0), uint16(vfs.BlockBytes+1))
 	f.Fuzz(func(t *testing.T, records, patch []byte, patchOffset, truncatedBytes uint16) {
-		if decoded, err := decodeManifest(records); err == nil && manifestHeaderBytes+descriptorBytes*len(decoded.segments) != len(records) {
+		if decoded, err := decodeManifest(
+			records,
+		); err == nil &&
+			manifestHeaderBytes+descriptorBytes*len(decoded.segments) != len(records) {
 			t.Fatalf("manifest of %d bytes lists %d segments", len(records), len(decoded.segments))
 		}
 		header := segmentHeader{segmentDescriptor: testDescriptor}
@@ -55,7 +64,8 @@ func FuzzParseSegment(f *testing.F) {
 		}
 		hasLastBatch, replayed := false, table.New()
 		for parsed := range testDescriptor.parseBatches(content) {
-			if expected := map[uint64][]byte{1: records, 2: largeRecord}[parsed.sequence]; parsed.isIntact && !bytes.Equal(parsed.records, expected) {
+			if expected := map[uint64][]byte{1: records, 2: largeRecord}[parsed.sequence]; parsed.isIntact &&
+				!bytes.Equal(parsed.records, expected) {
 				t.Fatalf("batch %d at offset %d is accepted with changed records", parsed.sequence, parsed.offset)
 			}
 			replayed.Merge(parsed.records, 0)

@@ -39,7 +39,12 @@ func TestF37ShortageAtEveryFileOperationIsTemporary(t *testing.T) {
 				time.Sleep(time.Second)
 				h.requireSuccess(errors.Join(h.store.Err(), h.store.Shortage()))
 				if operationCount.Load() < firstIndex+3 {
-					t.Fatalf("%v: operation count = %d, expected at least %d", errno, operationCount.Load(), firstIndex+3)
+					t.Fatalf(
+						"%v: operation count = %d, expected at least %d",
+						errno,
+						operationCount.Load(),
+						firstIndex+3,
+					)
 				}
 				h.disk.LosePower()
 				h.restartStore()

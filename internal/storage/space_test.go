@@ -55,7 +55,12 @@ func TestStoreNearItsLimitStaysWithinIt(t *testing.T) {
 					}
 					h.requireSuccess(h.commitRequests(records))
 				}
-				h.requireSuccess(h.commitRequests(h.makeRecord("member", register.FlagSystem, 2000), h.makeRecord("absent", register.FlagTombstone, 0)))
+				h.requireSuccess(
+					h.commitRequests(
+						h.makeRecord("member", register.FlagSystem, 2000),
+						h.makeRecord("absent", register.FlagTombstone, 0),
+					),
+				)
 				h.disk.LosePower()
 				h.restartStore()
 				if !h.store.IsNearLimit() {
@@ -67,7 +72,11 @@ func TestStoreNearItsLimitStaysWithinIt(t *testing.T) {
 			}
 			h.requireSuccess(h.commitRequests(h.makeRecord("new", 0, 1000)))
 			if h.store.IsNearLimit() || isDiskLimitExceeded.Load() {
-				t.Errorf("IsNearLimit() after deletes = %t, disk limit exceeded = %t", h.store.IsNearLimit(), isDiskLimitExceeded.Load())
+				t.Errorf(
+					"IsNearLimit() after deletes = %t, disk limit exceeded = %t",
+					h.store.IsNearLimit(),
+					isDiskLimitExceeded.Load(),
+				)
 			}
 		})
 	}
@@ -85,7 +94,9 @@ func TestDiskUseFollowsLiveData(t *testing.T) {
 			}
 			h.requireSuccess(h.commitRequests(h.makeRecord(fmt.Sprint("name/", number), 0, valueBytes)))
 		}
-		if actual, limit := h.disk.UsedBytes(), 3*h.store.Table().Stats().RecordBytes+8*h.options.MaxSegmentBytes; actual > limit {
+		if actual, limit := h.disk.UsedBytes(), 3*h.store.Table().
+			Stats().
+			RecordBytes+8*h.options.MaxSegmentBytes; actual > limit {
 			t.Errorf("valueBytes=%d: files use %d bytes, expected at most %d", valueBytes, actual, limit)
 		}
 		h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
@@ -104,7 +115,9 @@ func TestDiskUseFollowsLiveData(t *testing.T) {
 func TestCompactionDiscardsDroppedRecords(t *testing.T) {
 	h := newHarness(t, 1)
 	h.restartStore()
-	h.requireSuccess(h.store.Commit(h.makeRecord("dropped", 0, 100), func(error) { h.store.Table().DropRange(allHashes) }))
+	h.requireSuccess(
+		h.store.Commit(h.makeRecord("dropped", 0, 100), func(error) { h.store.Table().DropRange(allHashes) }),
+	)
 	for range 100 {
 		h.requireSuccess(h.commitRequests(h.makeRecord("owner", register.FlagSystem, 100)))
 	}

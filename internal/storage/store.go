@@ -1,7 +1,8 @@
 // Package storage makes the register table of a node durable: group commit to checksummed segment files, compaction,
 // replay, and the detection of damage (R1, R18, R21, R22). docs/storage.md describes the formats and limits.
 //
-// A started Store runs two tasks. The committer appends batches and copies the live records of old segments into them.
+// A started Store runs two tasks. The committer appends batches, copies the live records of old segments into them and
+// passes them to the applier, which merges them into the table.
 // The maintainer prepares segments ahead of the committer, writes the manifest and recycles compacted segments, so
 // that a commit is always one write and one sync.
 package storage

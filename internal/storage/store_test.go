@@ -55,7 +55,8 @@ func TestFullQueueRefusesAndCloseFinishesCommitsInOrder(t *testing.T) {
 	}
 	resume()
 	h.requireSuccess(h.store.Close())
-	if expected := maxQueueBytes/register.MaxValueBytes - 1; acceptedCount != expected || len(finished) != expected || !slices.IsSorted(finished) {
+	if expected := maxQueueBytes/register.MaxValueBytes - 1; acceptedCount != expected || len(finished) != expected ||
+		!slices.IsSorted(finished) {
 		t.Errorf("store accepted %d commits and finished %v, expected %d in order", acceptedCount, finished, expected)
 	}
 	if err := h.commitRequests(nil); !errors.Is(err, register.ErrClosed) {
@@ -83,7 +84,12 @@ func TestLargestCommitSurvivesPowerLoss(t *testing.T) {
 		records = append(records, h.makeRecord(string(name), 0, register.MaxValueBytes-register.RecordHeaderBytes-1)...)
 	}
 	h.requireSuccess(h.commitRequests(records))
-	if err := h.commitRequests(append(records, h.makeRecord("excess", 0, 0)...)); !errors.Is(err, register.ErrInvalidArgument) {
+	if err := h.commitRequests(
+		append(records, h.makeRecord("excess", 0, 0)...),
+	); !errors.Is(
+		err,
+		register.ErrInvalidArgument,
+	) {
 		t.Errorf("Commit() above MaxCommitBytes = %v, expected ErrInvalidArgument", err)
 	}
 	h.disk.LosePower()

@@ -26,7 +26,13 @@ func TestWriteDurablyReturnsAfterItsOwnCompletion(t *testing.T) {
 				clear(content) // A write that is still in flight would store zeros.
 				_, err := file.ReadAt(actual, 0)
 				if err != nil || !bytes.Equal(actual, append(makeBlocks(1, 1), makeBlocks(1, filler)...)) {
-					t.Fatalf("blocks begin with %d and %d (error %v), expected 1 and %d", actual[0], actual[vfs.BlockBytes], err, filler)
+					t.Fatalf(
+						"blocks begin with %d and %d (error %v), expected 1 and %d",
+						actual[0],
+						actual[vfs.BlockBytes],
+						err,
+						filler,
+					)
 				}
 			}
 		})
@@ -59,8 +65,8 @@ func TestBlockedSubmissionDoesNotBlockGarbageCollection(t *testing.T) {
 	requireError(t, errors.Join(err, <-result), nil)
 }
 
-// F42. A full pipe blocks io_submit as btrfs does. With one processor, the reader can only run if the scheduler knows of
-// the system call.
+// F42. A full pipe blocks io_submit as btrfs does. With one processor, the reader can only run if the scheduler knows
+// of the system call.
 func TestF42SubmissionAfterBlockedOnesLetsOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for _, processorCount := range []int{2, 2, 2, 1, 1} {

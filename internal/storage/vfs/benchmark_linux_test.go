@@ -33,12 +33,20 @@ func BenchmarkDurableOverwrite(b *testing.B) {
 				err = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &startCPUTime)
 				for blockIndex := 0; err == nil && b.Loop(); blockIndex = (blockIndex + blockCount) % fileBlockCount {
 					startTime := time.Now()
-					if _, err = file.WriteAt(content, int64(blockIndex)*vfs.BlockBytes); err == nil && mode.flags&unix.O_DSYNC == 0 {
+					if _, err = file.WriteAt(
+						content,
+						int64(blockIndex)*vfs.BlockBytes,
+					); err == nil &&
+						mode.flags&unix.O_DSYNC == 0 {
 						err = vfs.WrapOSFile(file).Sync()
 					}
 					latencies = append(latencies, time.Since(startTime))
 				}
-				requireError(b, errors.Join(err, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &endCPUTime), file.Close()), nil)
+				requireError(
+					b,
+					errors.Join(err, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &endCPUTime), file.Close()),
+					nil,
+				)
 				slices.Sort(latencies)
 				b.ReportMetric(float64(endCPUTime.Nano()-startCPUTime.Nano())/1e3/float64(b.N), "cpu-us/op")
 				b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-us")

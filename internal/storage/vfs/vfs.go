@@ -43,8 +43,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Allocate reserves the blocks of the first byteCount bytes without writing them. New blocks read as zeros. The error
-	// matches errors.ErrUnsupported if the file system cannot do that.
+	// Allocate reserves the blocks of the first byteCount bytes without writing them. New blocks read as zeros. The
+	// error matches errors.ErrUnsupported if the file system cannot do that.
 	Allocate(byteCount int64) error
 	// Sync makes the content and size of the file durable.
 	Sync() error
@@ -74,7 +74,8 @@ type Identity struct {
 	Inode uint64
 	// CreationTime is in nanoseconds since the Unix epoch, or 0 if the file system does not record it.
 	CreationTime int64
-	// Generation distinguishes the files that have used one inode number. It is 0 if the file system does not report it.
+	// Generation distinguishes the files that have used one inode number. It is 0 if the file system does not report
+	// it.
 	Generation uint64
 }
 

@@ -24,7 +24,9 @@ func requireError(t testing.TB, actual, expected error) {
 }
 
 func makeBlocks(blockCount int, filler byte) []byte {
-	return append(vfs.NewAlignedBuffer(blockCount * vfs.BlockBytes)[:0], bytes.Repeat([]byte{filler}, blockCount*vfs.BlockBytes)...)
+	return append(
+		vfs.NewAlignedBuffer(blockCount * vfs.BlockBytes)[:0],
+		bytes.Repeat([]byte{filler}, blockCount*vfs.BlockBytes)...)
 }
 
 // createDurableFile returns an open file of two blocks of ones.
@@ -50,7 +52,11 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "parent", "data")
 			first, second := filepath.Join(directory, "first"), filepath.Join(directory, "second")
-			requireError(t, errors.Join(fileSystem.CreateDirectory(directory), fileSystem.CreateDirectory(directory)), nil)
+			requireError(
+				t,
+				errors.Join(fileSystem.CreateDirectory(directory), fileSystem.CreateDirectory(directory)),
+				nil,
+			)
 			file := createDurableFile(t, fileSystem, first)
 			createDurableFile(t, fileSystem, second)
 			_, err := fileSystem.Create(first)
@@ -65,7 +71,12 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 
 			original, replaced := statFile(t, fileSystem, first), statFile(t, fileSystem, second)
 			requireError(t, fileSystem.Rename(first, second), nil)
-			if renamed := statFile(t, fileSystem, second); renamed != original || renamed == replaced || renamed.Size != 2*vfs.BlockBytes {
+			if renamed := statFile(
+				t,
+				fileSystem,
+				second,
+			); renamed != original || renamed == replaced ||
+				renamed.Size != 2*vfs.BlockBytes {
 				t.Errorf("renamed file is %+v, expected %+v and not %+v", renamed, original, replaced)
 			}
 			if names, err := fileSystem.List(directory); err != nil || !slices.Equal(names, []string{"second"}) {
@@ -115,7 +126,10 @@ func TestPowerLossTearsAndReordersDeterministically(t *testing.T) {
 		content, err := disk.ReadFile("/synced")
 		requireError(t, errors.Join(writeErr, firstErr, secondErr, err), nil)
 		countSectors := func(block []byte) int { return bytes.Count(block, []byte{2}) / vfstest.SectorBytes }
-		return [2]string{fmt.Sprint(countSectors(content[:vfs.BlockBytes]), countSectors(content[vfs.BlockBytes:])), fmt.Sprint(disk.ListPaths())}
+		return [2]string{
+			fmt.Sprint(countSectors(content[:vfs.BlockBytes]), countSectors(content[vfs.BlockBytes:])),
+			fmt.Sprint(disk.ListPaths()),
+		}
 	}
 	outcomes := map[string]bool{}
 	for seed := range uint64(500) {
@@ -146,8 +160,18 @@ func TestRollbackKeepsIdentityAndCopyChangesIt(t *testing.T) {
 
 	disk.Rollback(snapshot)
 	content, err := disk.ReadFile("/file")
-	if restored := statFile(t, disk.Mount(), "/file"); err != nil || restored != original || !bytes.Equal(content, makeBlocks(2, 1)) {
-		t.Errorf("after Rollback the file is %+v (error %v), expected %+v with its old content", restored, err, original)
+	if restored := statFile(
+		t,
+		disk.Mount(),
+		"/file",
+	); err != nil || restored != original ||
+		!bytes.Equal(content, makeBlocks(2, 1)) {
+		t.Errorf(
+			"after Rollback the file is %+v (error %v), expected %+v with its old content",
+			restored,
+			err,
+			original,
+		)
 	}
 	disk.ReplaceWithCopy()
 	if statFile(t, disk.Mount(), "/file").Identity == original.Identity {

@@ -236,7 +236,10 @@ func (d *MemoryDisk) FlipBit(path string, bitIndex uint64) error {
 		}
 		file.sync()
 		offset := int(bitIndex / 8 % uint64(file.size()))
-		file.durable.modify(offset/vfs.BlockBytes, func(content []byte) { content[offset%vfs.BlockBytes] ^= 1 << (bitIndex % 8) })
+		file.durable.modify(
+			offset/vfs.BlockBytes,
+			func(content []byte) { content[offset%vfs.BlockBytes] ^= 1 << (bitIndex % 8) },
+		)
 		file.visible = slices.Clone(file.durable)
 	})
 }

@@ -32,7 +32,10 @@ func TestF36BurstLargerThanTheVolumeIsRefusedBeforeItIsStored(t *testing.T) {
 			}
 			for _, put := range puts {
 				if s.waitUntil("a Put", put.hasEnded); put.err == nil {
-					overwrites = append(overwrites, &operation{kind: put.kind, name: put.name, paddingBytes: fillValueBytes})
+					overwrites = append(
+						overwrites,
+						&operation{kind: put.kind, name: put.name, paddingBytes: fillValueBytes},
+					)
 				} else if !errors.Is(put.err, register.ErrNoSpace) {
 					s.t.Fatalf("%v, expected success or ErrNoSpace", put)
 				}
