@@ -52,13 +52,14 @@ type connection struct {
 
 // newConnection takes the number of pauses that are known to have ended before the client connected.
 func newConnection(server *Server, accepted *net.TCPConn, id, pauseCount uint64) *connection {
+	socket := handshakeSocket{Conn: accepted, pauses: &server.pauses}
 	c := &connection{
 		server:        server,
 		id:            id,
 		remoteAddress: accepted.RemoteAddr(),
 		localAddress:  accepted.LocalAddr(),
 		accepted:      accepted,
-		stream:        rawsocket.NewStream(accepted, server.config.MaxOutputBytes+2*chunkBytes),
+		stream:        rawsocket.NewStream(socket, server.config.MaxOutputBytes+2*chunkBytes),
 		heldBack:      heldBackInput{pauseCount: pauseCount},
 	}
 	c.events.Store(eventScheduled)

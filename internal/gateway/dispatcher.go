@@ -123,7 +123,7 @@ func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	switch {
-	case len(d.queue) > 0:
+	case len(d.queue) > 0 || d.isStopped:
 		d.state = notWaiting
 	case d.activeCallCount.Load() >= busyCallCount:
 		d.state = waitingForCalls

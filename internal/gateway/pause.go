@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,4 +54,16 @@ func (d *pauseDetector) runHeartbeat(ctx context.Context, handlePause func()) {
 			return
 		}
 	}
+}
+
+// handshakeSocket records that the process runs at each step of a TLS handshake. Thousands of simultaneous handshakes
+// can keep the heartbeat from running, which is not a pause.
+type handshakeSocket struct {
+	net.Conn
+	pauses *pauseDetector
+}
+
+func (s handshakeSocket) Read(buffer []byte) (int, error) {
+	defer s.pauses.observeTime()
+	return s.Conn.Read(buffer)
 }

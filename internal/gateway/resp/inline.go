@@ -37,7 +37,8 @@ func (p *Parser) parseInline(input []byte, limits *Limits) (arguments [][]byte, 
 	p.offset, p.spans, p.unquoted = 0, p.spans[:0], p.unquoted[:0]
 	for len(line) > 0 {
 		start := len(p.unquoted)
-		if p.unquoted, line, err = appendWord(p.unquoted, line); err != nil {
+		p.unquoted, line, err = appendWord(p.unquoted, line)
+		if err != nil {
 			return nil, 0, err
 		}
 		p.spans = append(p.spans, span{start, len(p.unquoted)})
