@@ -104,7 +104,8 @@ func (b *memoryBackend) storeVersion(name string, timestamp uint64, value string
 	return nil
 }
 
-func (b *memoryBackend) ScanPage(_ context.Context, request coordinator.ScanRequest) (page coordinator.ScanPage, _ error) {
+func (b *memoryBackend) ScanPage(_ context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error) {
+	var page coordinator.ScanPage
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for name := range b.values {

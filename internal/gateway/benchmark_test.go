@@ -48,7 +48,8 @@ func BenchmarkRequest(b *testing.B) {
 	}{
 		{"GET", resp.AppendBulkArray(nil, "GET", names[0]), valueBytes},
 		{"SET", resp.AppendBulkArray(nil, "SET", names[0], benchmarkValue), len(resp.OK)},
-		{"MGET20", resp.AppendBulkArray(nil, append([]string{"MGET"}, names[:20]...)...), len("*20\r\n") + 20*valueBytes},
+		{"MGET20", resp.AppendBulkArray(nil, append([]string{"MGET"}, names[:20]...)...),
+			len("*20\r\n") + 20*valueBytes},
 		{"Pipeline512", pipeline, 128*len(resp.OK) + 384*valueBytes},
 	} {
 		b.Run(shape.name, func(b *testing.B) { measureRequests(b, shape.request, shape.replyBytes) })

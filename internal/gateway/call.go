@@ -44,7 +44,8 @@ func newCall(options callOptions) *call {
 // addOperation adds the operation that answers planned. It sets only the inputs, since Submit resets the other fields.
 func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
 	index := len(c.runs)
-	if kind == coordinator.KindGet { // The last batch of the run is released last, so all accesses can share its buffer.
+	if kind == coordinator.KindGet {
+		// The last batch of the run is released last, so all accesses can share its buffer.
 		value = planned.last.batch.allocateResult(c.connection.smallResultBytes)
 	}
 	c.runs = append(c.runs, planned)

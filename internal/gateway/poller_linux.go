@@ -38,7 +38,8 @@ func newPoller() (*poller, error) {
 	}
 	setupErr := errors.Join(unix.SetNonblock(gateDescriptor, true),
 		unix.EpollCtl(gateDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{}))
-	p := &poller{descriptor: descriptor, gateDescriptor: gateDescriptor, gate: os.NewFile(uintptr(gateDescriptor), "epoll")}
+	p := &poller{descriptor: descriptor, gateDescriptor: gateDescriptor}
+	p.gate = os.NewFile(uintptr(gateDescriptor), "epoll")
 	p.collectCallback = p.collectEvents
 	p.rawGate, err = p.gate.SyscallConn()
 	// Setting a deadline fails if the runtime cannot watch the gate.
@@ -51,7 +52,8 @@ func newPoller() (*poller, error) {
 
 // addSocket watches descriptor until it is closed.
 func (p *poller) addSocket(descriptor int) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	const events = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 

@@ -89,7 +89,8 @@ func (r run) setResults(operation *coordinator.Operation) {
 	}
 	for current := r.first; ; current = current.next {
 		current.isDone, current.isFound, current.err = true, state.exists, err
-		if err == nil && state.exists && (current.kind == coordinator.KindGet || current.kind == coordinator.KindLookup) {
+		hasResult := current.kind == coordinator.KindGet || current.kind == coordinator.KindLookup
+		if err == nil && state.exists && hasResult {
 			current.value = state.value
 			prefetch.Bytes(state.value)
 			if r.first.kind == coordinator.KindPut { // The batch of the Put may be released first.

@@ -158,7 +158,8 @@ func (c *connection) startRun(first *access, deadline time.Duration) *call {
 func (c *connection) getOpenCall(first *access, deadline time.Duration) *call {
 	isWrite := isWriteKind(first.kind)
 	for _, open := range c.openCalls {
-		if open.isWrite == isWrite && open.fullDeadline == deadline && (!isWrite || open.readTime == first.batch.readTime) {
+		hasMatchingAge := !isWrite || open.readTime == first.batch.readTime
+		if open.isWrite == isWrite && open.fullDeadline == deadline && hasMatchingAge {
 			return open
 		}
 	}

@@ -95,14 +95,17 @@ func TestF25PipelineInAcceptQueueAndSendBufferFails(t *testing.T) {
 func TestF28ResentTimestampedWriteNeverMovesBackward(t *testing.T) {
 	gateway := startGateway(t)
 	startTime := time.Now().UnixMicro()
-	formatWrite := func(position int64) string { return fmt.Sprintln("QUOREG.SETAT driver", startTime+position, position) }
+	formatWrite := func(position int64) string {
+		return fmt.Sprintln("QUOREG.SETAT driver", startTime+position, position)
+	}
 	client := resptest.Dial(t, gateway.Address)
 	client.SendBytes(formatWrite(1) + "GET driver\n" + formatWrite(2) + "GET driver\n" + formatWrite(3))
 	client.ExpectReplies(":1\r\n", "$1\r\n1\r\n", ":1\r\n", "$1\r\n2\r\n", ":1\r\n")
 
 	// A client that has lost the replies sends its commands again on a new connection.
 	client = resptest.Dial(t, gateway.Address)
-	client.SendBytes(formatWrite(2) + "GET driver\n" + formatWrite(3) + formatWrite(5) + formatWrite(4) + "GET driver\n")
+	client.SendBytes(formatWrite(2) + "GET driver\n" + formatWrite(3) +
+		formatWrite(5) + formatWrite(4) + "GET driver\n")
 	client.ExpectReplies(":0\r\n", "$1\r\n3\r\n", ":1\r\n", ":1\r\n", ":0\r\n", "$1\r\n5\r\n")
 	client.SendBytes("GET driver\n")
 	client.ExpectReplies("$1\r\n5\r\n")

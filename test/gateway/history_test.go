@@ -171,6 +171,7 @@ func TestHistoryThroughTwoGatewaysIsLinearizable(t *testing.T) {
 	}
 	stopClients()
 	clients.Wait()
-	t.Logf("operations=%d successes=%d failovers=%d", len(load.Operations()), load.successCount.Load(), load.failoverCount.Load())
+	t.Logf("operations=%d successes=%d failovers=%d",
+		len(load.Operations()), load.successCount.Load(), load.failoverCount.Load())
 	testkit.RequireNoError(t, load.Check(time.Minute))
 }

@@ -14,7 +14,9 @@ import (
 
 func TestPipelineWrittenBeforeAnyReadCompletes(t *testing.T) {
 	client := resptest.Dial(t, startGateway(t).Address)
-	for _, shape := range []struct{ commandCount, valueBytes int }{{100_000, 100}, {2000, 20_000}, {100, register.MaxValueBytes}} {
+	for _, shape := range []struct{ commandCount, valueBytes int }{
+		{100_000, 100}, {2000, 20_000}, {100, register.MaxValueBytes},
+	} {
 		var writes, reads strings.Builder
 		var writeReplies, readReplies []string
 		for index := range shape.commandCount {
@@ -39,7 +41,8 @@ func TestUnavailableGroupFailsOnlyItsNames(t *testing.T) {
 		name := fmt.Sprint("driver/", index)
 		client.SendBytes(resptest.EncodeCommand("SET", name, "1"))
 		client.ExpectReplies(resp.OK)
-		if location := client.RunCommand("QUOREG.LOOKUP", name); strings.Contains(location, `"`+cluster.Nodes[0].Address+`"`) {
+		location := client.RunCommand("QUOREG.LOOKUP", name)
+		if strings.Contains(location, `"`+cluster.Nodes[0].Address+`"`) {
 			unavailableName, unavailableLocation = name, location
 		} else {
 			availableName = name
@@ -54,5 +57,6 @@ func TestUnavailableGroupFailsOnlyItsNames(t *testing.T) {
 	}
 	client.SendBytes(fmt.Sprintf("GET %[1]s\nGET %[2]s\nMGET %[2]s %[1]s\nEXISTS %[2]s\nSET %[1]s 2\nSET %[2]s 2\nGET %[2]s\n",
 		unavailableName, availableName))
-	client.ExpectReplies("-UNAVAILABLE ", "$1\r\n1\r\n", "-UNAVAILABLE ", ":1\r\n", "-UNAVAILABLE ", resp.OK, "$1\r\n2\r\n")
+	client.ExpectReplies("-UNAVAILABLE ", "$1\r\n1\r\n", "-UNAVAILABLE ", ":1\r\n", "-UNAVAILABLE ", resp.OK,
+		"$1\r\n2\r\n")
 }

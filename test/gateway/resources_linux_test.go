@@ -29,7 +29,8 @@ func TestIdleConnectionsCostUnder32KiB(t *testing.T) {
 // checkIdleConnections opens connections that each exchange payloadBytes once.
 func checkIdleConnections(t *testing.T, usesTLS bool, connectionCount, payloadBytes int) {
 	const limitBytes = 32 << 10
-	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1, TLS: usesTLS, GatewayFlags: longTimeoutFlags})
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{GatewayCount: 1, TLS: usesTLS, GatewayFlags: longTimeoutFlags})
 	gateway, payload := cluster.Gateways[0], strings.Repeat("v", payloadBytes)
 	baselineBytes := getResidentBytes(t, gateway)
 	for range connectionCount / 50 {

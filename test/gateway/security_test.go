@@ -18,13 +18,15 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-// issueClientTLS returns a configuration that trusts the gateways of cluster, with a certificate from the CA in directory.
+// issueClientTLS returns a configuration that trusts the gateways of cluster, with a certificate from the CA in
+// directory.
 func issueClientTLS(
 	t *testing.T, cluster *localcluster.Cluster, directory string, role platform.Role, validity time.Duration,
 ) *tls.Config {
 	t.Helper()
 	name := "test-" + role.String() + validity.String()
-	testkit.RequireNoError(t, certificates.Generate(directory, certificates.Request{Name: name, Role: role, NotAfter: time.Now().Add(validity)}))
+	testkit.RequireNoError(t,
+		certificates.Generate(directory, certificates.Request{Name: name, Role: role, NotAfter: time.Now().Add(validity)}))
 	files := certificates.GetFiles(directory, name)
 	files.CA = cluster.GetTLSFiles("client").CA
 	credentials, err := security.Load(files)
@@ -52,7 +54,8 @@ func tryWrite(t *testing.T, gateway *localcluster.Server, config *tls.Config, pa
 }
 
 func TestOnlyAuthenticatedClientsCanWrite(t *testing.T) {
-	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1, TLS: true, GatewayFlags: longTimeoutFlags})
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{GatewayCount: 1, TLS: true, GatewayFlags: longTimeoutFlags})
 	passwordPath := filepath.Join(t.TempDir(), "password")
 	testkit.RequireNoError(t, os.WriteFile(passwordPath, []byte("secret\r\n"), 0o600))
 	certificateGateway := cluster.Gateways[0]
@@ -80,10 +83,13 @@ func TestOnlyAuthenticatedClientsCanWrite(t *testing.T) {
 		password string
 		expected bool
 	}{
-		{"valid certificate", certificateGateway, issueClientTLS(t, cluster, directory, platform.RoleClient, time.Hour), "", true},
+		{"valid certificate", certificateGateway,
+			issueClientTLS(t, cluster, directory, platform.RoleClient, time.Hour), "", true},
 		{"missing certificate", certificateGateway, anonymous, "secret", false},
-		{"expired certificate", certificateGateway, issueClientTLS(t, cluster, directory, platform.RoleClient, -time.Minute), "", false},
-		{"foreign certificate", certificateGateway, issueClientTLS(t, cluster, t.TempDir(), platform.RoleClient, time.Hour), "", false},
+		{"expired certificate", certificateGateway,
+			issueClientTLS(t, cluster, directory, platform.RoleClient, -time.Minute), "", false},
+		{"foreign certificate", certificateGateway,
+			issueClientTLS(t, cluster, t.TempDir(), platform.RoleClient, time.Hour), "", false},
 		{"unknown role", certificateGateway, issueClientTLS(t, cluster, directory, 0, time.Hour), "", false},
 		{"correct password", passwordGateway, anonymous, "secret", true},
 		{"wrong password", passwordGateway, anonymous, "Secret", false},
@@ -96,7 +102,8 @@ func TestOnlyAuthenticatedClientsCanWrite(t *testing.T) {
 		isAcknowledged := tryWrite(t, testCase.gateway, testCase.config, testCase.password, testCase.name)
 		isStored := observer.RunCommand("EXISTS", testCase.name) != ":0\r\n"
 		if isAcknowledged != testCase.expected || isStored != testCase.expected {
-			t.Errorf("%s: acknowledged=%t stored=%t, expected %t", testCase.name, isAcknowledged, isStored, testCase.expected)
+			t.Errorf("%s: acknowledged=%t stored=%t, expected %t",
+				testCase.name, isAcknowledged, isStored, testCase.expected)
 		}
 	}
 }
@@ -118,7 +125,8 @@ func TestUnsafeConfigurationIsRefused(t *testing.T) {
 		}
 		result, _ := cluster.RunCommand(t.Context(), strings.Fields("gateway "+flags)...)
 		if result.ExitCode != 2 || !strings.Contains(result.Stderr, expected) {
-			t.Errorf("gateway %s: exit code=%d stderr=%q, expected 2 and %q", flags, result.ExitCode, result.Stderr, expected)
+			t.Errorf("gateway %s: exit code=%d stderr=%q, expected 2 and %q",
+				flags, result.ExitCode, result.Stderr, expected)
 		}
 	}
 }

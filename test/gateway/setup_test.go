@@ -18,7 +18,8 @@ var longTimeoutFlags = []string{"--timeout", "30s"}
 
 func startGateway(t *testing.T) *localcluster.Server {
 	t.Helper()
-	return localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1, GatewayFlags: longTimeoutFlags}).Gateways[0]
+	return localcluster.StartForTest(t,
+		localcluster.Options{GatewayCount: 1, GatewayFlags: longTimeoutFlags}).Gateways[0]
 }
 
 // connectClient connects to the first gateway of cluster, with TLS if the cluster uses it.

@@ -93,7 +93,8 @@ func (p *Parser) parseArguments(input []byte, limits *Limits) (arguments [][]byt
 		case end+2 > len(input):
 			return nil, 0, nil
 		case input[end] != '\r' || input[end+1] != '\n':
-			return nil, 0, fmt.Errorf("%w: expected CRLF after the %d bytes of argument %d", ErrProtocol, length, len(p.spans))
+			return nil, 0, fmt.Errorf("%w: expected CRLF after the %d bytes of argument %d",
+				ErrProtocol, length, len(p.spans))
 		}
 		p.spans = append(p.spans, span{start, end})
 		p.offset = end + 2
@@ -139,7 +140,7 @@ func (p *Parser) skipArgument(input []byte) (consumedBytes int, err error) {
 	return consumedBytes, nil
 }
 
-// parseLength parses marker, a non-negative decimal length and CRLF. headerBytes is 0 if input is incomplete or invalid.
+// parseLength parses marker, a decimal length and CRLF. headerBytes is 0 if input is incomplete or invalid.
 func parseLength(input []byte, marker byte) (length, headerBytes int, err error) {
 	if len(input) == 0 {
 		return 0, 0, nil

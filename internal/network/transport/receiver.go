@@ -29,8 +29,8 @@ type receiver struct {
 // run returns when the connection fails.
 //
 // It stays inside one call of RawConn.Read, because each new call forgets the pending readiness event and so has to
-// begin with a read that usually returns EAGAIN. Events are edge-triggered, so a FIN that arrived together with the last
-// data raises no further event. A read deadline covers that case.
+// begin with a read that usually returns EAGAIN. Events are edge-triggered, so a FIN that arrived together with the
+// last data raises no further event. A read deadline covers that case.
 func (r *receiver) run() error {
 	for {
 		waitErr := r.conn.raw.Read(r.readAvailable)

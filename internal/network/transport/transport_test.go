@@ -143,6 +143,7 @@ func TestConnectionsDoNotKeepTheMemoryOfLargeFrames(t *testing.T) {
 	runtime.GC() // The second collection empties the buffer pool.
 	var memory runtime.MemStats
 	if runtime.ReadMemStats(&memory); memory.HeapAlloc > connectionCount*frameBytes {
-		t.Errorf("heap has %d bytes, expected less than one frame of %d bytes per connection", memory.HeapAlloc, frameBytes)
+		t.Errorf("heap has %d bytes, expected less than one frame of %d bytes per connection",
+			memory.HeapAlloc, frameBytes)
 	}
 }
