@@ -45,21 +45,28 @@ type User struct {
 	needsPassword  bool
 	passwordHashes []passwordHash
 	categories     Category
-	prefixes       []string // The patterns of the form "prefix*", which need no glob matching.
-	patterns       []string // All other patterns.
+	hasAllNames    bool
+	affixPatterns  []affixPattern
+	globPatterns   []string
 }
+
+// affixPattern is a pattern of the form "prefix*suffix", which is about ten times faster to match than a general one.
+type affixPattern struct{ prefix, suffix string }
 
 // CanRun reports whether u may run the commands of category.
 func (u *User) CanRun(category Category) bool { return u.categories&category == category }
 
 // CanAccess reports whether one of the patterns of u matches name.
-func (u *User) CanAccess(name string) bool {
-	for _, prefix := range u.prefixes {
-		if strings.HasPrefix(name, prefix) {
+func (u *User) CanAccess(name string) bool { return u.hasAllNames || u.matchPatterns(name) }
+
+func (u *User) matchPatterns(name string) bool {
+	for _, pattern := range u.affixPatterns {
+		rest, hasPrefix := strings.CutPrefix(name, pattern.prefix)
+		if hasPrefix && (pattern.suffix == "" || strings.HasSuffix(rest, pattern.suffix)) {
 			return true
 		}
 	}
-	for _, pattern := range u.patterns {
+	for _, pattern := range u.globPatterns {
 		if glob.Match(pattern, name) {
 			return true
 		}
@@ -75,7 +82,7 @@ func NewOpenUsers() *Users { return newDefaultUser() }
 
 func newDefaultUser(passwordHashes ...passwordHash) *Users {
 	return &Users{byName: map[string]*User{DefaultUsername: {
-		Name: DefaultUsername, isEnabled: true, categories: all, prefixes: []string{""},
+		Name: DefaultUsername, isEnabled: true, categories: all, hasAllNames: true,
 		needsPassword: len(passwordHashes) > 0, passwordHashes: passwordHashes,
 	}}}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/gateway/glob"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
@@ -26,6 +27,18 @@ func TestAuthenticate(t *testing.T) {
 	} {
 		if actual := users.Authenticate(credentials[0], credentials[1]) != nil; actual != expected {
 			t.Errorf("Authenticate(%q) succeeded = %t, expected %t", credentials, actual, expected)
+		}
+	}
+}
+
+func TestCanAccessAgreesWithGlobMatching(t *testing.T) {
+	for _, pattern := range strings.Fields(`* a a* *a a*a ab*ba a*b* a?* a\* [ab]*a`) {
+		users, err := ParseUsers("user a on ~" + pattern)
+		testkit.RequireNoError(t, err)
+		for _, name := range strings.Fields("a b aa ab ba a* aba abba") {
+			if actual, expected := users.Find("a").CanAccess(name), glob.Match(pattern, name); actual != expected {
+				t.Errorf("CanAccess(%q) with ~%s = %t, expected %t", name, pattern, actual, expected)
+			}
 		}
 	}
 }
@@ -51,5 +64,18 @@ func TestParseErrorsNameTheLineAndNoPassword(t *testing.T) {
 		if actual := fmt.Sprint(err); !strings.Contains(actual, expected) || strings.Contains(actual, "secret") {
 			t.Errorf("ParseUsers(%q) = %v, expected an error with %q and without the password", text, err, expected)
 		}
+	}
+}
+
+func BenchmarkCanAccess(b *testing.B) {
+	for _, rules := range []string{"allkeys", "~rider/* ~trip/* ~driver/*", "~driver/*/position", "~*/*/position"} {
+		users, err := ParseUsers("user a on " + rules)
+		testkit.RequireNoError(b, err)
+		b.Run(rules, func(b *testing.B) {
+			user := users.Find("a")
+			for b.Loop() {
+				user.CanAccess("driver/1234567/position")
+			}
+		})
 	}
 }

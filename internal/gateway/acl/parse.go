@@ -109,9 +109,12 @@ func (u *User) applyRule(rule string) error {
 }
 
 func (u *User) addPattern(pattern string) {
-	if prefix := glob.GetLiteralPrefix(pattern); pattern == prefix+"*" {
-		u.prefixes = append(u.prefixes, prefix)
-	} else {
-		u.patterns = append(u.patterns, pattern)
+	switch prefix, suffix, hasStar := strings.Cut(pattern, "*"); {
+	case pattern == "*":
+		u.hasAllNames = true
+	case hasStar && glob.GetLiteralPrefix(prefix+suffix) == prefix+suffix:
+		u.affixPatterns = append(u.affixPatterns, affixPattern{prefix, suffix})
+	default:
+		u.globPatterns = append(u.globPatterns, pattern)
 	}
 }
