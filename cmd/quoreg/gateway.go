@@ -85,9 +85,12 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if credentials != nil && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gatewayTLSGCPercent)
 	}
-	backend := &gateway.ClusterBackend{Logger: logger}
+	backend := gateway.StartClusterBackend(coordinator.Config{
+		Runtime: platform.System{}, Network: transport.Dialer{TLS: credentials.ClientConfig()},
+		Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval, Logger: logger,
+	})
 	defer backend.Close()
-	server, err := c.startServer(backend, credentials, source.users)
+	server, err := c.startServer(backend, credentials, source.users, logger)
 	if err != nil {
 		return err
 	}
@@ -106,18 +109,13 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer stopHTTP()
 	go source.reloadOnChange(ctx, server, logger)
-	backend.Connect(ctx, coordinator.Config{
-		Runtime: platform.System{}, Network: transport.Dialer{TLS: credentials.ClientConfig()},
-		Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval,
-	})
-	go backend.MonitorReadiness(ctx)
 	<-ctx.Done()
 	c.stopServer(server, logger)
 	return nil
 }
 
 func (c *gatewayCommand) startServer(
-	backend *gateway.ClusterBackend, credentials *security.Credentials, users *acl.Users,
+	backend gateway.Backend, credentials *security.Credentials, users *acl.Users, logger *slog.Logger,
 ) (*gateway.Server, error) {
 	clientAuth := tls.RequireAndVerifyClientCert
 	if users != nil && !c.RequireClientCert {
@@ -127,13 +125,13 @@ func (c *gatewayCommand) startServer(
 	if err != nil {
 		return nil, err
 	}
-	backend.Logger.Info("serving RESP",
+	logger.Info("serving RESP",
 		"address", listener.Addr().String(), "tls", credentials != nil, "has_password", users != nil)
 	return gateway.Serve(listener.(*net.TCPListener), gateway.Config{
 		Backend: backend, TLS: credentials.ServerConfig(clientAuth), Users: users, Timeout: c.Timeout,
 		MaxConnectionCount: c.MaxConnections, MaxOutputBytes: int(c.MaxOutputBytes),
 		AdvertisedAddress: string(c.Advertise), SlowLogThreshold: c.SlowlogThreshold,
-		Version: getVersion(), Logger: backend.Logger,
+		Version: getVersion(), Logger: logger,
 	})
 }
 

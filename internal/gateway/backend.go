@@ -15,7 +15,11 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-const connectRetryInterval = time.Second
+const (
+	connectRetryInterval = time.Second
+	// maxStartDelay bounds the wait of StartClusterBackend for seeds that do not answer.
+	maxStartDelay = 2 * time.Second
+)
 
 var errNotConnected = fmt.Errorf("%w: the gateway has not reached any of its seeds yet", register.ErrUnavailable)
 
@@ -27,10 +31,11 @@ type Backend interface {
 }
 
 // ClusterBackend is the Backend of a gateway that may start before its cluster. Operations fail with
-// register.ErrUnavailable until Connect succeeds.
+// register.ErrUnavailable until a seed has answered.
 type ClusterBackend struct {
-	Logger *slog.Logger
-
+	logger    *slog.Logger
+	stopTask  context.CancelFunc
+	task      sync.WaitGroup
 	connected atomic.Pointer[coordinator.Coordinator]
 
 	probeMutex      sync.Mutex // It guards the remaining fields.
@@ -39,19 +44,34 @@ type ClusterBackend struct {
 	responsiveGroup directory.GroupID
 }
 
-// Connect tries the seeds until one answers or ctx ends. config.Timeout limits each attempt.
-func (b *ClusterBackend) Connect(ctx context.Context, config coordinator.Config) {
-	config.Logger = b.Logger
+// StartClusterBackend connects in the background, and then monitors the cluster until Close. It waits for the first
+// attempt, so that a restarted gateway does not fail the commands that arrive at once. config.Logger is required.
+func StartClusterBackend(config coordinator.Config) *ClusterBackend {
+	ctx, stopTask := context.WithCancel(context.Background())
+	backend := &ClusterBackend{logger: config.Logger, stopTask: stopTask}
+	startCtx, endStart := context.WithTimeout(ctx, maxStartDelay)
+	backend.task.Go(func() {
+		backend.connectToCluster(ctx, config, endStart)
+		backend.monitorReadiness(ctx)
+	})
+	<-startCtx.Done()
+	return backend
+}
+
+// connectToCluster tries the seeds until one answers or ctx ends. config.Timeout limits each attempt.
+func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinator.Config, afterAttempt func()) {
+	defer afterAttempt()
 	for attempts := rate.NewLimiter(rate.Every(connectRetryInterval), 1); attempts.Wait(ctx) == nil; {
 		attemptCtx, cancel := context.WithTimeout(ctx, config.Timeout)
 		connected, err := coordinator.Connect(attemptCtx, config)
 		cancel()
 		if err == nil {
 			b.connected.Store(connected)
-			b.Logger.Info("connected to the cluster")
+			b.logger.Info("connected to the cluster")
 			return
 		}
-		b.Logger.Warn("waiting for the cluster", "error", err)
+		b.logger.Warn("waiting for the cluster", "error", err)
+		afterAttempt()
 	}
 }
 
@@ -91,8 +111,10 @@ func (b *ClusterBackend) Stats() coordinator.Stats {
 	return coordinator.Stats{}
 }
 
-// Close closes the connections to the nodes. Connect must have returned.
+// Close closes the connections to the nodes.
 func (b *ClusterBackend) Close() {
+	b.stopTask()
+	b.task.Wait()
 	if connected := b.connected.Load(); connected != nil {
 		connected.Close()
 	}

@@ -37,11 +37,11 @@ func (b *ClusterBackend) CheckReady() error {
 	}
 	err := b.probeCluster(connected)
 	if err != nil && b.probeErr == nil {
-		b.Logger.Error("the gateway cannot serve", "error", err)
+		b.logger.Error("the gateway cannot serve", "error", err)
 	} else if err == nil && b.probeErr != nil {
-		b.Logger.Info("the gateway can serve again")
+		b.logger.Info("the gateway can serve again")
 	} else if errors.Is(err, wire.StatusWrongTarget) && !errors.Is(b.probeErr, wire.StatusWrongTarget) {
-		b.Logger.Error("the gateway still cannot serve", "error", err)
+		b.logger.Error("the gateway still cannot serve", "error", err)
 	}
 	b.probeEndTime, b.probeErr = time.Now(), err
 	return err
@@ -97,8 +97,8 @@ func (b *ClusterBackend) findResponsiveGroup(connected *coordinator.Coordinator)
 	return result.err
 }
 
-// MonitorReadiness calls CheckReady until ctx ends, so that the log reports a failure even if nothing polls /readyz.
-func (b *ClusterBackend) MonitorReadiness(ctx context.Context) {
+// monitorReadiness calls CheckReady until ctx ends, so that the log reports a failure even if nothing polls /readyz.
+func (b *ClusterBackend) monitorReadiness(ctx context.Context) {
 	for ticks := time.Tick(backgroundProbeInterval); ; {
 		select {
 		case <-ctx.Done():

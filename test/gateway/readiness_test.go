@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
@@ -70,4 +72,21 @@ func TestF39GatewayServesWhileUnreadyAfterSIGTERM(t *testing.T) {
 	client.ExpectEOF()
 	testkit.RequireNoError(t, client.Close())
 	testkit.RequireNoError(t, <-termination)
+}
+
+// A proxy that has not yet noticed a restart forwards connections as soon as the port is open.
+func TestRestartedGatewayServesItsFirstConnection(t *testing.T) {
+	gateway := startGateway(t)
+	for range 10 {
+		testkit.RequireNoError(t, gateway.Kill())
+		testkit.RequireNoError(t, gateway.Start())
+		var conn net.Conn
+		testkit.PollUntil(t, 100*time.Microsecond, "the gateway listens", func() bool {
+			conn, _ = net.Dial("tcp", gateway.Address)
+			return conn != nil
+		})
+		client := resptest.NewClient(t, conn)
+		client.SendBytes("GET a\n")
+		client.ExpectReplies("$-1\r\n")
+	}
 }
