@@ -55,7 +55,8 @@ func (c *certsCommand) Run() error {
 	return c.printResult(map[string][]issuedCertificate{"certificates": issued}, func(output io.Writer) {
 		fmt.Fprintln(output, "ROLE\t--tls-cert\t--tls-key\t--tls-ca\tEXPIRY")
 		for _, row := range issued {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", row.Role, quoteIfNeeded(row.Certificate), quoteIfNeeded(row.Key),
+			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",
+				row.Role, quoteIfNeeded(row.Certificate), quoteIfNeeded(row.Key),
 				quoteIfNeeded(row.CA), row.Expiry.Format(time.DateOnly))
 		}
 	})
@@ -73,7 +74,8 @@ func (c *certsCommand) buildRequests() ([]certificates.Request, error) {
 		}
 		hosts = append(hosts, host)
 	}
-	standard := certificates.NewStandardRequests(hosts, time.Now().UTC().Truncate(time.Second).AddDate(0, 0, c.ValidDays))
+	expiry := time.Now().UTC().Truncate(time.Second).AddDate(0, 0, c.ValidDays)
+	standard := certificates.NewStandardRequests(hosts, expiry)
 	if len(c.Names) == 0 {
 		return standard, nil
 	}

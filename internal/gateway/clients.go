@@ -67,7 +67,8 @@ func (s *Server) listClients() (clients []clientSnapshot) {
 func (c *connection) encodeClients(clients ...clientSnapshot) []byte {
 	var text strings.Builder
 	for _, client := range clients {
-		fmt.Fprintf(&text, "id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
+		fmt.Fprintf(&text,
+			"id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
 			client.connection.id, client.connection.remoteAddress, client.connection.localAddress,
 			client.attributes[clientName], time.Since(client.connectTime)/time.Second, client.username, client.version,
 			client.attributes[clientLibraryName], client.attributes[clientLibraryVersion])
@@ -184,7 +185,9 @@ func parseClientFilter(filter, value string) (isExcluded func(clientSnapshot) bo
 	case filter == "USER":
 		return func(client clientSnapshot) bool { return client.username != value }, nil
 	case filter == "MAXAGE" && err == nil:
-		return func(client clientSnapshot) bool { return uint64(time.Since(client.connectTime).Seconds()) < number }, nil
+		return func(client clientSnapshot) bool {
+			return uint64(time.Since(client.connectTime).Seconds()) < number
+		}, nil
 	case filter == "TYPE":
 		return func(clientSnapshot) bool { return !strings.EqualFold(value, "normal") }, nil
 	default:

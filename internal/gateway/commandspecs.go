@@ -97,7 +97,8 @@ func newBlockingSpec(name string, minCount, maxCount int, category acl.Category,
 
 func newDataSpec(name string, minCount, maxCount int, kind coordinator.Kind, reply replyKind) commandSpec {
 	spec := commandSpec{
-		name: name, minArgumentCount: minCount, maxArgumentCount: maxCount, category: acl.Write, kind: kind, reply: reply,
+		name: name, minArgumentCount: minCount, maxArgumentCount: maxCount,
+		category: acl.Write, kind: kind, reply: reply,
 	}
 	if kind.IsRead() {
 		spec.category = acl.Read

@@ -57,7 +57,8 @@ func TestSlowLogKeepsTheLatestEntries(t *testing.T) {
 		client.RunCommand("SET", name, "private")
 	}
 	latest := client.RunCommand("SLOWLOG", "GET", "1")
-	if !regexp.MustCompile(`(?s)^\*1\r\n\*6\r\n:199\r\n.*SET.*new`).MatchString(latest) || strings.Contains(latest, "private") {
+	if !regexp.MustCompile(`(?s)^\*1\r\n\*6\r\n:199\r\n.*SET.*new`).MatchString(latest) ||
+		strings.Contains(latest, "private") {
 		t.Errorf("SLOWLOG GET 1 = %q, expected entry 199 for SET new, without the value", latest)
 	}
 	client.SendBytes("SLOWLOG LEN\nSLOWLOG GET\nSLOWLOG GET -1\nSLOWLOG GET x\nSLOWLOG RESET\nSLOWLOG LEN\n")

@@ -95,7 +95,8 @@ func (c *connection) handleHello(arguments []string) ([]byte, error) {
 	if len(arguments) > 0 {
 		requested := arguments[0]
 		if requested != "2" && requested != "3" {
-			return nil, codedError(fmt.Sprintf("NOPROTO unsupported protocol version %.64q, expected 2 or 3", requested))
+			return nil, codedError(
+				fmt.Sprintf("NOPROTO unsupported protocol version %.64q, expected 2 or 3", requested))
 		}
 		version = resp.Version(requested[0] - '0')
 		if err := c.applyHelloOptions(arguments[1:]); err != nil {

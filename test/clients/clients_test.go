@@ -34,7 +34,8 @@ func TestValkeyCLI(t *testing.T) {
 		{"", "INFO server", "server_name:quoreg"},
 		{pipeline.String(), "--pipe", "errors: 0, replies: 5000"},
 	} {
-		if actual := runCLI(testCase.stdin, strings.Fields(testCase.arguments)...); !strings.Contains(actual, testCase.expected) {
+		actual := runCLI(testCase.stdin, strings.Fields(testCase.arguments)...)
+		if !strings.Contains(actual, testCase.expected) {
 			t.Errorf("valkey-cli %s printed %q, expected %q", testCase.arguments, actual, testCase.expected)
 		}
 	}
@@ -47,11 +48,14 @@ func TestValkeyCLI(t *testing.T) {
 func TestValkeyBenchmark(t *testing.T) {
 	url := "redis://" + startGateway(t)
 	for _, pipelineDepth := range []string{"1", "16"} {
-		command := newCommand(t, toolDirectory+"/bin/valkey-benchmark", "-u", url, "-t", "set,get", "-n", "20000", "-P", pipelineDepth)
+		command := newCommand(t, toolDirectory+"/bin/valkey-benchmark",
+			"-u", url, "-t", "set,get", "-n", "20000", "-P", pipelineDepth)
 		command.Stderr = nil
 		output, err := command.CombinedOutput()
-		if err != nil || strings.Count(string(output), "requests completed") != 2 || strings.Contains(string(output), "WARNING") {
-			t.Errorf("valkey-benchmark -P %s: error=%v, expected 2 completed tests and no warning:\n%s", pipelineDepth, err, output)
+		if err != nil || strings.Count(string(output), "requests completed") != 2 ||
+			strings.Contains(string(output), "WARNING") {
+			t.Errorf("valkey-benchmark -P %s: error=%v, expected 2 completed tests and no warning:\n%s",
+				pipelineDepth, err, output)
 		}
 	}
 }

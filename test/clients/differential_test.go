@@ -52,7 +52,8 @@ func (g commandGenerator) generateCommand() string {
 	case 0, 1, 2:
 		return resptest.EncodeCommand(g.chooseOne("SET", "set", "MSET"), g.generateName(), g.generateValue())
 	case 3, 4:
-		return resptest.EncodeCommand(g.chooseOne("GET", "Get", "GET", "STRLEN", "TYPE", "TTL", "PTTL"), g.generateName())
+		command := g.chooseOne("GET", "Get", "GET", "STRLEN", "TYPE", "TTL", "PTTL")
+		return resptest.EncodeCommand(command, g.generateName())
 	case 5, 6:
 		arguments := []string{g.chooseOne("MGET", "MGET", "DEL", "UNLINK", "EXISTS")}
 		for range g.IntN(5) {
@@ -62,9 +63,9 @@ func (g commandGenerator) generateCommand() string {
 	case 7:
 		return resptest.EncodeCommand(g.chooseOne("PING", "ECHO"), g.generateValue())
 	}
-	return g.chooseOne(`SET a "x\x00\n\"y\q"`, `  set  b  'it\'s'`, `SET a ""`, "GET\ta", "MGET a b", "PING", "SELECT 0",
-		"CLIENT SETNAME worker", "CLIENT SETNAME ''", "CLIENT GETNAME", "CLIENT SETINFO LIB-NAME test", "CONFIG GET save",
-		"CONFIG GET absent", "COMMAND INFO absent", "INFO absent", "AUTH default any",
+	return g.chooseOne(`SET a "x\x00\n\"y\q"`, `  set  b  'it\'s'`, `SET a ""`, "GET\ta", "MGET a b", "PING",
+		"SELECT 0", "CLIENT SETNAME worker", "CLIENT SETNAME ''", "CLIENT GETNAME", "CLIENT SETINFO LIB-NAME test",
+		"CONFIG GET save", "CONFIG GET absent", "COMMAND INFO absent", "INFO absent", "AUTH default any",
 		"GET", "GET a b", "SET a", "ECHO", "PING a b", "SCAN", "SELECT",
 		"MSET a 1 b", "ROLE", "DBSIZE a") + g.chooseOne("\r\n", "\n")
 }
@@ -116,7 +117,8 @@ func compareScans(t *testing.T, generator commandGenerator, gateway, valkey *red
 	for range 25 {
 		var pattern string
 		for range 1 + generator.IntN(3) {
-			pattern += generator.chooseOne("*", "*", "?", "a", "/", "\xff", `\*`, "[ab]", "[^a]", "[b-/]", `[\]]`, "]", "[a")
+			pattern += generator.chooseOne("*", "*", "?", "a", "/", "\xff", `\*`,
+				"[ab]", "[^a]", "[b-/]", `[\]]`, "]", "[a")
 		}
 		// Only Valkey may return a name twice.
 		actual, expected := listNames(t, gateway, pattern), slices.Compact(listNames(t, valkey, pattern))

@@ -28,7 +28,11 @@ const (
 var libraries = []string{"go-redis", "redis-py", "ioredis", "node-redis", "glide"}
 
 // reportCounts is the result of a driver.
-type reportCounts struct{ Failed, Superseded int64 }
+type reportCounts struct {
+	Abandoned  int64 // These reports failed, or had no reply within reportTimeout.
+	Failed     int64 // The library returned an error for these.
+	Superseded int64
+}
 
 // reportPositions writes the positions 1, 2, ... to name until ctx ends. After an error or reportTimeout it abandons
 // the report, which the library may still resend, and continues at the next address. With QUOREG.SETAT the library has
@@ -44,17 +48,19 @@ func reportPositions(ctx context.Context, command, name string, addresses []stri
 		defer client.Close()
 		clients = append(clients, client)
 	}
-	var failedCount int64
-	var supersededCount atomic.Int64
+	var abandonedCount int64
+	var failedCount, supersededCount atomic.Int64
 	for position := 1; ctx.Err() == nil; position++ {
 		report := redis.NewCmd(ctx, command, name, position)
 		if command == setAtCommand {
 			report = redis.NewCmd(ctx, command, name, time.Now().UnixMicro(), position)
 		}
-		client, result := clients[failedCount%int64(len(clients))], make(chan error, 1)
+		client, result := clients[abandonedCount%int64(len(clients))], make(chan error, 1)
 		go func() {
 			result <- client.Process(context.WithoutCancel(ctx), report)
-			if report.Val() == int64(0) {
+			if report.Err() != nil {
+				failedCount.Add(1)
+			} else if report.Val() == int64(0) {
 				supersededCount.Add(1)
 			}
 		}()
@@ -64,11 +70,11 @@ func reportPositions(ctx context.Context, command, name string, addresses []stri
 		case <-time.After(reportTimeout):
 		}
 		if err != nil {
-			failedCount++
+			abandonedCount++
 		}
 		time.Sleep(reportInterval)
 	}
-	return reportCounts{Failed: failedCount, Superseded: supersededCount.Load()}
+	return reportCounts{Abandoned: abandonedCount, Failed: failedCount.Load(), Superseded: supersededCount.Load()}
 }
 
 // startDriver runs reportPositions, or its equivalent for library, until stop is called.

@@ -33,7 +33,8 @@ func TestIngestExamplesIgnoreALateReport(t *testing.T) {
 		"node":     copyNodeScript(t, exampleDirectory+"ingest-node/ingest.js"),
 	} {
 		address := startGateway(t)
-		output := runProgram(t, strings.Repeat(string(reports), 2), interpreter, script, "--gateway", "redis://"+address)
+		output := runProgram(t, strings.Repeat(string(reports), 2),
+			interpreter, script, "--gateway", "redis://"+address)
 		expectTexts(t, output, "stored\nsuperseded\nstored\nsuperseded\n")
 		expectTexts(t, resptest.Dial(t, address).RunCommand("GET", "driver/100/position"), `"reported_at":1700000004`)
 	}
@@ -56,7 +57,8 @@ func readAssignment(t *testing.T, output *json.Decoder) (trip string, driver int
 func checkDispatcher(t *testing.T, interpreter, script string) {
 	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 2})
 	first, second := cluster.Gateways[0], cluster.Gateways[1]
-	ingestOutput := runProgram(t, "", "go", "run", exampleDirectory+"ingest", "--seeds", strings.Join(cluster.Seeds(), ","))
+	ingestOutput := runProgram(t, "",
+		"go", "run", exampleDirectory+"ingest", "--seeds", strings.Join(cluster.Seeds(), ","))
 	if expected := "stored 20 of 20 positions\n"; ingestOutput != expected {
 		t.Fatalf("ingest printed %q, expected %q", ingestOutput, expected)
 	}
@@ -92,7 +94,8 @@ func checkDispatcher(t *testing.T, interpreter, script string) {
 		trip, driver := readAssignment(t, output)
 		stored := client.RunCommand("GET", fmt.Sprintf("driver/%d/assignment", driver))
 		if tripsByDriver[driver] != trip || !strings.Contains(stored, trip) {
-			t.Errorf("after a restart, %s has driver %d with assignment %q, expected %v", trip, driver, stored, tripsByDriver)
+			t.Errorf("after a restart, %s has driver %d with assignment %q, expected %v",
+				trip, driver, stored, tripsByDriver)
 		}
 	}
 }

@@ -80,13 +80,17 @@ func TestHAProxyRollingRestartFailsNoCommand(t *testing.T) {
 	for index := range workerCount {
 		client := redis.NewClient(&redis.Options{Addr: address})
 		defer client.Close()
-		workers.Go(func() error { return writeAndReadBack(client, fmt.Sprint("driver/", index), &isDone, &commandCount) })
+		workers.Go(func() error {
+			return writeAndReadBack(client, fmt.Sprint("driver/", index), &isDone, &commandCount)
+		})
 	}
 	stopFunctions := make(map[string]func() reportCounts)
 	for _, library := range []string{"redis-py", "ioredis"} {
 		stopFunctions[library] = startDriver(t, library, setAtCommand, address)
 		observer := resptest.Dial(t, address)
-		testkit.WaitUntil(t, library+" reports", func() bool { return observer.RunCommand("EXISTS", library) == ":1\r\n" })
+		testkit.WaitUntil(t, library+" reports", func() bool {
+			return observer.RunCommand("EXISTS", library) == ":1\r\n"
+		})
 	}
 	for _, gateway := range gateways {
 		testkit.RequireNoError(t, gateway.Terminate())
@@ -108,7 +112,8 @@ func TestHAProxyStopsUsingAFailedGateway(t *testing.T) {
 	healthy := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1}).Gateways[0]
 	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1})
 	address := startHAProxy(t, healthy, cluster.Gateways[0])
-	for state, servers := range map[string][]*localcluster.Server{"paused": cluster.Gateways, "isolated": cluster.Nodes} {
+	pausedServers := map[string][]*localcluster.Server{"paused": cluster.Gateways, "isolated": cluster.Nodes}
+	for state, servers := range pausedServers {
 		client := connectThroughProxy(t, address, cluster.Gateways[0])
 		for _, server := range servers {
 			testkit.RequireNoError(t, server.Pause())

@@ -95,7 +95,7 @@ func runDriversThroughFaults(
 	for index, stop := range stopFunctions {
 		counts := stop()
 		t.Logf("%s: %+v", libraries[index], counts)
-		if counts.Failed == 0 {
+		if counts.Abandoned == 0 {
 			t.Errorf("%s abandoned no report, expected the faults to affect it", libraries[index])
 		}
 		supersededCount += counts.Superseded

@@ -21,7 +21,8 @@ func pipeWrites(t *testing.T, address string, writeCount, nameCount int) {
 	t.Helper()
 	var pipeline strings.Builder
 	for index := range writeCount {
-		pipeline.WriteString(resptest.EncodeCommand("SET", fmt.Sprint("driver/", index%nameCount), fmt.Sprintf("%100d", index)))
+		name := fmt.Sprint("driver/", index%nameCount)
+		pipeline.WriteString(resptest.EncodeCommand("SET", name, fmt.Sprintf("%100d", index)))
 	}
 	output := runProgram(t, pipeline.String(), valkeyCLIPath, "-u", "redis://"+address, "--pipe")
 	expectTexts(t, output, fmt.Sprintf("errors: 0, replies: %d", writeCount))
@@ -69,8 +70,8 @@ func TestF32ToolsSeeTheKeyspace(t *testing.T) {
 		"-redis.addr", "redis://"+address, "-web.listen-address", exporter.HTTPAddress)
 	metrics, err := exporter.FetchHTTP(t.Context(), "/metrics")
 	testkit.RequireNoError(t, err)
-	expectTexts(t, metrics, "redis_up 1\n", `redis_exporter_last_scrape_error{err=""} 0`, `redis_db_keys{db="db0"} 2000`,
-		`redis_commands_total{cmd="set"} 2001`, "\nredis_slowlog_last_id ")
+	expectTexts(t, metrics, "redis_up 1\n", `redis_exporter_last_scrape_error{err=""} 0`,
+		`redis_db_keys{db="db0"} 2000`, `redis_commands_total{cmd="set"} 2001`, "\nredis_slowlog_last_id ")
 }
 
 func TestSlowLogNamesPhasesAndMember(t *testing.T) {

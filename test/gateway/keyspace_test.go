@@ -58,7 +58,8 @@ func TestF31ScanCursorFitsInAFloat64(t *testing.T) {
 		checkScan(t, expected, func(cursor uint64) ([]string, uint64) {
 			names, nextCursor, err := client.Scan(t.Context(), cursor, "*", count).Result()
 			if err != nil || nextCursor >= 1<<53 {
-				t.Fatalf("SCAN %d returned cursor %d and error %v, expected a cursor below 2^53", cursor, nextCursor, err)
+				t.Fatalf("SCAN %d returned cursor %d and error %v, expected a cursor below 2^53",
+					cursor, nextCursor, err)
 			}
 			return names, nextCursor
 		})
@@ -94,7 +95,8 @@ func TestF32NameCountIsExactOrAnError(t *testing.T) {
 			return client.RunCommand("DBSIZE") == fmt.Sprintf(":%d\r\n", expected)
 		})
 		for _, section := range []string{"keyspace", "default", "all"} {
-			if info := client.RunCommand("INFO", section); !strings.Contains(info, fmt.Sprintf("db0:keys=%d,", expected)) {
+			info := client.RunCommand("INFO", section)
+			if !strings.Contains(info, fmt.Sprintf("db0:keys=%d,", expected)) {
 				t.Errorf("INFO %s = %q, expected %d keys", section, info, expected)
 			}
 		}

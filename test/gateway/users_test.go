@@ -88,7 +88,8 @@ func TestUserCertificates(t *testing.T) {
 	for config, expected := range map[*tls.Config]bool{cluster.ClientTLS: true, credentials.ClientConfig(): false} {
 		pool := rpc.NewPool(platform.System{}, transport.Dialer{TLS: config})
 		defer pool.Close()
-		_, err := rpc.Call(rpc.Endpoint{Peer: pool.GetPeer(cluster.Nodes[0].Address)}, wire.GetStatus, wire.Empty{}, nil)
+		endpoint := rpc.Endpoint{Peer: pool.GetPeer(cluster.Nodes[0].Address)}
+		_, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
 		if (err == nil) != expected {
 			t.Errorf("GetStatus at a node: error=%v, expected success=%t", err, expected)
 		}

@@ -65,7 +65,8 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 		}
 		for _, entry := range chunk.Entries {
 			if record := entry.Record; !record.IsTombstone() {
-				page.Entries = append(page.Entries, Entry{Name: string(record.Name()), Value: bytes.Clone(record.Value())})
+				page.Entries = append(page.Entries,
+					Entry{Name: string(record.Name()), Value: bytes.Clone(record.Value())})
 				pageBytes += typicalRecordBytes + len(record.Name()) + len(record.Value())
 			}
 		}
@@ -95,7 +96,8 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 	for {
 		current := c.client.Directory()
 		shard := current.GetShard(request.Hashes.First)
-		request.Hashes.Last = min(request.Hashes.Last, current.GetHashRange(shard, current.GetLastShardOfRun(shard)).Last)
+		runHashes := current.GetHashRange(shard, current.GetLastShardOfRun(shard))
+		request.Hashes.Last = min(request.Hashes.Last, runHashes.Last)
 		chunk, err := transfer.ReadChunk(ctx, c.client, current.GetPlacement(shard), request, c.config.Timeout)
 		if errors.Is(err, cluster.ErrObsolete) {
 			continue

@@ -34,7 +34,8 @@ func TrimPassword(text string) string { return strings.TrimRight(text, "\r\n") }
 
 func hashPassword(password string) (passwordHash, error) {
 	if password == "" || len(password) > MaxPasswordBytes {
-		return passwordHash{}, fmt.Errorf("the password has %d bytes, expected 1 to %d", len(password), MaxPasswordBytes)
+		return passwordHash{}, fmt.Errorf("the password has %d bytes, expected 1 to %d",
+			len(password), MaxPasswordBytes)
 	}
 	return sha256.Sum256([]byte(password)), nil
 }

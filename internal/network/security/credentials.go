@@ -197,7 +197,8 @@ func (c *Credentials) verifyNode(state tls.ConnectionState) error {
 		options.Intermediates.AddCert(intermediate)
 	}
 	if _, err := leaf.Verify(options); err != nil {
-		return fmt.Errorf("verify server certificate %q against CA bundle %q: %w", leaf.Subject.CommonName, c.files.CA, err)
+		return fmt.Errorf("verify server certificate %q against CA bundle %q: %w",
+			leaf.Subject.CommonName, c.files.CA, err)
 	}
 	if role != platform.RoleNode {
 		return fmt.Errorf("server certificate %q has role %s, expected node", leaf.Subject.CommonName, role)

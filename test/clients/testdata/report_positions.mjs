@@ -37,7 +37,7 @@ const connectors = {
 const senders = await Promise.all(
   addresses.map((address) => address.split(":")).map(([host, port]) => connectors[library](host, Number(port))),
 );
-const counts = { failed: 0, superseded: 0 };
+const counts = { abandoned: 0, failed: 0, superseded: 0 };
 process.stdin.resume().on("end", () => {
   console.log(JSON.stringify(counts));
   process.exit();
@@ -49,8 +49,14 @@ async function sendReport(send, position) {
   return true;
 }
 
+function recordFailure(error) {
+  console.error(`${library}: ${error.message}`);
+  counts.failed++;
+  return false;
+}
+
 for (let position = 1; ; position++) {
-  const report = sendReport(senders[counts.failed % senders.length], position).catch(() => false);
-  if (!(await Promise.race([report, sleep(REPORT_TIMEOUT_MS, false)]))) counts.failed++;
+  const report = sendReport(senders[counts.abandoned % senders.length], position).catch(recordFailure);
+  if (!(await Promise.race([report, sleep(REPORT_TIMEOUT_MS, false)]))) counts.abandoned++;
   await sleep(REPORT_INTERVAL_MS);
 }

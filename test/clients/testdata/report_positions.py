@@ -21,22 +21,27 @@ command, name, *addresses = sys.argv[1:]
 uses_defaults = command == "QUOREG.SETAT"
 options = {} if uses_defaults else {"retry": Retry(NoBackoff(), 0), "socket_timeout": REPORT_TIMEOUT_SECONDS}
 clients = [redis.Redis(host, int(port), **options) for host, port in (address.split(":") for address in addresses)]
-counts = {"failed": 0, "superseded": 0}
+counts = {"abandoned": 0, "failed": 0, "superseded": 0}
 
 
 def send_report(client: redis.Redis, *arguments: int) -> None:
-    if client.execute_command(command, name, *arguments) == 0:
-        counts["superseded"] += 1
+    try:
+        if client.execute_command(command, name, *arguments) == 0:
+            counts["superseded"] += 1
+    except redis.RedisError as error:
+        print(f"redis-py: {error}", file=sys.stderr)
+        counts["failed"] += 1
+        raise
 
 
 with ThreadPoolExecutor(max_workers=16) as executor:
     for position in itertools.count(1):
         timestamp = [time.time_ns() // 1000] if uses_defaults else []
-        report = executor.submit(send_report, clients[counts["failed"] % len(clients)], *timestamp, position)
+        report = executor.submit(send_report, clients[counts["abandoned"] % len(clients)], *timestamp, position)
         try:
             report.result(REPORT_TIMEOUT_SECONDS)
         except (redis.RedisError, TimeoutError):
-            counts["failed"] += 1
+            counts["abandoned"] += 1
         if select.select([sys.stdin], [], [], REPORT_INTERVAL_SECONDS)[0]:
             break
 print(json.dumps(counts))
