@@ -3,6 +3,7 @@ package abd
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -25,8 +26,8 @@ const (
 	minWriteSequence = 2
 )
 
-var errStaleWrite = fmt.Errorf("%w: tombstone reclamation raised the fence above the write while it was being stored",
-	register.ErrUnavailable)
+// errStaleWrite must not match register.ErrUnavailable, which promises that a write was not applied.
+var errStaleWrite = errors.New("tombstone reclamation raised the fence above the write while it was being stored")
 
 // Writer is the source of the unique tags of Puts and Deletes (R2).
 type Writer struct {
@@ -65,9 +66,12 @@ func (o *Operation) raiseMarkToFloor() { o.selection.Mark = max(o.selection.Mark
 
 func (o *Operation) startStore() Action {
 	o.phase, o.groupIndex = PhaseStore, 0
-	o.isBulk = len(o.getStoredValue()) > wire.MaxInlineValueBytes
+	o.isBulk = o.StoredValueLength() > wire.MaxInlineValueBytes
 	return ActionSend
 }
+
+// StoredValueLength returns the length of the value of the version in PhaseStore.
+func (o *Operation) StoredValueLength() int { return len(o.getStoredValue()) }
 
 // getStoredValue returns the value of the version in PhaseStore.
 func (o *Operation) getStoredValue() []byte {
