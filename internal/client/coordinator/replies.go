@@ -122,6 +122,7 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 		t.valueLength = int32(len(operation.Value))
 		return operation.StartWrite(&l.writer, &b.round)
 	case operation.IsWriteBack():
+		t.valueLength = int32(operation.StoredValueLength()) // An earlier group may have returned the value (R10).
 		l.stats.WriteBackCount++
 	case action == abd.ActionReturn && operation.Kind.IsRead() && b.phase == abd.PhaseQuery &&
 		operation.GroupIndex() == 0 && !q.isBulk:

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -58,12 +60,23 @@ func (q *groupQueue) retryBatch(b *batch) {
 	})
 	q.hedge(b)
 	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
-	// Each retry can dial, resend and refresh. At a fixed rate, the waiting clients of an overloaded node keep it so.
-	b.retryTime = l.now + max(b.retryDelay, min((l.now-b.sendTime-DefaultTimeout)/2, maxBackoffDelay))
+	b.retryTime = l.now + max(b.retryDelay, q.computeBackoffDelay(b))
 	if l.now-max(b.sendTime, l.refreshTime) >= cluster.RefreshInterval {
 		l.refreshTime = l.now
 		l.coordinator.client.StartRefresh(q.group.ID)
 	}
+}
+
+// computeBackoffDelay returns the least delay before the next retry of b. Each retry can dial, resend and refresh, so
+// at a fixed rate the waiting clients of an overloaded node would keep it overloaded. The batch that reaches a limit on
+// the batches in flight does not back off, because no new operation is sent until a batch ends.
+func (q *groupQueue) computeBackoffDelay(b *batch) time.Duration {
+	batches := q.batches[b.phase]
+	isAtLimit := len(batches) >= maxInFlightBatches || q.inFlightBytes[b.phase] >= maxInFlightBytes
+	if isAtLimit && b == batches[len(batches)-1] {
+		return 0
+	}
+	return min((q.loop.now-b.sendTime-DefaultTimeout)/2, maxBackoffDelay)
 }
 
 // hedge sends b to every member from which it has no valid reply and expects none.
