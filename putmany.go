@@ -2,6 +2,7 @@ package quoreg
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -17,6 +18,8 @@ const (
 	postponedIndex = -1
 )
 
+var errEntryNotSent = fmt.Errorf("%w: PutMany timed out or was canceled before the entry was sent", ErrUnavailable)
+
 // putPlan divides the entries of a PutMany into consecutive requests, each of which has one operation per name.
 type putPlan struct {
 	// pending holds the indexes of the entries that no request has covered yet, in ascending order.
@@ -31,7 +34,7 @@ type coveredEntry struct{ entryIndex, operationIndex int }
 var putPlanPool = sync.Pool{New: func() any { return &putPlan{operationIndexes: make(map[string]int)} }}
 
 // PutMany writes entries concurrently and returns their errors in order. It is not a transaction. Entries with the
-// same name take effect in order.
+// same name take effect in order. Those that have a Timestamp need one round each, and all rounds share one timeout.
 func (c *Client) PutMany(ctx context.Context, entries []Entry) []error {
 	if err := c.checkNameCount(len(entries)); err != nil {
 		return slices.Repeat([]error{err}, len(entries))
@@ -52,9 +55,20 @@ func (c *Client) PutMany(ctx context.Context, entries []Entry) []error {
 		for _, covered := range plan.covered {
 			failures[covered.entryIndex] = request.Operations[covered.operationIndex].Err
 		}
+		if len(plan.pending) > 0 && (ctx.Err() != nil || platform.System{}.Now() >= request.Deadline) {
+			plan.failPendingEntries(failures, attachContextError(ctx, errEntryNotSent))
+		}
 		request.release()
 	}
 	return failures
+}
+
+// failPendingEntries makes err the element of failures for each entry that no request has covered.
+func (p *putPlan) failPendingEntries(failures []error, err error) {
+	for _, entryIndex := range p.pending {
+		failures[entryIndex] = err
+	}
+	p.pending = p.pending[:0]
 }
 
 // buildRequest covers the first pending entries of each name. A Put takes effect immediately before the next Put of
