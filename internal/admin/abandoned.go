@@ -77,7 +77,7 @@ func chooseRepair(
 		node := nodes[index]
 		if node.Target == getMemberTarget(current, id, memberIndex) || (!isInitialized(node) && !node.HasData) {
 			members = append(members, node)
-		} else if node.Cluster == current.Manifest.ClusterID {
+		} else if node.Cluster == current.Manifest.ClusterID && node.Group != id {
 			foreignCount++
 		}
 	}
