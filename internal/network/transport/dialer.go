@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // dialTimeout bounds the TCP handshake with one address. Callers that need an earlier retry close the connection.
@@ -62,7 +63,9 @@ func explainError(err error) error {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return platform.ErrConnectionRefused
 	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET):
-		return fmt.Errorf("connection closed by a process that stopped, is not a node or has different TLS settings: %w", err)
+		// A node of release 0.1.0 closes the connection without a reply when it receives a frame of another version.
+		return fmt.Errorf("connection closed by a process that stopped, is not a node, has different TLS settings "+
+			"or runs release 0.1.0 (wire protocol version 1, expected %d): %w", wire.Version, err)
 	}
 	return err
 }
