@@ -1,6 +1,6 @@
 # Load generator
 
-All figures are CPU time on a 2-core VM that other builds and tests kept at a load average of 15 to 55.
+Unless stated, figures are CPU time on a 2-core VM that other builds and tests kept at a load average of 15 to 55.
 
 ## Problem
 
@@ -31,6 +31,30 @@ These choices were made by reasoning; their alternatives were not built.
 | Zipf by interpolating 4,096 quantiles (32 KiB) | An alias table | 8 MB and a cache miss per draw at 1 million records. |
 | A sparse histogram with decimal bounds | HdrHistogram | It is its own mergeable JSON form, and 20 ms is a bucket edge. |
 | SVG written directly | gonum/plot | Every node process would link its fonts and rasterizer. |
+
+## Thousands of connections
+
+At 2 million operations per second over 3,500 TLS connections, a goroutine per connection took 4.4 to 6.6 cores of a
+32-core AMD EPYC virtual machine. The goal was 2.
+
+**Fewer processors failed.** The first attempt (fc00e35) used raw socket calls, parsed replies in place and set
+`GOMAXPROCS` to 5. On a host that stole 5 to 12 cores it took 2.3 to 3.0 cores, but completed only 1.2 to 1.9 million
+operations per second against 1.5 to 2.1, and about 1 million with 3 processors. A generator that saturates measures
+itself, so the limit was removed. The other two changes were not measured alone.
+
+**Event loops worked.** On a quiet host, 37% of the profile was the Go scheduler. Each request is now a coroutine
+(`iter.Pull`) of an epoll loop, which keeps the blocking parser and `crypto/tls` unchanged. A loop sleeps for a fixed
+400 us, so that no reply has to wake it. Sessions with their buffers are reused last in, first out, while the
+connections still rotate. Record state is prefetched. Three alternating runs with the same servers (20 nodes, 8
+gateways, tmpfs, under 1 core stolen) measure these changes together:
+
+| Generator | Cores | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| A goroutine per connection | 6.3, 6.5, 6.6 | 13, 13, 13 | 24, 22, 22 |
+| Event loops (bc9f162) | 4.2, 4.1, 4.2 | 14, 12, 13 | 22, 19, 21 |
+
+The goal is missed. The 85,000 requests per second need 170,000 socket calls of about 8 us, which is 1.4 cores before any
+encryption or check.
 
 ## Checking concurrent writes in constant memory
 

@@ -13,6 +13,14 @@ it syncs, and reports again only on the next request or its one-second timer. Wi
 the same pipeline, the p50 was 7.3 ms (6.5 ms). That costs a second exchange with the replicas, which many concurrent
 writers do not need, so the search tries both forms.
 
+## Pipelines of exactly 288 writes hung
+
+Several trials of Valkey 9.1.0 had exactly 288 or 576 errors, at any rate, and so failed the search. A plain socket
+reproduces it: after 288 `SET`s of 142 bytes and a `WAIT`, the reply to the following `WAITAOF` does not arrive, whereas
+every other count from 100 to 699 works. The hang needs byte 40,960, probably the end of one read, to lie inside the
+command after `WAIT`. As an inline command, `WAITAOF` hung at none of the 34 sizes tried, so the generator sends that.
+Earlier figures for Valkey may be too low for this reason.
+
 ## Other choices that favor the peers
 
 - Valkey may use `MGET` and batches of up to 4,096, as well as pipelines of 1,024 `GET`s with a 2 ms delay. It writes

@@ -50,6 +50,7 @@ type Trial struct {
 	ReadP99         report.Milliseconds `json:"read_p99_ms"`
 	WriteP99        report.Milliseconds `json:"write_p99_ms"`
 	ErrorCount      uint64              `json:"error_count"`
+	FirstError      string              `json:"first_error,omitempty"`
 	// CPUMicroseconds is per successful operation, over the generator, its clients and all servers.
 	CPUMicroseconds float64            `json:"cpu_us"`
 	Client          report.ClientStats `json:"client,omitzero"`
@@ -61,8 +62,12 @@ func (t Trial) String() string {
 	if t.OfferedRate == loadgen.MaxRate {
 		offered = "unlimited"
 	}
-	return fmt.Sprintf("tuning %v, offered %s, goodput %v, p99 %v/%v ms, %d errors, CPU %.2f us",
+	text := fmt.Sprintf("tuning %v, offered %s, goodput %v, p99 %v/%v ms, %d errors, CPU %.2f us",
 		t.Tuning, offered, Value(t.Goodput), t.ReadP99, t.WriteP99, t.ErrorCount, t.CPUMicroseconds)
+	if t.FirstError != "" {
+		text += fmt.Sprintf(", first error %q", t.FirstError)
+	}
+	return text
 }
 
 // MeetsLimit reports whether no operation failed and both p99 values are under the limit.

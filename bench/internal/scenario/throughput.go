@@ -40,6 +40,7 @@ func (e *experiment) runTrial(
 		WorstP50: max(total.Reads.GetQuantile(0.5), total.Writes.GetQuantile(0.5)),
 		ReadP99:  total.Reads.GetQuantile(0.99), WriteP99: total.Writes.GetQuantile(0.99),
 		ErrorCount:      total.CountErrors(),
+		FirstError:      outcome.FirstError,
 		CPUMicroseconds: cpuSeconds * 1e6 / float64(max(1, total.CountSuccesses())),
 		Client:          outcome.Client,
 	}

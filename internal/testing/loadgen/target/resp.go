@@ -188,7 +188,8 @@ func (s *respSession) Write(entries []quoreg.Entry) []error {
 		if s.config.SendsWait {
 			s.commands = resp.AppendBulkArray(s.commands, "WAIT", replicaCount, "0")
 		}
-		s.commands = resp.AppendBulkArray(s.commands, "WAITAOF", "1", replicaCount, "0")
+		// This is an inline command, because Valkey 9.1 never runs an array that it has partly read when WAIT blocks.
+		s.commands = append(s.commands, "WAITAOF 1 "+replicaCount+" 0\r\n"...)
 	}
 	s.sendCommands()
 	for index := range entries {
