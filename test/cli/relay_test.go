@@ -86,7 +86,8 @@ func TestRelayFlags(t *testing.T) {
 	_, relayPort, _ := strings.Cut(relayAddress, ":")
 	s := newShell(t)
 	buildArguments := func(flags string) []string {
-		return strings.Fields("nodes --count=1 --data-dir=d --max-disk-bytes=50MB --listen=" + nodeAddress + " " + flags)
+		const command = "nodes --count=1 --data-dir=d --max-disk-bytes=50MB"
+		return strings.Fields(command + " --listen=" + nodeAddress + " " + flags)
 	}
 	s.expectExit(1, "--relay-port="+nodePort, buildArguments("--relay-port="+nodePort)...)
 	s.expectExit(2, "--relay-port", buildArguments("--relay-port=65536")...)

@@ -38,7 +38,8 @@ func startRelayedCluster(t *testing.T, groupCount int) (nodes, relays *testClust
 	relays = &testCluster{Cluster: new(localcluster.Cluster), t: t}
 	for hostIndex := range allMembers {
 		relay := localcluster.NewServer(group)
-		relay.Name, relay.Address, relay.HTTPAddress = fmt.Sprint("relay-", hostIndex), reserveAddress(), reserveAddress()
+		relay.Name = fmt.Sprint("relay-", hostIndex)
+		relay.Address, relay.HTTPAddress = reserveAddress(), reserveAddress()
 		relays.Nodes = append(relays.Nodes, relay)
 	}
 	nodes = startCluster(t, localcluster.Options{
@@ -54,7 +55,8 @@ func startRelayedCluster(t *testing.T, groupCount int) (nodes, relays *testClust
 		relay.LogPath = getSocketPath(relay) + ".log"
 		relay.Environment = process.BuildEnvironment(nodes.GetTLSFiles("node").Environment())
 		relay.Arguments = []string{
-			nodes.Binary, "relay", "--listen", relay.Address, "--http", relay.HTTPAddress, "--socket", getSocketPath(relay),
+			nodes.Binary, "relay", "--listen", relay.Address, "--http", relay.HTTPAddress,
+			"--socket", getSocketPath(relay),
 		}
 	}
 	relays.recoverNodes(allMembers...)

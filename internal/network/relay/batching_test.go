@@ -72,7 +72,8 @@ func newMemoryHost(t testing.TB, writeDuration time.Duration) *memoryHost {
 		h.senders[index].writeDuration = writeDuration
 		sender, err := senderHandler{h.Relay}.addSender(&h.senders[index])
 		testkit.RequireNoError(t, err)
-		h.replies = append(h.replies, append((&wire.ReplyHeader{Kind: wire.KindStore}).Append(sender.envelope), body...))
+		header := wire.ReplyHeader{Kind: wire.KindStore}
+		h.replies = append(h.replies, append(header.Append(sender.envelope), body...))
 	}
 	return h
 }
@@ -151,7 +152,8 @@ func TestRepliesLeaveWithTheLastAnswerOrAfterTheHold(t *testing.T) {
 			h := newMemoryHost(t, 0)
 			var queries [][]byte
 			for index := range h.nodes {
-				queries = append(queries, wire.RequestHeader{Kind: wire.KindQuery, Target: getTarget(index)}.Append(nil))
+				header := wire.RequestHeader{Kind: wire.KindQuery, Target: getTarget(index)}
+				queries = append(queries, header.Append(nil))
 			}
 			answer := (&wire.ReplyHeader{Kind: wire.KindQuery}).Append(h.replies[0][:envelopeBytes])
 			h.deliverFrames(h.SenderHandler(), &h.senders[0], queries)

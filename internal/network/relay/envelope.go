@@ -66,7 +66,8 @@ func parseIdentity(encoded []byte) (Identity, error) {
 		return Identity{}, err
 	}
 	if len(tag) != register.TagBytes {
-		return Identity{}, fmt.Errorf("%w: incarnation has %d of %d bytes", wire.ErrMalformed, len(tag), register.TagBytes)
+		return Identity{}, fmt.Errorf("%w: incarnation has %d of %d bytes",
+			wire.ErrMalformed, len(tag), register.TagBytes)
 	}
 	return Identity{Target: header.Target, Incarnation: register.DecodeTag(tag)}, nil
 }

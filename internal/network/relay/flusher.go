@@ -138,7 +138,9 @@ func (f *flusher) close() {
 }
 
 func (f *flusher) getStats() DirectionStats {
-	return DirectionStats{FrameCount: f.frameCount.Load(), DropCount: f.dropCount.Load(), WriteCount: f.writeCount.Load()}
+	return DirectionStats{
+		FrameCount: f.frameCount.Load(), DropCount: f.dropCount.Load(), WriteCount: f.writeCount.Load(),
+	}
 }
 
 // loadGauge tells concurrent requests from sequential ones. The cost of a flush cannot: a relay that flushes after

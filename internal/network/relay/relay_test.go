@@ -122,7 +122,8 @@ func (s *testSender) deliverReply(reply testReply) {
 
 func (s *testSender) sendRequest(memberIndex int, body []byte) {
 	s.lastID++
-	s.conn.Send(wire.RequestHeader{Kind: wire.KindQuery, ID: s.lastID, Target: getTarget(memberIndex)}.Append(nil), body)
+	header := wire.RequestHeader{Kind: wire.KindQuery, ID: s.lastID, Target: getTarget(memberIndex)}
+	s.conn.Send(header.Append(nil), body)
 	s.conn.Flush()
 }
 
@@ -139,7 +140,8 @@ func (s *testSender) callNode(memberIndex int, body string) (reply testReply) {
 
 func (s *testSender) expectReply(memberIndex int, body, expected string) {
 	s.t.Helper()
-	if reply := s.callNode(memberIndex, body); reply.err != nil || reply.body != expected || reply.header.ID != s.lastID {
+	reply := s.callNode(memberIndex, body)
+	if reply.err != nil || reply.body != expected || reply.header.ID != s.lastID {
 		s.t.Fatalf("reply of member %d = %+v, expected ID %d and body %q", memberIndex, reply, s.lastID, expected)
 	}
 }

@@ -40,10 +40,16 @@ func TestCheck(t *testing.T) {
 			"unapplied unknown":      {putA, unknownPut, unknownDelete, newGet("a", 9, 10)},
 			"unknown write exists":   {unknownPut, newOperation(KindExists, true, 9, 10)},
 			"unknown delete applies": {putA, unknownDelete, newOperation(KindGet, false, 9, 10)},
-			"two deletes find":       {putA, newOperation(KindDelete, true, 3, 6), newOperation(KindDelete, true, 4, 7)},
-			"two creates miss":       {newOperation(KindCreate, false, 1, 4), newOperation(KindCreate, false, 2, 5), newGet("", 6, 7)},
-			"found is unreported":    {putA, {Kind: KindCreate, IsFoundUnreported: true, Start: 3, End: 4}, newGet("a", 5, 6)},
-			"independent names":      {putA, {Kind: KindGet, Name: "other", Start: 3, End: 4}},
+			"two deletes find": {
+				putA, newOperation(KindDelete, true, 3, 6), newOperation(KindDelete, true, 4, 7),
+			},
+			"two creates miss": {
+				newOperation(KindCreate, false, 1, 4), newOperation(KindCreate, false, 2, 5), newGet("", 6, 7),
+			},
+			"found is unreported": {
+				putA, {Kind: KindCreate, IsFoundUnreported: true, Start: 3, End: 4}, newGet("a", 5, 6),
+			},
+			"independent names": {putA, {Kind: KindGet, Name: "other", Start: 3, End: 4}},
 		},
 		ErrNotLinearizable: {
 			"stale read":             {putA, newPut("b", 3, 4), newGet("a", 5, 6)},
@@ -53,12 +59,15 @@ func TestCheck(t *testing.T) {
 			"refused write is read":  {setOutcome(putA, OutcomeNotApplied), newGet("a", 3, 4)},
 			"unknown write is early": {newGet("u", 1, 2), unknownPut},
 			"unknown write repeats":  {unknownPut, newGet("u", 5, 6), newPut("b", 7, 8), newGet("u", 9, 10)},
-			"unknown delete repeats": {putA, unknownDelete, newOperation(KindGet, false, 5, 6), newPut("b", 7, 8), newOperation(KindGet, false, 9, 10)},
-			"deleted value returns":  {putA, newOperation(KindDelete, true, 3, 4), newGet("a", 5, 6)},
-			"delete misses a value":  {putA, newOperation(KindDelete, false, 3, 4)},
-			"store precedes query":   {newPut("a", 1, 4), newOperation(KindDelete, true, 1, 4), newGet("a", 5, 6)},
-			"create erases a put":    {newOperation(KindCreate, false, 0, 4), putA, newGet("", 5, 6)},
-			"lost create":            {newOperation(KindCreate, false, 1, 2), newOperation(KindExists, false, 3, 4)},
+			"unknown delete repeats": {
+				putA, unknownDelete, newOperation(KindGet, false, 5, 6), newPut("b", 7, 8),
+				newOperation(KindGet, false, 9, 10),
+			},
+			"deleted value returns": {putA, newOperation(KindDelete, true, 3, 4), newGet("a", 5, 6)},
+			"delete misses a value": {putA, newOperation(KindDelete, false, 3, 4)},
+			"store precedes query":  {newPut("a", 1, 4), newOperation(KindDelete, true, 1, 4), newGet("a", 5, 6)},
+			"create erases a put":   {newOperation(KindCreate, false, 0, 4), putA, newGet("", 5, 6)},
+			"lost create":           {newOperation(KindCreate, false, 1, 2), newOperation(KindExists, false, 3, 4)},
 		},
 	} {
 		for name, operations := range histories {
@@ -74,7 +83,9 @@ func TestReportMarksStaleReadAmongManyUnknownOutcomes(t *testing.T) {
 	for index := range int64(40) {
 		recorder.Record(setOutcome(newPut(fmt.Sprint(index), index, index), OutcomeUnknown))
 	}
-	for _, operation := range []Operation{newOperation(KindExists, true, 50, 51), newPut("a", 52, 53), newPut("b", 54, 55), newGet("a", 56, 57)} {
+	for _, operation := range []Operation{
+		newOperation(KindExists, true, 50, 51), newPut("a", 52, 53), newPut("b", 54, 55), newGet("a", 56, 57),
+	} {
 		recorder.Record(operation)
 	}
 	const expected = `> [56, 57] client 0: Get -> "a"`

@@ -6,8 +6,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// ClassifyError returns the outcome that err promises (R8). ErrNotFound and ErrSuperseded are successful results, and an
-// error that promises nothing, such as a broken connection, has an unknown outcome.
+// ClassifyError returns the outcome that err promises (R8). ErrNotFound and ErrSuperseded are successful results,
+// and an error that promises nothing, such as a broken connection, has an unknown outcome.
 func ClassifyError(err error) Outcome {
 	switch {
 	case err == nil, errors.Is(err, register.ErrNotFound), errors.Is(err, register.ErrSuperseded):

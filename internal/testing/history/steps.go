@@ -13,6 +13,10 @@ type timestampedWrite struct {
 	timestamp uint64
 }
 
+func identifyWrite(putAt Operation) timestampedWrite {
+	return timestampedWrite{putAt.Value, putAt.Timestamp}
+}
+
 // stepBuilder translates the operations of one name into steps.
 type stepBuilder struct {
 	bounds        versionBounds
@@ -63,7 +67,7 @@ func (b *stepBuilder) indexWrite(index int, operation Operation) {
 		return
 	}
 	if operation.Kind == KindPutAt {
-		write := timestampedWrite{operation.Value, operation.Timestamp}
+		write := identifyWrite(operation)
 		if _, isRepeated := b.firstAttempts[write]; isRepeated {
 			return
 		}
@@ -128,7 +132,7 @@ func (b *stepBuilder) addUnknownOutcome(index int, operation Operation) {
 	switch {
 	case !isWrite, store.value == unreadValue && !b.observesUnreadValues:
 		return // No result can depend on the operation.
-	case operation.Kind == KindPutAt && b.firstAttempts[timestampedWrite{operation.Value, operation.Timestamp}] != index:
+	case operation.Kind == KindPutAt && b.firstAttempts[identifyWrite(operation)] != index:
 		return // An earlier attempt explains every effect of this one.
 	}
 	end := max(operation.Start, b.firstReadEnds[operation.Value])

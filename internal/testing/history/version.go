@@ -41,7 +41,8 @@ func (b versionBounds) getRange(write Operation) versionRange {
 	if write.Kind == KindPutAt {
 		return versionRange{write.Timestamp, write.Timestamp}
 	}
-	earlierCount := sort.Search(len(b.operations), func(index int) bool { return b.operations[index].Start > write.End })
+	isLater := func(index int) bool { return b.operations[index].Start > write.End }
+	earlierCount := sort.Search(len(b.operations), isLater)
 	if write.MaxTimestamp == 0 || b.highestClocks[earlierCount-1] == math.MaxUint64 {
 		return versionRange{write.Timestamp, math.MaxUint64}
 	}

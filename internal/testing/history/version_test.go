@@ -36,7 +36,9 @@ func TestCheckVersions(t *testing.T) {
 			"slow clock keeps the version": {
 				putAt500, setClock(newPut("b", 3, 4), 100), newSupersededPutAt("c", 400, 5, 6), newGet("b", 7, 8),
 			},
-			"unknown clock":                        {newPut("a", 1, 2), newSupersededPutAt("b", 300, 3, 4), newPutAt("c", 400, 5, 6)},
+			"unknown clock": {
+				newPut("a", 1, 2), newSupersededPutAt("b", 300, 3, 4), newPutAt("c", 400, 5, 6),
+			},
 			"abandoned write follows a slow clock": {abandonedPut, setClock(newPut("b", 3, 4), 100), newGet("u", 5, 6)},
 		},
 		ErrNotLinearizable: {

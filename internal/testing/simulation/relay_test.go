@@ -20,7 +20,8 @@ func (s *schedule) measureSlowestCall(caller *client, duration time.Duration) (s
 	names := s.listNamePerShard()
 	for endTime := s.Now() + duration; s.Now() < endTime && s.Err() == nil; s.RunFor(5 * time.Millisecond) {
 		startTime := s.Now()
-		s.requireSuccess(caller, newOperations(drawElement(s.Scheduler, coordinator.KindPut, coordinator.KindGet), names))
+		kind := drawElement(s.Scheduler, coordinator.KindPut, coordinator.KindGet)
+		s.requireSuccess(caller, newOperations(kind, names))
 		slowest = max(slowest, s.Now()-startTime)
 	}
 	return slowest
