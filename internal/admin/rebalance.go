@@ -23,7 +23,8 @@ const (
 	stepDelay = 10 * time.Millisecond
 )
 
-var errNoActiveGroup = errors.New("every group is draining, so none can receive shards; add a group and repeat the command")
+var errNoActiveGroup = errors.New(
+	"every group is draining, so none can receive shards; add a group and repeat the command")
 
 // MoveOptions are the parameters of every procedure that moves shards.
 type MoveOptions struct {

@@ -31,7 +31,8 @@ func (j *pendingJoin) getTarget() wire.Target {
 func (j *pendingJoin) isReplacing() bool { return j.Replace || j.Force != nil }
 
 func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err error) {
-	join := pendingJoin{JoinRequest: call.message, done: call.deferReply(func() error { return call.respond(wire.Empty{}, nil) })}
+	join := pendingJoin{JoinRequest: call.message}
+	join.done = call.deferReply(func() error { return call.respond(wire.Empty{}, nil) })
 	if join.isReplacing() {
 		if err := call.requireRole(platform.RoleAdmin); err != nil {
 			return err

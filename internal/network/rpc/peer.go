@@ -20,8 +20,8 @@ const (
 	// minSilenceTimeout closes a connection whose requests get no reply. A new connection recovers from a partition
 	// sooner than TCP's retransmission backoff would.
 	minSilenceTimeout = 3 * time.Second
-	// maxSilenceTimeout applies to the connections that replace a silent one. It exceeds the 5 s after which a resolver
-	// asks its second name server.
+	// maxSilenceTimeout applies to the connections that replace a silent one. It leaves time for a slow handshake. The
+	// resolution of a host name may take longer, because transport.Dialer continues it across connections.
 	maxSilenceTimeout = 6 * time.Second
 )
 

@@ -134,7 +134,8 @@ func (a *attempt) checkRollback(observed wire.Progress) error {
 	if !a.startProgress.Less(observed) || !a.Replica.Snapshot().Metadata.IsTrusted {
 		return nil
 	}
-	a.Replica.Logger.Warn("disk is untrusted", "evidence", "a peer has seen a later commit", "disk", a.startProgress, "peer", observed)
+	a.Replica.Logger.Warn("disk is untrusted", "evidence", "a peer has seen a later commit",
+		"disk", a.startProgress, "peer", observed)
 	if err := a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted = false }); err != nil {
 		return err
 	}

@@ -110,7 +110,8 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 	r.storeSnapshot(previous, next)
 	r.mutex.Unlock()
 	if next.State != previous.State {
-		r.Logger.Info("node is "+string(next.State), "group", next.Target.Group, "incarnation", next.Metadata.Incarnation.String())
+		r.Logger.Info("node is "+string(next.State), "group", next.Target.Group,
+			"incarnation", next.Metadata.Incarnation.String())
 		r.OnStateChange()
 	}
 	return previous, next

@@ -40,7 +40,9 @@ func (s *Snapshot) derive(address string) {
 	}
 	if s.Directory == nil {
 		s.Directory = directory.New(s.Metadata.Manifest)
-		s.Target = wire.Target{Cluster: s.Metadata.Manifest.ClusterID, Group: s.Metadata.Group.ID(), MemberIndex: s.Metadata.MemberIndex}
+		s.Target = wire.Target{
+			Cluster: s.Metadata.Manifest.ClusterID, Group: s.Metadata.Group.ID(), MemberIndex: s.Metadata.MemberIndex,
+		}
 	}
 	s.Group = s.Directory.GetGroup(s.Target.Group)
 	s.Stamp = quorum.Stamp{Incarnation: s.Metadata.Incarnation, View: s.Group.View}

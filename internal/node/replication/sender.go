@@ -26,7 +26,8 @@ const hashesPerPartition = math.MaxUint64/table.PartitionCount + 1
 // intersectPartition returns the part of hashes that lies in a partition. Its First exceeds its Last if it is empty.
 func intersectPartition(hashes register.HashRange, partitionIndex int) register.HashRange {
 	firstHash := uint64(partitionIndex) * hashesPerPartition
-	return register.HashRange{First: max(hashes.First, firstHash), Last: min(hashes.Last, firstHash+(hashesPerPartition-1))}
+	lastHash := firstHash + (hashesPerPartition - 1)
+	return register.HashRange{First: max(hashes.First, firstHash), Last: min(hashes.Last, lastHash)}
 }
 
 // computeRecordDigest covers the name, the tag and the mark of record (R28). The tag determines the value.
