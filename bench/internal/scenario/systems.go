@@ -44,7 +44,7 @@ var (
 
 // scalingTunings keep enough requests in flight for several cores.
 var scalingTunings = []results.Tuning{
-	{ReaderCount: 32, WriterCount: 32, BatchSize: 1024}, {ReaderCount: 96, WriterCount: 96, BatchSize: 512},
+	{ReaderCount: 32, WriterCount: 32, BatchSize: 1024}, {ReaderCount: 48, WriterCount: 48, BatchSize: 256},
 }
 
 // Systems holds every system but the variants of FindSystem.
