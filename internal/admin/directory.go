@@ -81,7 +81,7 @@ func (c *Client) fetchQuorumStatus(
 		IsObsolete: func(current *directory.Directory) bool {
 			return current.GetGroupState(group) == directory.GroupRemoved
 		},
-		Ask: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
+		CallMember: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
 			reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
 			if node := reply.Message; err == nil && node.State != wire.StateServing {
 				err = wire.StatusNotServing.Refuse(node.Address + " is " + string(node.State))

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/health"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -35,12 +35,12 @@ type Client struct {
 	isTryingSeeds atomic.Bool
 	directory     atomic.Pointer[directory.Directory]
 	mutex         sync.Mutex
-	responsive    map[directory.GroupID]quorum.Set // The last quorum that Gather collected.
+	health        map[directory.GroupID]health.Group // It covers the requests with IsHedged.
 }
 
 // NewClient returns a Client that starts from the directory initial.
 func NewClient(pool *rpc.Pool, seeds []string, initial *directory.Directory) *Client {
-	client := &Client{Pool: pool, seeds: seeds, responsive: make(map[directory.GroupID]quorum.Set)}
+	client := &Client{Pool: pool, seeds: seeds, health: make(map[directory.GroupID]health.Group)}
 	client.directory.Store(initial)
 	return client
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/health"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -24,13 +25,13 @@ var ErrObsolete = errors.New("directory changed")
 type Request[Result any] struct {
 	Group   directory.GroupID
 	Timeout time.Duration
-	// IsHedged asks one quorum at first, and the other members only after a failure or a delay.
+	// IsHedged calls the three healthiest members at first, and the others only after a failure or a delay.
 	IsHedged bool
 	// IsObsolete, if set, ends Gather with ErrObsolete as soon as it returns true.
 	IsObsolete func(current *directory.Directory) bool
-	// Ask sends the request to one member. It is called concurrently, is repeated after a failure, and may still
-	// run after Gather has returned.
-	Ask func(endpoint rpc.Endpoint) (Result, quorum.Stamp, error)
+	// CallMember sends the request to one member. It is called concurrently, is repeated after a failure, and may
+	// still run after Gather has returned.
+	CallMember func(endpoint rpc.Endpoint) (Result, quorum.Stamp, error)
 }
 
 type memberReply[Result any] struct {
@@ -45,51 +46,56 @@ type memberReply[Result any] struct {
 func Gather[Result any](ctx context.Context, client *Client, request Request[Result]) ([]Result, error) {
 	var (
 		runtime     = client.Pool.Runtime
-		startedAt   = runtime.Now()
-		refreshedAt = startedAt
+		startTime   = runtime.Now()
+		refreshTime = startTime
 		replies     = platform.NewInbox[memberReply[Result]](runtime)
 		collector   quorum.Collector
 		outstanding quorum.Set
 		results     [quorum.MemberCount]Result
 		failures    [quorum.MemberCount]error
-		askAt       [quorum.MemberCount]time.Duration
+		sendTimes   [quorum.MemberCount]time.Duration
 	)
+	selected := quorum.AllMembers
 	if request.IsHedged {
-		for memberIndex := range (quorum.AllMembers &^ client.getResponsiveQuorum(request.Group)).All() {
-			askAt[memberIndex] = startedAt + pollInterval
-		}
+		selected = client.selectQuorum(request.Group)
 	}
-	for now := startedAt; !collector.Counted().IsQuorum(); now = runtime.Now() {
+	preferred := selected
+	for now := startTime; !collector.Counted().IsQuorum(); now = runtime.Now() {
 		switch {
 		case request.IsObsolete != nil && request.IsObsolete(client.Directory()):
 			return nil, ErrObsolete
 		case client.Pool.IsClosed():
 			return nil, register.ErrClosed
-		case ctx.Err() != nil || now-startedAt >= request.Timeout:
-			summary := fmt.Errorf("%w: no quorum of group %v after %v", register.ErrUnavailable, request.Group, (now - startedAt).Round(time.Millisecond))
+		case ctx.Err() != nil || now-startTime >= request.Timeout:
+			elapsed := (now - startTime).Round(time.Millisecond)
+			summary := fmt.Errorf("%w: no quorum of group %v after %v", register.ErrUnavailable, request.Group, elapsed)
 			return nil, errors.Join(summary, ctx.Err(), errors.Join(failures[:]...))
-		case now-refreshedAt >= RefreshInterval:
-			refreshedAt = now
+		case now-refreshTime >= RefreshInterval:
+			refreshTime = now
 			client.StartRefresh(request.Group)
 		}
-		for memberIndex := range (quorum.AllMembers &^ outstanding &^ collector.Counted()).All() {
-			if now >= askAt[memberIndex] {
+		for memberIndex := range (selected &^ outstanding &^ collector.Counted()).All() {
+			if now >= sendTimes[memberIndex] {
 				outstanding |= quorum.SetOf(memberIndex)
-				askAt[memberIndex] = now + min(max(now-startedAt, pollInterval), RefreshInterval)
-				runtime.Go(func() { replies.Put(askMember(client, request, memberIndex)) })
+				sendTimes[memberIndex] = now + min(max(now-startTime, pollInterval), RefreshInterval)
+				runtime.Go(func() { replies.Put(fetchReply(client, request, memberIndex)) })
 			}
 		}
 		for _, reply := range replies.Take(pollInterval) {
 			outstanding &^= quorum.SetOf(reply.memberIndex)
-			if failures[reply.memberIndex] = reply.err; reply.err == nil {
+			failures[reply.memberIndex] = reply.err
+			if reply.err == nil {
 				results[reply.memberIndex] = reply.result
 				collector.Add(reply.memberIndex, reply.stamp)
 			}
 		}
+		if runtime.Now()-startTime >= pollInterval || !(outstanding | collector.Counted()).IsQuorum() {
+			selected = quorum.AllMembers
+		}
 	}
-	client.mutex.Lock()
-	client.responsive[request.Group] = collector.Counted()
-	client.mutex.Unlock()
+	if request.IsHedged {
+		client.recordReplies(request.Group, preferred, collector.Counted())
+	}
 	var counted []Result
 	for memberIndex := range collector.Counted().All() {
 		counted = append(counted, results[memberIndex])
@@ -97,27 +103,45 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 	return counted, nil
 }
 
-// askMember sends request to one member, and syncs the directory if the reply suggests that either side is stale.
-func askMember[Result any](client *Client, request Request[Result], memberIndex int) memberReply[Result] {
+// fetchReply sends request to one member, and syncs the directory if the reply suggests that either side is stale.
+func fetchReply[Result any](client *Client, request Request[Result], memberIndex int) memberReply[Result] {
 	endpoint := client.GetMemberEndpoint(request.Group, memberIndex)
 	reply := memberReply[Result]{memberIndex: memberIndex}
-	reply.result, reply.stamp, reply.err = request.Ask(endpoint)
+	reply.result, reply.stamp, reply.err = request.CallMember(endpoint)
 	_, isRefused := errors.AsType[*wire.RefusalError](reply.err)
 	if isRefused || (reply.err == nil && reply.stamp.View != client.Directory().GetGroup(request.Group).View) {
 		if _, err := rpc.SyncDirectory(endpoint, client); err == nil && errors.Is(reply.err, wire.StatusPlacementMismatch) {
-			reply.result, reply.stamp, reply.err = request.Ask(endpoint)
+			reply.result, reply.stamp, reply.err = request.CallMember(endpoint)
 		}
 	}
 	return reply
 }
 
-func (c *Client) getResponsiveQuorum(group directory.GroupID) quorum.Set {
+// selectQuorum returns the three healthiest members of group. While all are healthy, those are the members that get
+// the stores of coordinators first, so their listings rarely differ.
+func (c *Client) selectQuorum(group directory.GroupID) (members quorum.Set) {
+	c.mutex.Lock()
+	groupHealth := c.health[group]
+	c.mutex.Unlock()
+	order := groupHealth.Rank(c.Pool.Runtime.Now(), pollInterval, health.GetFirstIndex(group))
+	for _, memberIndex := range order[:quorum.Size] {
+		members |= quorum.SetOf(memberIndex)
+	}
+	return members
+}
+
+// recordReplies updates the health of group after a request that went to preferred first, and that counted answered.
+func (c *Client) recordReplies(group directory.GroupID, preferred, counted quorum.Set) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if members, isKnown := c.responsive[group]; isKnown {
-		return members
+	now, groupHealth := c.Pool.Runtime.Now(), c.health[group]
+	for memberIndex := range counted.All() {
+		groupHealth[memberIndex].RecordReply(now, pollInterval)
 	}
-	return quorum.AllMembers
+	for memberIndex := range (preferred &^ counted).All() {
+		groupHealth[memberIndex].RecordOverdue(now)
+	}
+	c.health[group] = groupHealth
 }
 
 // SyncQuorum stores the cached directory at a quorum of serving members of group, and merges theirs into the cache.
@@ -128,7 +152,7 @@ func (c *Client) SyncQuorum(ctx context.Context, group directory.GroupID, timeou
 	if !isRemoved(c.Directory()) {
 		request.IsObsolete = isRemoved
 	}
-	request.Ask = func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
+	request.CallMember = func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
 		reply, err := rpc.SyncDirectory(endpoint, c)
 		if err == nil && reply.Message.State != wire.StateServing {
 			err = fmt.Errorf("member %d is %s: %w", endpoint.Target.MemberIndex, reply.Message.State, wire.StatusNotServing)

@@ -38,7 +38,7 @@ func (c *Coordinator) ReadQuorumStatus(ctx context.Context, group directory.Grou
 		IsObsolete: func(current *directory.Directory) bool {
 			return current.GetGroupState(group) == directory.GroupRemoved
 		},
-		Ask: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
+		CallMember: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
 			reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
 			if state := reply.Message.State; err == nil && state != wire.StateServing {
 				err = wire.StatusNotServing.Refuse(fmt.Sprintf("member %d is %s", endpoint.Target.MemberIndex, state))

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"github.com/korimo/quoreg/internal/client/health"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -70,7 +71,7 @@ func (t *routingTable) update(current *directory.Directory) *routingTable {
 }
 
 func describeGroup(group directory.Group) *groupDescription {
-	description := &groupDescription{Group: group, firstMemberIndex: int(group.ID % quorum.MemberCount)}
+	description := &groupDescription{Group: group, firstMemberIndex: health.GetFirstIndex(group.ID)}
 	for memberIndex := range description.stampHashes {
 		description.stampHashes[memberIndex] = group.View.GetStamp(memberIndex).Hash()
 	}

@@ -32,7 +32,7 @@ func (r *reclaimer) fetchConfirmedClock() (uint64, error) {
 func (r *reclaimer) fetchClocks(minClock uint64, timeout time.Duration) ([]uint64, error) {
 	clocks, err := cluster.Gather(r.ctx, r.Client, cluster.Request[uint64]{
 		Group: r.Group, Timeout: timeout,
-		Ask: func(endpoint rpc.Endpoint) (uint64, quorum.Stamp, error) {
+		CallMember: func(endpoint rpc.Endpoint) (uint64, quorum.Stamp, error) {
 			reply, err := rpc.SyncDirectory(endpoint, r.Client)
 			if err == nil && reply.Clock < minClock {
 				err = fmt.Errorf("clock of member %d is %d, expected at least %d",

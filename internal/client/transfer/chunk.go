@@ -44,7 +44,7 @@ func ReadChunk(
 	for _, group := range placement.Groups {
 		replies, err := cluster.Gather(ctx, client, cluster.Request[rpc.Reply[wire.TransferReply]]{
 			Group: group, Timeout: timeout, IsHedged: true, IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
-			Ask: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
+			CallMember: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
 				reply, err := fetchRecords(endpoint, request)
 				return reply, reply.Stamp, err
 			},
@@ -75,7 +75,7 @@ func StoreChunk(
 		IsObsolete: func(current *directory.Directory) bool {
 			return hasPlacementChanged(current) || current.GetGroupState(group) != directory.GroupActive
 		},
-		Ask: func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
+		CallMember: func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
 			reply, err := rpc.Call(endpoint, wire.Move, request, records)
 			return reply.Message, reply.Stamp, err
 		},
