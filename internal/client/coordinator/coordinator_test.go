@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"math/rand/v2"
+	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -184,4 +187,33 @@ func TestNewCallDoesNotWaitForTheBackoffOfOldBatches(t *testing.T) {
 			call.checkOutcome(t)
 		})
 	}
+}
+
+// A lost wakeup shows as a timeout, or as a deadlock that synctest reports.
+func TestConcurrentCallsEndWhileTheLoadRisesAndFalls(t *testing.T) {
+	runScript(t, Config{MinLoopCount: 2}, func(t *testing.T, n *scriptedNetwork) {
+		n.serveFrame = func(frame sentFrame) {
+			time.Sleep(rand.N[time.Duration](4) * time.Millisecond)
+			n.answerFrames([]sentFrame{frame}, nil)
+		}
+		for range 30 {
+			var callers sync.WaitGroup
+			for callerIndex := range 1 + rand.N(12) {
+				callers.Go(func() {
+					signal := n.coordinator.config.Runtime.NewSignal()
+					for range 10 {
+						operations := []Operation{{Kind: KindPut, Name: strconv.Itoa(callerIndex)}}
+						n.coordinator.Submit(&Call{Operations: operations, Done: signal.Notify})
+						signal.Wait(never)
+						if err := operations[0].Err; err != nil {
+							t.Errorf("Put of caller %d: %v", callerIndex, err)
+						}
+						time.Sleep(rand.N[time.Duration](3) * time.Millisecond)
+					}
+				})
+			}
+			callers.Wait()
+		}
+		time.Sleep(time.Second) // The remaining replies end before the script does.
+	})
 }

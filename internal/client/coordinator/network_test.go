@@ -25,6 +25,8 @@ type scriptedNetwork struct {
 	t           *testing.T
 	coordinator *Coordinator
 	directory   atomic.Pointer[directory.Directory]
+	// serveFrame, if set before the first call, gets each query and store on a new goroutine.
+	serveFrame func(sentFrame)
 
 	mutex  sync.Mutex
 	frames []sentFrame
@@ -81,6 +83,10 @@ func (c *scriptedConn) Send(header, body []byte) bool {
 		payload := wire.EncodeExchange(current, current.Digests(), frame.Target.Group)
 		go n.sendReply(frame, wire.EncodeControl(wire.ExchangeReply{StartID: 1}, payload))
 	case wire.KindQuery, wire.KindStore:
+		if n.serveFrame != nil {
+			go n.serveFrame(frame)
+			break
+		}
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.frames = append(n.frames, frame)
@@ -117,7 +123,6 @@ func (n *scriptedNetwork) answerFrames(frames []sentFrame, value []byte) {
 		}
 		n.sendReply(frame, body)
 	}
-	synctest.Wait()
 }
 
 // takeFrames removes and returns the frames of kind that have been sent to members.
@@ -138,6 +143,7 @@ func (n *scriptedNetwork) takeFrames(kind wire.Kind, members quorum.Set) (taken 
 // answerAll answers the frames of kind at all members, which hold no name.
 func (n *scriptedNetwork) answerAll(kind wire.Kind) {
 	n.answerFrames(n.takeFrames(kind, quorum.AllMembers), nil)
+	synctest.Wait()
 }
 
 // mergeRegister changes the directory of the members and of the Coordinator.
