@@ -91,7 +91,8 @@ func (p *putPlan) buildRequest(entries []Entry) *request {
 			if operation := request.add(coordinator.KindPut, entry.Name, entry.Value); !entry.Timestamp.IsZero() {
 				operation.Kind, operation.Timestamp = coordinator.KindPutAt, convertTimestamp(entry.Timestamp)
 			}
-		case index != postponedIndex && entry.Timestamp.IsZero() && request.Operations[index].Kind == coordinator.KindPut:
+		case index != postponedIndex && entry.Timestamp.IsZero() &&
+			request.Operations[index].Kind == coordinator.KindPut:
 			request.Operations[index].Value = entry.Value
 		default:
 			p.operationIndexes[entry.Name], postponed = postponedIndex, append(postponed, entryIndex)

@@ -18,7 +18,8 @@ func TestPutAtKeepsTheLatestVersion(t *testing.T) {
 		checkError(t, "PutAt", client.PutAt(ctx, "a", past, []byte("latest")), nil)
 		checkError(t, "Earlier PutAt", client.PutAt(ctx, "a", past.Add(-time.Microsecond), nil), quoreg.ErrSuperseded)
 	}
-	for _, invalid := range []time.Time{{}, time.UnixMicro(past.UnixMilli()), past.Add(time.Hour), time.Unix(1<<60, 0)} {
+	invalidTimes := []time.Time{{}, time.UnixMicro(past.UnixMilli()), past.Add(time.Hour), time.Unix(1<<60, 0)}
+	for _, invalid := range invalidTimes {
 		checkError(t, fmt.Sprint("PutAt at ", invalid), client.PutAt(ctx, "a", invalid, nil), quoreg.ErrInvalidArgument)
 	}
 	checkValue(t, client, "a", "latest")

@@ -110,7 +110,8 @@ func fetchReply[Result any](client *Client, request Request[Result], memberIndex
 	reply.result, reply.stamp, reply.err = request.CallMember(endpoint)
 	_, isRefused := errors.AsType[*wire.RefusalError](reply.err)
 	if isRefused || (reply.err == nil && reply.stamp.View != client.Directory().GetGroup(request.Group).View) {
-		if _, err := rpc.SyncDirectory(endpoint, client); err == nil && errors.Is(reply.err, wire.StatusPlacementMismatch) {
+		_, err := rpc.SyncDirectory(endpoint, client)
+		if err == nil && errors.Is(reply.err, wire.StatusPlacementMismatch) {
 			reply.result, reply.stamp, reply.err = request.CallMember(endpoint)
 		}
 	}
@@ -147,7 +148,9 @@ func (c *Client) recordReplies(group directory.GroupID, preferred, counted quoru
 // SyncQuorum stores the cached directory at a quorum of serving members of group, and merges theirs into the cache.
 // It returns ErrObsolete if the cache learns in the meantime that group has been removed.
 func (c *Client) SyncQuorum(ctx context.Context, group directory.GroupID, timeout time.Duration) error {
-	isRemoved := func(current *directory.Directory) bool { return current.GetGroupState(group) == directory.GroupRemoved }
+	isRemoved := func(current *directory.Directory) bool {
+		return current.GetGroupState(group) == directory.GroupRemoved
+	}
 	request := Request[wire.Empty]{Group: group, Timeout: timeout}
 	if !isRemoved(c.Directory()) {
 		request.IsObsolete = isRemoved

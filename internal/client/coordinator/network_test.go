@@ -181,7 +181,9 @@ func (n *scriptedNetwork) submitCall(kind Kind, operationCount int, value []byte
 func (c *scriptedCall) checkOutcome(t *testing.T, expected ...error) {
 	t.Helper()
 	c.checkDoneCount(t, 1)
-	sentinels := []error{register.ErrUnavailable, register.ErrUnknownOutcome, register.ErrClosed, register.ErrOverloaded}
+	sentinels := []error{
+		register.ErrUnavailable, register.ErrUnknownOutcome, register.ErrClosed, register.ErrOverloaded,
+	}
 	for _, operation := range c.Operations {
 		isWrong := func(sentinel error) bool {
 			return errors.Is(operation.Err, sentinel) != slices.Contains(expected, sentinel)

@@ -43,7 +43,8 @@ func ReadChunk(
 	var payloads replyPayloads
 	for _, group := range placement.Groups {
 		replies, err := cluster.Gather(ctx, client, cluster.Request[rpc.Reply[wire.TransferReply]]{
-			Group: group, Timeout: timeout, IsHedged: true, IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
+			Group: group, Timeout: timeout, IsHedged: true,
+			IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
 			CallMember: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
 				reply, err := fetchRecords(endpoint, request)
 				return reply, reply.Stamp, err

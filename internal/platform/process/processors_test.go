@@ -15,8 +15,10 @@ func TestProcessorCountFollowsTheLoadWithoutOscillating(t *testing.T) {
 		}
 		steadyCount := scaler.count
 		for range intervalCount {
-			if actual := runInterval(); actual != steadyCount || actual < step.minExpected || actual > step.maxExpected {
-				t.Fatalf("processor count = %d after %d for %+v, expected a constant in that range", actual, steadyCount, step)
+			actual := runInterval()
+			if actual != steadyCount || actual < step.minExpected || actual > step.maxExpected {
+				t.Fatalf("processor count = %d after %d for %+v, expected a constant in that range",
+					actual, steadyCount, step)
 			}
 		}
 	}
