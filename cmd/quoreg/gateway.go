@@ -31,9 +31,6 @@ const gatewayTLSGCPercent = 50
 // minIntervalsPerTimeout lets a command wait for a batch of each group of a moving shard, repeat one query, and finish.
 const minIntervalsPerTimeout = 4
 
-// errShuttingDown is a body of /readyz, which deploy/haproxy/haproxy.cfg matches.
-var errShuttingDown = errors.New("shutting down")
-
 type gatewayCommand struct {
 	Listen listenAddress `default:"${default_gateway_address}" help:"Address for Redis clients."`
 	clientFlags
@@ -97,7 +94,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	stopHTTP, err := c.startHTTP(metrics.Config{
 		CheckReady: func() error {
 			if ctx.Err() != nil {
-				return errShuttingDown
+				return metrics.ErrShuttingDown
 			}
 			return backend.CheckReady()
 		},

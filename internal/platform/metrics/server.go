@@ -25,6 +25,9 @@ const (
 	maxConcurrentScrapes = 4
 )
 
+// ErrShuttingDown is the result of Config.CheckReady for a process that still serves but will soon exit.
+var ErrShuttingDown = errors.New("shutting down")
+
 // Config describes the process that is monitored.
 type Config struct {
 	// Source reports the metrics of the node or the gateway. It may be nil.
@@ -80,13 +83,22 @@ func newHandler(config Config) http.Handler {
 
 // newCheckHandler answers with status 503 and the error of check, or with status 200 if there is no error or no check.
 func newCheckHandler(check func() error) http.HandlerFunc {
-	return func(response http.ResponseWriter, _ *http.Request) {
+	return func(response http.ResponseWriter, request *http.Request) {
 		if check != nil {
 			if err := check(); err != nil {
-				http.Error(response, err.Error(), http.StatusServiceUnavailable)
+				http.Error(response, err.Error(), getFailureStatus(request, err))
 				return
 			}
 		}
 		fmt.Fprintln(response, "ok")
 	}
+}
+
+// getFailureStatus supports the "http-check disable-on-404" of HAProxy, the only status for which it stops sending new
+// connections to a server and keeps the open ones.
+func getFailureStatus(request *http.Request, err error) int {
+	if errors.Is(err, ErrShuttingDown) && request.URL.Query().Has("disable-on-404") {
+		return http.StatusNotFound
+	}
+	return http.StatusServiceUnavailable
 }
