@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 )
@@ -34,13 +31,12 @@ const (
 )
 
 // dispatcher gives turns to the connections that have events. It works in rounds: it polls all sockets with one system
-// call and serves every ready connection. Only a long round is shared with other goroutines, so that a moderate load
-// wakes one thread for many requests and a high load uses every core.
+// call and serves every ready connection, so that a moderate load wakes one thread for many requests.
 type dispatcher struct {
 	poller          *poller
 	signal          platform.Signal
 	activeCallCount atomic.Int64
-	meanTurnTime    time.Duration
+	workers         workerPolicy
 
 	mutex sync.Mutex
 	queue []*connection
@@ -57,7 +53,12 @@ func newDispatcher() (*dispatcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &dispatcher{poller: poller, signal: platform.System{}.NewSignal(), connections: map[int]*connection{}}, nil
+	return &dispatcher{
+		poller:      poller,
+		signal:      platform.System{}.NewSignal(),
+		workers:     workerPolicy{workerTime: maxWorkerTime},
+		connections: make(map[int]*connection),
+	}, nil
 }
 
 // addConnection gives the first turn to added, which must have eventScheduled.
@@ -114,7 +115,7 @@ func (d *dispatcher) run() {
 			d.signal.Wait(maxPollDelay)
 		}
 		ready = d.takeReadyConnections(d.poller.pollEvents(state == waitingForSockets), ready[:0])
-		d.serveRound(ready)
+		d.workers.serveRound(ready)
 		clear(ready)
 	}
 }
@@ -150,49 +151,4 @@ func (d *dispatcher) takeReadyConnections(eventCount int, spare []*connection) [
 	}
 	d.added = nil
 	return ready
-}
-
-// serveRound returns when every connection of ready has begun its turn. It does not wait for the other workers.
-func (d *dispatcher) serveRound(ready []*connection) {
-	startTime := platform.System{}.Now()
-	turnCount := len(ready)
-	if workerCount := d.countWorkers(len(ready)); workerCount > 1 {
-		shared := &sharedRound{connections: slices.Clone(ready)}
-		for range workerCount - 1 {
-			go shared.serveConnections()
-		}
-		turnCount = shared.serveConnections()
-	} else {
-		for _, current := range ready {
-			current.runTurn()
-		}
-	}
-	if turnCount > 0 {
-		const smoothingFactor = 8
-		turnTime := min((platform.System{}.Now()-startTime)/time.Duration(turnCount), minWorkerTime)
-		d.meanTurnTime += (turnTime - d.meanTurnTime) / smoothingFactor
-	}
-}
-
-func (d *dispatcher) countWorkers(turnCount int) int {
-	if usefulCount := int(time.Duration(turnCount) * d.meanTurnTime / minWorkerTime); usefulCount > 1 {
-		return min(usefulCount, runtime.GOMAXPROCS(0))
-	}
-	return 1
-}
-
-// sharedRound divides the turns of a round among goroutines.
-type sharedRound struct {
-	connections []*connection
-	takenCount  atomic.Int64
-}
-
-func (r *sharedRound) serveConnections() (turnCount int) {
-	for ; ; turnCount++ {
-		index := int(r.takenCount.Add(1)) - 1
-		if index >= len(r.connections) {
-			return turnCount
-		}
-		r.connections[index].runTurn()
-	}
 }

@@ -84,8 +84,11 @@ const (
 	busyCallCount = 8
 	// maxPollDelay bounds the time for which such a request waits.
 	maxPollDelay = time.Millisecond
-	// minWorkerTime is the work that justifies one more goroutine in a round. Waking a thread costs about 20 us.
-	minWorkerTime = 250 * time.Microsecond
+	// A round gets one goroutine for each minWorkerTime to maxWorkerTime of work, depending on the dispatcher's busy
+	// time in each utilizationWindow. Waking a thread costs about 20 us.
+	minWorkerTime     = 20 * time.Microsecond
+	maxWorkerTime     = 500 * time.Microsecond
+	utilizationWindow = 20 * time.Millisecond
 	// maxEventCount is the number of sockets that one poll reports.
 	maxEventCount = 1024
 )
