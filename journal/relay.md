@@ -61,4 +61,4 @@ A relay adds two waits to each round, and a read of 20 names waits for the last 
 - With 20 nodes at 2 million operations/s, read and write p99 were 8.5 and 19 ms directly, and 15 and 28 ms through
   relays, at 13.0 and 13.3 cores. Coordinators now use relays only for a flush to at least 5 groups.
 - Replies are flushed when the last queried node has answered, or after 1 ms. Before, the first reply of a round left
-  alone and the others waited for the pacer.
+  alone and the others waited for the pacer. The gain of this change has not been measured.
