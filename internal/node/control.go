@@ -12,8 +12,9 @@ import (
 // controlCall is a decoded and authorized control request.
 type controlCall[Request, Reply wire.Message] struct {
 	request
-	basis   *replica.Snapshot
-	message Request
+	// snapshot is the state under which the node accepted the request.
+	snapshot *replica.Snapshot
+	message  Request
 	// payload is valid only until the handler returns.
 	payload []byte
 }
@@ -28,32 +29,33 @@ func handleControl[Request, Reply wire.Message](
 	if err != nil {
 		return err
 	}
-	return handle(controlCall[Request, Reply]{request: r, basis: r.node.Snapshot(), message: message, payload: payload})
+	return handle(controlCall[Request, Reply]{request: r, snapshot: r.node.Snapshot(), message: message, payload: payload})
 }
 
 // respond sends the reply. It returns nil, the result of a handler that has replied.
 func (c controlCall[Request, Reply]) respond(message Reply, payload []byte) error {
-	c.reply(c.basis, wire.StatusOK, wire.EncodeControl(message, payload))
+	c.reply(c.snapshot, wire.StatusOK, wire.EncodeControl(message, payload))
 	return nil
 }
 
 func (r request) requireRole(role platform.Role) error {
 	if r.conn.Role() < role {
-		return wire.StatusForbidden.Refuse(fmt.Sprintf("the certificate has role %v, the request needs role %v", r.conn.Role(), role))
+		message := fmt.Sprintf("the certificate has role %v, the request needs role %v", r.conn.Role(), role)
+		return wire.StatusForbidden.Refuse(message)
 	}
 	return nil
 }
 
 func (n *Node) handleGetStatus(call controlCall[wire.Empty, wire.NodeStatus]) error {
-	status := n.describe(call.basis)
+	status := n.buildStatus(call.snapshot)
 	if call.conn.Role() == platform.RoleAdmin {
-		status.Secret = call.basis.Metadata.Secret
+		status.Secret = call.snapshot.Metadata.Secret
 	}
 	return call.respond(status, nil)
 }
 
 func (n *Node) handleGetManifest(call controlCall[wire.Empty, wire.Empty]) error {
-	return call.respond(wire.Empty{}, call.basis.Metadata.Manifest.Encoded)
+	return call.respond(wire.Empty{}, call.snapshot.Metadata.Manifest.Encoded)
 }
 
 func (n *Node) handleGetHotNames(call controlCall[wire.Empty, wire.HotNames]) error {
@@ -66,12 +68,14 @@ func (n *Node) handleExchange(call controlCall[wire.Empty, wire.ExchangeReply]) 
 		return err
 	}
 	for _, entry := range registers {
-		if call.conn.Role() == platform.RoleClient && !call.basis.Directory.Supersedes(entry) && !entry.IsSigned(call.basis.Metadata.Secret) {
-			return wire.StatusForbidden.Refuse(fmt.Sprintf("register %v from a client has no valid signature", entry.Key))
+		if call.conn.Role() == platform.RoleClient && !call.snapshot.Directory.Supersedes(entry) &&
+			!entry.IsSigned(call.snapshot.Metadata.Secret) {
+			message := fmt.Sprintf("register %v from a client has no valid signature", entry.Key)
+			return wire.StatusForbidden.Refuse(message)
 		}
 	}
 	return n.replica.StartDirectoryMerge(registers, call.deferReply(func() error {
-		reply := wire.ExchangeReply{StartID: n.startID, State: n.getState(call.basis)}
+		reply := wire.ExchangeReply{StartID: n.startID, State: n.getState(call.snapshot)}
 		return call.respond(reply, wire.EncodeExchange(n.replica.Directory(), digests, call.header.Target.Group))
 	}))
 }
@@ -85,10 +89,10 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 		return err
 	}
 	n.peers[memberIndex].recordContact()
-	summary := n.summarizeReplica(call.basis)
+	summary := n.summarizeReplica(call.snapshot)
 	reply := wire.ProbeReply{
-		ExchangeReply: wire.ExchangeReply{StartID: n.startID, State: call.basis.State}, IsTrusted: call.basis.IsTrusted,
-		Progress: summary.progress, DirectoryDigest: call.basis.Directory.Digest(), TableDigest: summary.tableDigest,
+		ExchangeReply: wire.ExchangeReply{StartID: n.startID, State: call.snapshot.State}, IsTrusted: call.snapshot.IsTrusted,
+		Progress: summary.progress, DirectoryDigest: call.snapshot.Directory.Digest(), TableDigest: summary.tableDigest,
 	}
 	var agreed *replicaSummary
 	if call.message.Progress == (wire.Progress{}) {

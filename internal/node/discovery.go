@@ -12,14 +12,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-const (
-	// responsiveSeedCount is the number of responsive seeds that a node contacts at a time. They are the first in its
-	// list, so the members of a group reach a common seed if their lists begin alike.
-	responsiveSeedCount = 5
-	// seedTimeout includes the resolution of a host name.
-	seedTimeout = 10 * time.Second
-)
-
 // discoveryState lets the members of a group find each other when the addresses in their directories no longer answer.
 // A recovering member announces its address to its peers and its seeds. These keep the latest announcement of each
 // member in memory, and return those of the caller's group.
@@ -39,7 +31,8 @@ func (n *Node) mergeAnnouncements(received wire.Announcements) wire.Announcement
 	recorded := current.Directory.GetGroup(received.Group)
 	if received.Group == current.Target.Group && current.State != wire.StateRetired {
 		received.Members[current.Target.MemberIndex] = wire.Announcement{
-			Address: n.config.Address, Incarnation: current.Metadata.Incarnation, WallClock: n.config.Runtime.WallClock(),
+			Address: n.config.Address, Incarnation: current.Metadata.Incarnation,
+			WallClock: n.config.Runtime.WallClock(),
 		}
 	}
 	state.mutex.Lock()
@@ -82,7 +75,9 @@ func (n *Node) startAnnouncements() {
 	for memberIndex, member := range n.getGroupAnnouncements().Members {
 		if memberIndex != own.MemberIndex && member.Address != "" {
 			endpoint := rpc.Endpoint{Peer: n.pool.GetPeer(member.Address), Target: wire.Target{Cluster: own.Cluster}}
-			n.startTask(&n.peers[memberIndex].isAnnouncing, "announce", func() error { return n.sendAnnouncements(endpoint) })
+			n.startTask(&n.peers[memberIndex].isAnnouncing, "announce", func() error {
+				return n.sendAnnouncements(endpoint)
+			})
 		}
 	}
 	n.startSeedCalls("announce", n.sendAnnouncements)

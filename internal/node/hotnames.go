@@ -13,15 +13,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-const (
-	// meanSampleGap is the mean number of operations between two samples.
-	meanSampleGap = 512
-	hotNameWindow = 10 * time.Second
-	// maxSampledNames bounds a window, which keeps every name with more than 1/maxSampledNames of its samples.
-	maxSampledNames = 1024
-	maxListedNames  = 64
-)
-
 // hotNameSampler estimates the most requested names over the current and the previous window (Misra-Gries).
 type hotNameSampler struct {
 	// countdown is the number of operations before the next sample. Concurrent frames may lose an update.
@@ -32,7 +23,7 @@ type hotNameSampler struct {
 }
 
 type sampleWindow struct {
-	startedAt time.Duration
+	startTime time.Duration
 	counts    map[string]int
 }
 
@@ -68,8 +59,8 @@ func (s *hotNameSampler) add(name []byte) {
 func (s *hotNameSampler) rotate(now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.current.counts == nil || now-s.current.startedAt >= hotNameWindow {
-		s.previous, s.current = s.current, sampleWindow{startedAt: now, counts: make(map[string]int)}
+	if s.current.counts == nil || now-s.current.startTime >= hotNameWindow {
+		s.previous, s.current = s.current, sampleWindow{startTime: now, counts: make(map[string]int)}
 	}
 }
 
@@ -80,12 +71,10 @@ func (s *hotNameSampler) list(now time.Duration) (names []wire.HotName) {
 	for name, count := range s.previous.counts {
 		counts[name] += count
 	}
-	elapsed := max(now-cmp.Or(s.previous.startedAt, s.current.startedAt), time.Second)
+	elapsed := max(now-cmp.Or(s.previous.startTime, s.current.startTime), time.Second)
 	for name, count := range counts {
-		names = append(
-			names,
-			wire.HotName{Name: []byte(name), RatePerSecond: float64(count*meanSampleGap) / elapsed.Seconds()},
-		)
+		ratePerSecond := float64(count*meanSampleGap) / elapsed.Seconds()
+		names = append(names, wire.HotName{Name: []byte(name), RatePerSecond: ratePerSecond})
 	}
 	slices.SortFunc(names, func(a, b wire.HotName) int {
 		return cmp.Or(cmp.Compare(b.RatePerSecond, a.RatePerSecond), bytes.Compare(a.Name, b.Name))

@@ -6,19 +6,6 @@ import (
 	"time"
 )
 
-const (
-	// latencySampleCount is the approximate number of stores in the recent mean: eight commits with four coordinators.
-	latencySampleCount = 32
-	// usualLatencyWindow is the time constant of the usual mean. It is several times as long as a recovery.
-	usualLatencyWindow = 10 * time.Second
-	// latencyLifetime is the time without a store after which a node counts as idle.
-	latencyLifetime = 500 * time.Millisecond
-	// A transfer may raise the mean to toleratedPercent of the usual one, or to toleratedLatency. At that mean, the two
-	// round trips and one commit of a write still take under 20 ms.
-	toleratedPercent = 125
-	toleratedLatency = 8 * time.Millisecond
-)
-
 // latencyMeter averages the time from the arrival of a client's store to its acknowledgement.
 type latencyMeter struct {
 	mutex                         sync.Mutex

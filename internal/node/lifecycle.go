@@ -13,11 +13,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-const (
-	recoveryRetryDelay = 100 * time.Millisecond
-	maxPendingJoins    = 16
-)
-
 type pendingJoin struct {
 	wire.JoinRequest
 	directory *directory.Directory
@@ -43,11 +38,12 @@ func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err e
 		return fmt.Errorf("join is invalid: member index=%d, secret bytes=%d, forced addresses=%d",
 			join.MemberIndex, len(join.Secret), len(join.Force))
 	}
-	if join.directory, err = wire.ParseDirectory(call.payload); err != nil {
+	join.directory, err = wire.ParseDirectory(call.payload)
+	if err != nil {
 		return err
 	}
 	// A repeated join must not interrupt the recovery that the first one started.
-	if call.basis.Target == join.getTarget() && join.Force == nil && call.basis.State != wire.StateRetired {
+	if call.snapshot.Target == join.getTarget() && join.Force == nil && call.snapshot.State != wire.StateRetired {
 		return n.replica.StartDirectoryMerge(join.directory.Registers(), join.done)
 	}
 	if n.pendingJoinCount.Load() >= maxPendingJoins {
@@ -124,7 +120,8 @@ func (n *Node) applyJoin(join *pendingJoin) (err error) {
 // markReplacing also records the replaced address, by which a repeated replace command recognizes its earlier run.
 func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
 	next.IsReplacing = true
-	if member := join.directory.GetGroup(join.Group.ID()).Members[join.MemberIndex]; member.Address != n.config.Address {
+	member := join.directory.GetGroup(join.Group.ID()).Members[join.MemberIndex]
+	if member.Address != n.config.Address {
 		next.ReplacedAddress = member.Address
 	}
 }

@@ -1,85 +1,12 @@
 package node
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
-
-const (
-	heartbeatInterval = time.Second
-	// refusedHeartbeatInterval applies to a peer whose address refuses connections. With three serving members, an
-	// empty node is invited about 80 ms after it starts.
-	refusedHeartbeatInterval = 300 * time.Millisecond
-	// idleHeartbeatInterval applies to two members that agreed at their last heartbeat and have not changed since.
-	idleHeartbeatInterval = 4 * heartbeatInterval
-	// servingTimeout is the age at which a peer's last heartbeat no longer counts in the node's status.
-	servingTimeout = idleHeartbeatInterval + 2*heartbeatInterval
-	// peerIdleTimeout keeps a connection while the peer sends the heartbeats, because either member may send the first
-	// one after a change.
-	peerIdleTimeout = time.Minute
-	// The mean time between a node's directory syncs with one random node of another group is minGossipInterval after
-	// its directory changes, and doubles with each sync up to maxGossipInterval.
-	minGossipInterval = 4 * time.Second
-	maxGossipInterval = time.Minute
-)
-
-// replicaSummary identifies everything that a peer can learn from a heartbeat.
-type replicaSummary struct {
-	snapshot    *replica.Snapshot
-	progress    wire.Progress
-	tableDigest uint64
-}
-
-// peerState is what a node knows of another member of its group. Times are on the monotonic clock.
-type peerState struct {
-	isProbing, isAnnouncing atomic.Bool
-	// lastHeartbeatTime is the time of the last heartbeat in either direction. One carries the progress of both members.
-	lastHeartbeatTime atomic.Int64
-	lastServingTime   atomic.Int64
-	// agreed is this node's summary at that heartbeat, or nil if it failed or showed a difference.
-	agreed atomic.Pointer[replicaSummary]
-	// silentSince is the time of the first heartbeat that this node has sent since their latest contact, or zero.
-	// Silence does not count from the contact itself, because idle members have none for longer than a grace period.
-	silentSince atomic.Int64
-	hasContact  atomic.Bool
-}
-
-// recordContact notes a probe or a probe reply from the peer.
-func (p *peerState) recordContact() {
-	p.silentSince.Store(0)
-	p.hasContact.Store(true)
-}
-
-// getPeerSilence returns what a recovering member needs to know about the liveness of the others (R17).
-func (n *Node) getPeerSilence() (silence [quorum.MemberCount]wire.Silence) {
-	for memberIndex := range n.peers {
-		peer := &n.peers[memberIndex]
-		silence[memberIndex].HasContact = peer.hasContact.Load()
-		if silentSince := peer.silentSince.Load(); silentSince != 0 {
-			silence[memberIndex].Duration = n.config.Runtime.Now() - time.Duration(silentSince)
-		}
-	}
-	return silence
-}
-
-func (p *peerState) isHeartbeatDue(summary replicaSummary, now time.Duration) bool {
-	interval := heartbeatInterval
-	if agreed := p.agreed.Load(); agreed != nil {
-		if *agreed != summary {
-			return true // The peer may be silent for idleHeartbeatInterval, even if its last heartbeat has just arrived.
-		}
-		interval = idleHeartbeatInterval
-	}
-	return now-time.Duration(p.lastHeartbeatTime.Load()) >= interval
-}
 
 // gossipSchedule belongs to the maintenance task.
 type gossipSchedule struct {
@@ -137,18 +64,6 @@ func (n *Node) runMaintenance() {
 	}
 }
 
-// startHeartbeats sends the heartbeats that are due in the background.
-func (n *Node) startHeartbeats(current *replica.Snapshot, now time.Duration) {
-	summary := n.summarizeReplica(current)
-	for memberIndex := range n.peers {
-		peer := &n.peers[memberIndex]
-		if memberIndex != current.Target.MemberIndex && peer.isHeartbeatDue(summary, now) {
-			peer.lastHeartbeatTime.Store(int64(now))
-			n.startTask(&peer.isProbing, "heartbeat", func() error { return n.sendHeartbeatUntilAccepted(memberIndex) })
-		}
-	}
-}
-
 // startTask runs task in the background, unless isRunning shows that its previous run has not ended.
 func (n *Node) startTask(isRunning *atomic.Bool, name string, task func() error) {
 	if isRunning.Swap(true) {
@@ -160,86 +75,4 @@ func (n *Node) startTask(isRunning *atomic.Bool, name string, task func() error)
 			n.config.Logger.Debug("background task failed", "task", name, "error", err)
 		}
 	})
-}
-
-func (n *Node) getPeerEndpoint(memberIndex int) rpc.Endpoint {
-	current := n.Snapshot()
-	return n.pool.GetMemberEndpoint(current.Directory, current.Target.Group, memberIndex)
-}
-
-func (n *Node) summarizeReplica(current *replica.Snapshot) replicaSummary {
-	return replicaSummary{snapshot: current, progress: n.replica.GetProgress(), tableDigest: n.getTableDigest()}
-}
-
-// sendHeartbeatUntilAccepted repeats a heartbeat while no process listens at the peer's address. A peer that restarts
-// with an empty disk cannot begin its recovery until a heartbeat invites it.
-func (n *Node) sendHeartbeatUntilAccepted(memberIndex int) error {
-	for {
-		err := n.sendHeartbeat(memberIndex)
-		if !errors.Is(err, platform.ErrConnectionRefused) || n.checkServing(n.Snapshot()) != nil {
-			return err
-		}
-		platform.Sleep(n.config.Runtime, platform.AddJitter(n.config.Runtime, refusedHeartbeatInterval))
-	}
-}
-
-// sendHeartbeat exchanges progress (R18) and directory changes with a peer, or invites it if it is empty (R20).
-func (n *Node) sendHeartbeat(memberIndex int) error {
-	current, endpoint := n.Snapshot(), n.getPeerEndpoint(memberIndex)
-	summary, request := n.summarizeReplica(current), wire.ProbeRequest{MemberIndex: current.Target.MemberIndex}
-	if current.State == wire.StateServing {
-		request.Progress, request.TableDigest = summary.progress, summary.tableDigest
-	}
-	n.peers[memberIndex].agreed.Store(nil)
-	n.peers[memberIndex].silentSince.CompareAndSwap(0, int64(n.config.Runtime.Now()))
-	reply, err := rpc.Call(endpoint, wire.Probe, request, nil)
-	if errors.Is(err, wire.StatusUninitialized) {
-		return n.invitePeer(endpoint)
-	} else if err != nil {
-		return err
-	}
-	n.peers[memberIndex].recordContact()
-	isPeerServing := reply.Message.State == wire.StateServing
-	if isPeerServing {
-		n.observePeer(memberIndex, reply.Message.Progress, reply.Message.TableDigest)
-	}
-	if reply.Message.DirectoryDigest != current.Directory.Digest() || reply.Stamp.View != current.Stamp.View {
-		_, err = rpc.SyncDirectory(endpoint, n.replica)
-	} else if isPeerServing && current.State == wire.StateServing && reply.Message.TableDigest == summary.tableDigest {
-		n.peers[memberIndex].agreed.Store(&summary)
-	}
-	return err
-}
-
-// invitePeer makes the empty node at the address of a member join as that member (R20).
-func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
-	current := n.Snapshot()
-	if current.State != wire.StateServing || current.Group.State == directory.GroupRemoved {
-		return nil
-	}
-	invitation := wire.JoinRequest{
-		Group: current.Metadata.Group, MemberIndex: endpoint.Target.MemberIndex, Secret: current.Metadata.Secret,
-	}
-	_, err := rpc.Call(rpc.Endpoint{Peer: endpoint.Peer}, wire.Join, invitation, wire.EncodeDirectory(current.Directory))
-	return err
-}
-
-// observePeer processes the heartbeat of a serving peer.
-func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest uint64) {
-	n.peers[memberIndex].lastServingTime.Store(int64(n.config.Runtime.Now()))
-	n.replica.ObserveProgress(memberIndex, progress)
-	if n.Snapshot().State == wire.StateServing && tableDigest != n.getTableDigest() {
-		n.scheduleRepair(memberIndex)
-	}
-}
-
-// countServingPeers counts the serving peers whose member index is below endIndex.
-func (n *Node) countServingPeers(endIndex int) (count int) {
-	for memberIndex := range endIndex {
-		lastServingTime := time.Duration(n.peers[memberIndex].lastServingTime.Load())
-		if lastServingTime != 0 && n.config.Runtime.Now()-lastServingTime < servingTimeout {
-			count++
-		}
-	}
-	return count
 }

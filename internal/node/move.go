@@ -20,7 +20,7 @@ func (n *Node) handleMove(call controlCall[wire.MoveRequest, wire.Empty]) error 
 		}
 		return checkPlacement(current.Directory, call.message.Hashes, call.message.Fingerprint)
 	}
-	if err := n.checkServing(call.basis); err != nil {
+	if err := n.checkServing(call.snapshot); err != nil {
 		return err
 	}
 	if err := check(); err != nil {

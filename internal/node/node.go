@@ -17,7 +17,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
@@ -71,7 +70,8 @@ type Node struct {
 
 // Open replays the data directory and starts recovery in the background.
 func Open(config Config) (*Node, error) {
-	if description := config.Address + config.Zone + config.Host; len(description) > directory.MaxMemberBytes || strings.Contains(description, "\x00") {
+	description := config.Address + config.Zone + config.Host
+	if len(description) > directory.MaxMemberBytes || strings.Contains(description, "\x00") {
 		return nil, fmt.Errorf("%w: address, zone and host have %d bytes in total, expected at most %d and no NUL",
 			register.ErrInvalidArgument, len(description), directory.MaxMemberBytes)
 	}
@@ -80,7 +80,8 @@ func Open(config Config) (*Node, error) {
 	runtime := config.Runtime
 	n := &Node{
 		config: config, startID: max(runtime.Random(), 1), pool: rpc.NewPool(runtime, config.Network),
-		joins: platform.NewInbox[pendingJoin](runtime), lifecycleEnded: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
+		joins:          platform.NewInbox[pendingJoin](runtime),
+		lifecycleEnded: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 	}
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout = peerIdleTimeout
@@ -140,41 +141,3 @@ func (n *Node) Close() error {
 
 // Snapshot returns the node's identity and directory.
 func (n *Node) Snapshot() *replica.Snapshot { return n.replica.Snapshot() }
-
-func (n *Node) getState(current *replica.Snapshot) wire.State {
-	if n.replica.Store.Err() != nil {
-		return wire.StateFailed
-	}
-	return current.State
-}
-
-// Status describes the node. It omits the secret.
-func (n *Node) Status() wire.NodeStatus { return n.describe(n.Snapshot()) }
-
-func (n *Node) describe(current *replica.Snapshot) wire.NodeStatus {
-	store := n.replica.Store
-	stats := store.Stats()
-	status := wire.NodeStatus{
-		Member: n.replica.Member, Target: current.Target, NodeID: current.Metadata.NodeID, State: n.getState(current),
-		Version: n.config.Version, StartID: n.startID, IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
-		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
-		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(quorum.MemberCount),
-		ReplacedAddress: current.Metadata.ReplacedAddress, RelayPort: n.config.Relay.Port,
-
-		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
-		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes, FreeMemoryBytes: stats.FreeMemoryBytes, FreeDiskBytes: stats.FreeDiskBytes,
-		SyncP99: stats.SyncP99, SyncTotal: stats.SyncTotal, CommitCount: stats.CommitCount, CommittedRecordCount: stats.CommittedRecordCount,
-		QueryFrameCount: n.queryFrameCount.Load(), QueryCount: n.queryCount.Load(),
-		StoreFrameCount: n.storeFrameCount.Load(), StoreCount: n.storeCount.Load(),
-		RefusalCount: n.refusalCount.Load(), QueueDropCount: n.queueDropCount.Load(), RepairedRecordCount: n.repairedRecordCount.Load(),
-		ReclaimedTombstoneCount: stats.ReclaimedTombstoneCount, ReclamationCycleCount: n.reclamation.cycleCount.Load(),
-		RecordBytes: store.Table().Stats().RecordBytes, RecoveryReceivedBytes: n.recoveryReceivedBytes.Load(),
-	}
-	if status.State == wire.StateServing {
-		status.ServingMemberCount++
-	}
-	if err := n.getFailure(); err != nil {
-		status.Failure = err.Error()
-	}
-	return status
-}

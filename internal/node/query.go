@@ -9,9 +9,6 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
-// lookupBatchLength is the number of names looked up under one acquisition of the table's lock.
-const lookupBatchLength = 256
-
 // queryScratch is the reusable memory for answering one query frame.
 type queryScratch struct {
 	queries [lookupBatchLength]wire.Query

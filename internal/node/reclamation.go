@@ -15,31 +15,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// A cycle rewrites every value that is older than its threshold, so it waits until enough tombstones pay for that.
-const (
-	// With ample space, a cycle needs defaultMinTombstoneCount tombstones (80 KB), and one per 2 values.
-	defaultMinTombstoneCount = 1000
-	valuesPerTombstone       = 2
-	// Space is short from halfUsage of a limit if most records are tombstones, which leaves time to finish a cycle.
-	// From highUsage, one tombstone per 8 values suffices: its 72 bytes still exceed the marks that those values gain.
-	halfUsage                     = 0.5
-	highUsage                     = 0.8
-	valuesPerTombstoneAtHighUsage = 8
-	// A cycle scans every tombstone, so at least 1 in maxScannedPerReclaimed must be old enough.
-	maxScannedPerReclaimed = 4
-	// sampleBytes of records, which are up to 700 tombstones, give an estimate of that share.
-	sampleBytes = 32 << 10
-
-	// A member leaves a due cycle to each serving member with a lower index for as long as one step can take:
-	// takeoverDelay, plus the time to mark every value and to list every tombstone.
-	takeoverDelay = 5 * time.Second
-	markDuration  = 30 * time.Microsecond
-	listDuration  = 3 * time.Microsecond
-	// After a cycle that reclaims nothing, a member pauses for a time that doubles up to maxReclamationBackoff.
-	maxReclamationBackoff = 16 * time.Second
-	reclamationTimeout    = 10 * time.Second
-)
-
 // ReclamationConfig overrides the limits of automatic cycles (R29). A zero field keeps the default.
 type ReclamationConfig struct {
 	// MinAge and MinTombstoneCount apply while space is ample.

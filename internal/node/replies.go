@@ -3,17 +3,9 @@ package node
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-)
-
-const (
-	// maxReplyDelay exceeds the 2 ms between two flushes of a coordinator or relay under load.
-	maxReplyDelay = 3 * time.Millisecond
-	// maxDelayedRecordCount is the size of a commit above which one socket write of about 10 µs is negligible.
-	maxDelayedRecordCount = 160
 )
 
 // replyFlusher decides when the queued replies to stores are written to their sockets.

@@ -109,9 +109,11 @@ var headerBufferPool = sync.Pool{New: func() any { return new([wire.ReplyHeaderB
 // incarnation, and the view as it is now (R15).
 func (r request) reply(snapshot *replica.Snapshot, status wire.Status, body []byte) {
 	header := wire.ReplyHeader{Kind: r.header.Kind, Status: status, ID: r.header.ID}
-	header.Clock = r.node.config.Runtime.WallClock() / 1000
-	switch current := r.node.Snapshot(); {
-	case status == wire.StatusOK && snapshot == current && r.header.StampHash != 0 && r.header.StampHash == current.StampHash:
+	header.Clock = platform.ReadUnixMicroseconds(r.node.config.Runtime)
+	current := r.node.Snapshot()
+	isStampExpected := snapshot == current && r.header.StampHash != 0 && r.header.StampHash == current.StampHash
+	switch {
+	case status == wire.StatusOK && isStampExpected:
 		header.Flags = wire.FlagExpectedStamp
 	case status != wire.StatusWrongTarget:
 		header.Stamp.Incarnation, header.Stamp.View = snapshot.Stamp.Incarnation, current.Stamp.View

@@ -40,7 +40,7 @@ func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, re
 	if request.IsInspection {
 		err = cmp.Or(validateHashRange(request.Hashes), call.requireRole(platform.RoleNode))
 	} else {
-		err = cmp.Or(n.checkServing(call.basis),
+		err = cmp.Or(n.checkServing(call.snapshot),
 			checkPlacement(n.replica.Directory(), request.Hashes, request.Fingerprint))
 	}
 	if err == nil {

@@ -101,6 +101,11 @@ const (
 // String returns the name of the role as it appears in certificates.
 func (r Role) String() string { return [...]string{"none", "client", "node", "admin"}[r] }
 
+// ReadUnixMicroseconds returns the wall clock of runtime in the unit of tags and timestamps.
+func ReadUnixMicroseconds(runtime Runtime) uint64 {
+	return runtime.WallClock() / uint64(time.Microsecond)
+}
+
 // AddJitter returns a random duration from half of duration to one and a half times duration, which must be positive.
 func AddJitter(runtime Runtime, duration time.Duration) time.Duration {
 	return duration/2 + time.Duration(runtime.Random()%uint64(duration))

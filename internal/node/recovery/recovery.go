@@ -108,7 +108,9 @@ func (a *attempt) persistIncarnation() error {
 	} else {
 		counter := max(incarnation.Counter, current.Group.View[current.Target.MemberIndex].Counter) + 1
 		// The top bit of the writer ID is clear, so that restarts cannot overflow it.
-		incarnation = register.Tag{Counter: counter, Sequence: runtime.WallClock(), WriterID: runtime.Random() >> 2 << 1}
+		incarnation = register.Tag{
+			Counter: counter, Sequence: runtime.WallClock(), WriterID: runtime.Random() >> 2 << 1,
+		}
 	}
 	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) {
 		next.Incarnation, next.IsTrusted, next.IsReplacing = incarnation, current.IsTrusted, false

@@ -67,7 +67,8 @@ func (s *stream) mergePartitions(indexes []int) error {
 
 // fetchChunk returns the peer's newer records in the partitions at indexes, from hashes.First to lastHash.
 func (s *stream) fetchChunk(hashes register.HashRange, indexes []int) (records []byte, lastHash uint64, err error) {
-	reply, err := s.peer.Call(wire.TransferRequest{Hashes: hashes, IsReplication: true}, s.encodeListing(hashes, indexes))
+	request := wire.TransferRequest{Hashes: hashes, IsReplication: true}
+	reply, err := s.peer.Call(request, s.encodeListing(hashes, indexes))
 	if err == nil {
 		err = transfer.ValidateLastHash(reply.Message.LastHash, hashes)
 	}
@@ -102,7 +103,8 @@ func (s *stream) encodeListing(hashes register.HashRange, indexes []int) []byte 
 		records.RLock()
 		records.VisitRange(listed, math.MaxInt, appendDigest)
 		records.RUnlock()
-		listing.Partitions = append(listing.Partitions, wire.PartitionListing{Index: index, RecordDigests: digests[start:]})
+		partition := wire.PartitionListing{Index: index, RecordDigests: digests[start:]}
+		listing.Partitions = append(listing.Partitions, partition)
 	}
 	return listing.Encode()
 }

@@ -1,0 +1,100 @@
+package node
+
+import "time"
+
+// The limits in this file affect cost and latency. Safety depends on none of them.
+
+// lookupBatchLength is the number of names looked up under one acquisition of the table's lock.
+const lookupBatchLength = 256
+
+// Delayed replies to stores.
+const (
+	// maxReplyDelay exceeds the 2 ms between two flushes of a coordinator or relay under load.
+	maxReplyDelay = 3 * time.Millisecond
+	// maxDelayedRecordCount is the size of a commit above which one socket write of about 10 µs is negligible.
+	maxDelayedRecordCount = 160
+)
+
+// The latency of stores, by which transfers are paced.
+const (
+	// latencySampleCount is the approximate number of stores in the recent mean: eight commits with four coordinators.
+	latencySampleCount = 32
+	// usualLatencyWindow is the time constant of the usual mean. It is several times as long as a recovery.
+	usualLatencyWindow = 10 * time.Second
+	// latencyLifetime is the time without a store after which a node counts as idle.
+	latencyLifetime = 500 * time.Millisecond
+	// A transfer may raise the mean to toleratedPercent of the usual one, or to toleratedLatency. At that mean, the two
+	// round trips and one commit of a write still take under 20 ms.
+	toleratedPercent = 125
+	toleratedLatency = 8 * time.Millisecond
+)
+
+// Sampling of the most requested names.
+const (
+	// meanSampleGap is the mean number of operations between two samples.
+	meanSampleGap = 512
+	hotNameWindow = 10 * time.Second
+	// maxSampledNames bounds a window, which keeps every name with more than 1/maxSampledNames of its samples.
+	maxSampledNames = 1024
+	maxListedNames  = 64
+)
+
+// Joins and recovery.
+const (
+	recoveryRetryDelay = 100 * time.Millisecond
+	maxPendingJoins    = 16
+)
+
+// Heartbeats and gossip.
+const (
+	heartbeatInterval = time.Second
+	// refusedHeartbeatInterval applies to a peer whose address refuses connections. With three serving members, an
+	// empty node is invited about 80 ms after it starts.
+	refusedHeartbeatInterval = 300 * time.Millisecond
+	// idleHeartbeatInterval applies to two members that agreed at their last heartbeat and have not changed since.
+	idleHeartbeatInterval = 4 * heartbeatInterval
+	// servingTimeout is the age at which a peer's last heartbeat no longer counts in the node's status.
+	servingTimeout = idleHeartbeatInterval + 2*heartbeatInterval
+	// peerIdleTimeout keeps a connection while the peer sends the heartbeats, because either member may send the first
+	// one after a change.
+	peerIdleTimeout = time.Minute
+	// The mean time between a node's directory syncs with one random node of another group is minGossipInterval after
+	// its directory changes, and doubles with each sync up to maxGossipInterval.
+	minGossipInterval = 4 * time.Second
+	maxGossipInterval = time.Minute
+)
+
+// Discovery of peers through seeds.
+const (
+	// responsiveSeedCount is the number of responsive seeds that a node contacts at a time. They are the first in its
+	// list, so the members of a group reach a common seed if their lists begin alike.
+	responsiveSeedCount = 5
+	// seedTimeout includes the resolution of a host name.
+	seedTimeout = 10 * time.Second
+)
+
+// Reclamation. A cycle rewrites every value that is older than its threshold, so it waits until enough tombstones pay
+// for that.
+const (
+	// With ample space, a cycle needs defaultMinTombstoneCount tombstones (80 KB), and one per 2 values.
+	defaultMinTombstoneCount = 1000
+	valuesPerTombstone       = 2
+	// Space is short from halfUsage of a limit if most records are tombstones, which leaves time to finish a cycle.
+	// From highUsage, one tombstone per 8 values suffices: its 72 bytes still exceed the marks that those values gain.
+	halfUsage                     = 0.5
+	highUsage                     = 0.8
+	valuesPerTombstoneAtHighUsage = 8
+	// A cycle scans every tombstone, so at least 1 in maxScannedPerReclaimed must be old enough.
+	maxScannedPerReclaimed = 4
+	// sampleBytes of records, which are up to 700 tombstones, give an estimate of that share.
+	sampleBytes = 32 << 10
+
+	// A member leaves a due cycle to each serving member with a lower index for as long as one step can take:
+	// takeoverDelay, plus the time to mark every value and to list every tombstone.
+	takeoverDelay = 5 * time.Second
+	markDuration  = 30 * time.Microsecond
+	listDuration  = 3 * time.Microsecond
+	// After a cycle that reclaims nothing, a member pauses for a time that doubles up to maxReclamationBackoff.
+	maxReclamationBackoff = 16 * time.Second
+	reclamationTimeout    = 10 * time.Second
+)

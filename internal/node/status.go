@@ -1,0 +1,74 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+func (n *Node) getState(current *replica.Snapshot) wire.State {
+	if n.replica.Store.Err() != nil {
+		return wire.StateFailed
+	}
+	return current.State
+}
+
+// Status describes the node. It omits the secret.
+func (n *Node) Status() wire.NodeStatus { return n.buildStatus(n.Snapshot()) }
+
+func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
+	store := n.replica.Store
+	stats := store.Stats()
+	status := wire.NodeStatus{
+		Member: n.replica.Member, Target: current.Target, NodeID: current.Metadata.NodeID, State: n.getState(current),
+		Version: n.config.Version, StartID: n.startID,
+		IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
+		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
+		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(quorum.MemberCount),
+		ReplacedAddress: current.Metadata.ReplacedAddress, RelayPort: n.config.Relay.Port,
+
+		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
+		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes,
+		FreeMemoryBytes: stats.FreeMemoryBytes, FreeDiskBytes: stats.FreeDiskBytes,
+		SyncP99: stats.SyncP99, SyncTotal: stats.SyncTotal,
+		CommitCount: stats.CommitCount, CommittedRecordCount: stats.CommittedRecordCount,
+		QueryFrameCount: n.queryFrameCount.Load(), QueryCount: n.queryCount.Load(),
+		StoreFrameCount: n.storeFrameCount.Load(), StoreCount: n.storeCount.Load(),
+		RefusalCount: n.refusalCount.Load(), QueueDropCount: n.queueDropCount.Load(),
+		RepairedRecordCount:     n.repairedRecordCount.Load(),
+		ReclaimedTombstoneCount: stats.ReclaimedTombstoneCount, ReclamationCycleCount: n.reclamation.cycleCount.Load(),
+		RecordBytes: store.Table().Stats().RecordBytes, RecoveryReceivedBytes: n.recoveryReceivedBytes.Load(),
+	}
+	if status.State == wire.StateServing {
+		status.ServingMemberCount++
+	}
+	if err := n.getFailure(); err != nil {
+		status.Failure = err.Error()
+	}
+	return status
+}
+
+// CheckLive returns the storage failure after which only a restart makes the node serve again (R21), or nil.
+func (n *Node) CheckLive() error { return n.replica.Store.Err() }
+
+// CheckReady returns the reason why the node cannot count in a quorum, or nil.
+func (n *Node) CheckReady() error {
+	state, failure := n.getState(n.Snapshot()), n.getFailure()
+	switch {
+	case state == wire.StateServing && (failure == nil || errors.Is(failure, register.ErrNoSpace)):
+		return nil // A full node serves everything but growth.
+	case failure == nil:
+		return fmt.Errorf("node is %s", state)
+	case state == wire.StateServing:
+		return fmt.Errorf("storage is waiting for a resource: %w", failure)
+	}
+	return fmt.Errorf("node is %s: %w", state, failure)
+}
+
+// getFailure returns the permanent failure of the storage, or else its current lack of a resource, or nil.
+func (n *Node) getFailure() error { return cmp.Or(n.replica.Store.Err(), n.replica.Store.Shortage()) }
