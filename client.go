@@ -214,7 +214,8 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error
 					return
 				}
 			}
-			if request.Cursor = page.NextCursor; request.Cursor == 0 {
+			request.Cursor = page.NextCursor
+			if request.Cursor == 0 {
 				return
 			}
 		}

@@ -47,11 +47,15 @@ func StartCluster(t testing.TB) *Cluster {
 		cluster.requireNoError(err)
 		t.Cleanup(reservation.Release)
 		cluster.seeds = append(cluster.seeds, reservation.Address)
-		cluster.configs[index] = node.Config{Address: reservation.Address, Storage: storage.Options{Directory: t.TempDir()}, Logger: logger}
+		cluster.configs[index] = node.Config{
+			Address: reservation.Address, Storage: storage.Options{Directory: t.TempDir()}, Logger: logger,
+		}
 		cluster.StartNode(index)
 		t.Cleanup(func() { cluster.StopNode(index) })
 	}
-	adminClient := admin.NewClient(admin.Config{Runtime: platform.System{}, Network: transport.Dialer{}, Timeout: timeout})
+	adminClient := admin.NewClient(admin.Config{
+		Runtime: platform.System{}, Network: transport.Dialer{}, Timeout: timeout,
+	})
 	defer adminClient.Close()
 	_, err := adminClient.Init(t.Context(), admin.InitOptions{Addresses: cluster.Seeds()})
 	cluster.requireNoError(err)

@@ -103,7 +103,8 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 	}
 	defer lock.Close()
 	if c.MaxDiskBytes == 0 {
-		if c.MaxDiskBytes, err = measureAvailableDisk(c.DataDir); err != nil {
+		c.MaxDiskBytes, err = measureAvailableDisk(c.DataDir)
+		if err != nil {
 			return fmt.Errorf("determine the default of --max-disk-bytes: %w", err)
 		}
 	}

@@ -97,13 +97,13 @@ func joinFirstErrors(failures []error) error {
 // retryCall repeats call until the node answers. It returns register.ErrUnavailable after Config.Timeout.
 func (c *Client) retryCall(ctx context.Context, call func() error) error {
 	runtime := c.config.Runtime
-	for startedAt := runtime.Now(); ctx.Err() == nil; c.sleepBeforeRetry(startedAt) {
+	for startTime := runtime.Now(); ctx.Err() == nil; c.sleepBeforeRetry(startTime) {
 		err := call()
 		_, isRefused := errors.AsType[*wire.RefusalError](err)
 		if err == nil || errors.Is(err, register.ErrClosed) || (isRefused && !errors.Is(err, wire.StatusOverloaded)) {
 			return err
 		}
-		if runtime.Now()-startedAt >= c.config.Timeout {
+		if runtime.Now()-startTime >= c.config.Timeout {
 			return fmt.Errorf("%w for %v: %w", register.ErrUnavailable, c.config.Timeout, err)
 		}
 		if c.config.OnRetry != nil {
@@ -113,9 +113,9 @@ func (c *Client) retryCall(ctx context.Context, call func() error) error {
 	return ctx.Err()
 }
 
-// sleepBeforeRetry implements exponential backoff for attempts that began at startedAt.
-func (c *Client) sleepBeforeRetry(startedAt time.Duration) {
+// sleepBeforeRetry implements exponential backoff for attempts that began at startTime.
+func (c *Client) sleepBeforeRetry(startTime time.Duration) {
 	runtime := c.config.Runtime
 	platform.Sleep(runtime,
-		platform.AddJitter(runtime, min(max((runtime.Now()-startedAt)/2, minRetryDelay), maxRetryDelay)))
+		platform.AddJitter(runtime, min(max((runtime.Now()-startTime)/2, minRetryDelay), maxRetryDelay)))
 }

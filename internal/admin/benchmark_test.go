@@ -15,9 +15,9 @@ var nodeCountFlag = flag.Int("node-count", 1000, "nodes of BenchmarkLargeCluster
 func BenchmarkLargeCluster(b *testing.B) {
 	nodeCount, pausedCount := *nodeCountFlag, *nodeCountFlag*2/5
 	measure := func(unit string, procedure func()) {
-		startedAt := time.Now()
+		startTime := time.Now()
 		procedure()
-		b.ReportMetric(time.Since(startedAt).Seconds(), unit)
+		b.ReportMetric(time.Since(startTime).Seconds(), unit)
 	}
 	for b.Loop() {
 		c := &testCluster{t: b, nodes: make(map[string]*testNode)}

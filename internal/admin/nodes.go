@@ -106,7 +106,7 @@ func (c *Client) waitUntilServing(ctx context.Context, nodes ...wire.NodeStatus)
 func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 	runtime := c.config.Runtime
 	var committedRecordCount uint64
-	for startedAt, progressedAt := runtime.Now(), runtime.Now(); ; c.sleepBeforeRetry(startedAt) {
+	for startTime, lastProgressTime := runtime.Now(), runtime.Now(); ; c.sleepBeforeRetry(startTime) {
 		node, err := c.fetchStatus(ctx, address)
 		switch {
 		case err != nil || node.State == wire.StateServing:
@@ -117,8 +117,8 @@ func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 			return fmt.Errorf("%s is %w: another node has become member %d of group %v",
 				address, errRetired, node.MemberIndex, node.Group)
 		case node.CommittedRecordCount != committedRecordCount:
-			committedRecordCount, progressedAt = node.CommittedRecordCount, runtime.Now()
-		case runtime.Now()-progressedAt >= c.config.Timeout:
+			committedRecordCount, lastProgressTime = node.CommittedRecordCount, runtime.Now()
+		case runtime.Now()-lastProgressTime >= c.config.Timeout:
 			return fmt.Errorf("%w: %s is %s and has made no progress for %v; %s", register.ErrUnavailable, address,
 				node.State, c.config.Timeout, cmp.Or(node.Failure, "it must reach 3 members with trusted disks"))
 		}

@@ -75,7 +75,8 @@ func (c *Client) MoveShards(
 	// A shard that has arrived is not moved again, or two calls with different destinations would never end.
 	lastPendingShard := lastShard
 	return c.runPlan(ctx, options, func(current *directory.Directory) (moves []directory.Move, _ error) {
-		if shardCount := current.Manifest.ShardCount; firstShard < 0 || firstShard > lastShard || lastShard >= shardCount {
+		shardCount := current.Manifest.ShardCount
+		if firstShard < 0 || firstShard > lastShard || lastShard >= shardCount {
 			return nil, fmt.Errorf("%w: shards are %d to %d, expected a range within 0 to %d",
 				register.ErrInvalidArgument, firstShard, lastShard, shardCount-1)
 		}
@@ -83,7 +84,8 @@ func (c *Client) MoveShards(
 			return nil, fmt.Errorf("destination group %v is %v, expected active", destination, state)
 		}
 		for shard := lastPendingShard; shard >= firstShard; shard-- {
-			if placement := current.GetPlacement(shard); placement.Owner.Group != destination || len(placement.Targets) > 0 {
+			placement := current.GetPlacement(shard)
+			if placement.Owner.Group != destination || len(placement.Targets) > 0 {
 				moves = directory.AppendMove(moves, directory.Move{
 					FirstShard: shard, LastShard: shard, Source: placement.Owner.Group, Destination: destination,
 				})
@@ -109,7 +111,9 @@ func (c *Client) runPlan(ctx context.Context, options MoveOptions, plan planner)
 }
 
 func (c *Client) newMover(connection *cluster.Client, options MoveOptions) *mover {
-	return &mover{Client: c, MoveOptions: options, connection: connection, result: MoveResult{Moves: []directory.Move{}}}
+	return &mover{
+		Client: c, MoveOptions: options, connection: connection, result: MoveResult{Moves: []directory.Move{}},
+	}
 }
 
 func previewPlan(current *directory.Directory, plan planner) (MoveResult, error) {
@@ -129,7 +133,7 @@ func countShards(moves []directory.Move) (shardCount int) {
 func (m *mover) executePlan(ctx context.Context, plan planner) error {
 	runtime := m.config.Runtime
 	spaceErrors := make(map[directory.GroupID]error)
-	for isSynced, progressedAt := false, runtime.Now(); ctx.Err() == nil; {
+	for isSynced, lastProgressTime := false, runtime.Now(); ctx.Err() == nil; {
 		current := m.connection.Directory()
 		moves, err := plan(current)
 		if err != nil {
@@ -138,7 +142,9 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 		if m.OnProgress != nil {
 			m.OnProgress(m.result.ShardCount, m.result.ShardCount+countShards(moves))
 		}
-		moveIndex := slices.IndexFunc(moves, func(move directory.Move) bool { return spaceErrors[move.Destination] == nil })
+		moveIndex := slices.IndexFunc(moves, func(move directory.Move) bool {
+			return spaceErrors[move.Destination] == nil
+		})
 		switch {
 		case moveIndex < 0 && isSynced && len(moves) > 0:
 			return spaceErrors[moves[0].Destination]
@@ -151,11 +157,11 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 		}
 		switch {
 		case err == nil:
-			progressedAt = runtime.Now()
+			lastProgressTime = runtime.Now()
 		case errors.Is(err, register.ErrNoSpace):
 			spaceErrors[moves[moveIndex].Destination] = err
 		case errors.Is(err, cluster.ErrObsolete):
-			if err := m.waitAfterConflict(ctx, moves[moveIndex].LastShard, progressedAt); err != nil {
+			if err := m.waitAfterConflict(ctx, moves[moveIndex].LastShard, lastProgressTime); err != nil {
 				return err
 			}
 		default:
@@ -168,9 +174,9 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 // waitAfterConflict prevents a livelock of commands that supersede each other's targets of shard. Its backoff has no
 // upper bound, because a step may take any time. It then requires a quorum of each group of the placement, because a
 // conflict ends a read before its timeout.
-func (m *mover) waitAfterConflict(ctx context.Context, shard int, progressedAt time.Duration) error {
+func (m *mover) waitAfterConflict(ctx context.Context, shard int, lastProgressTime time.Duration) error {
 	now := m.config.Runtime.Now()
-	m.sleepUntil(ctx, now+platform.AddJitter(m.config.Runtime, max((now-progressedAt)/2, minRetryDelay)))
+	m.sleepUntil(ctx, now+platform.AddJitter(m.config.Runtime, max((now-lastProgressTime)/2, minRetryDelay)))
 	return m.syncGroups(ctx, m.connection.Directory().GetPlacement(shard).Groups)
 }
 
@@ -182,7 +188,8 @@ func (m *mover) executeStep(ctx context.Context, current *directory.Directory, m
 		step.FirstShard++
 	}
 	if err := m.moveRun(ctx, current, step); err != nil {
-		return fmt.Errorf("move shards %d to %d to group %v: %w", step.FirstShard, step.LastShard, step.Destination, err)
+		return fmt.Errorf("move shards %d to %d to group %v: %w",
+			step.FirstShard, step.LastShard, step.Destination, err)
 	}
 	m.result.Moves = directory.AppendMove(m.result.Moves, step)
 	m.result.ShardCount += step.ShardCount()

@@ -214,10 +214,10 @@ func TestMoveFromDrainingGroupFinishesInTheReserve(t *testing.T) {
 func TestMoveCopiesLargestValuesWithinTheRateLimit(t *testing.T) {
 	c, _ := startTestCluster(t, 1)
 	c.writeRecords(3, register.MaxValueBytes-len("driver/0"))
-	destination, startedAt := c.addEmptyGroup(), time.Now()
+	destination, startTime := c.addEmptyGroup(), time.Now()
 	c.requireSuccess(getError(c.newClient().MoveShards(t.Context(), 0, testShardCount-1, destination.Group,
 		MoveOptions{BytesPerSecond: 3 << 20})))
-	if elapsed := time.Since(startedAt); elapsed < time.Second {
+	if elapsed := time.Since(startTime); elapsed < time.Second {
 		t.Errorf("3 MiB were moved in %v, expected at least 1s at 3 MiB/s", elapsed)
 	}
 	c.checkRecords()

@@ -29,7 +29,9 @@ func handleControl[Request, Reply wire.Message](
 	if err != nil {
 		return err
 	}
-	return handle(controlCall[Request, Reply]{request: r, snapshot: r.node.Snapshot(), message: message, payload: payload})
+	return handle(controlCall[Request, Reply]{
+		request: r, snapshot: r.node.Snapshot(), message: message, payload: payload,
+	})
 }
 
 // respond sends the reply. It returns nil, the result of a handler that has replied.
@@ -91,8 +93,9 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	n.peers[memberIndex].recordContact()
 	summary := n.summarizeReplica(call.snapshot)
 	reply := wire.ProbeReply{
-		ExchangeReply: wire.ExchangeReply{StartID: n.startID, State: call.snapshot.State}, IsTrusted: call.snapshot.IsTrusted,
-		Progress: summary.progress, DirectoryDigest: call.snapshot.Directory.Digest(), TableDigest: summary.tableDigest,
+		ExchangeReply: wire.ExchangeReply{StartID: n.startID, State: call.snapshot.State},
+		IsTrusted:     call.snapshot.IsTrusted,
+		Progress:      summary.progress, DirectoryDigest: call.snapshot.Directory.Digest(), TableDigest: summary.tableDigest,
 	}
 	var agreed *replicaSummary
 	if call.message.Progress == (wire.Progress{}) {

@@ -6,12 +6,13 @@ const (
 	// intervalsPerFlushCost makes flushing take an eighth of the time. The receivers of a flush spend several times
 	// as much as its sender, mostly on wakeups.
 	intervalsPerFlushCost = 8
-	// maxCostInterval bounds the latency that is traded for CPU time. A write waits for two flushes of a coordinator and
-	// four of a relay, and has 20 ms in all.
+	// maxCostInterval bounds the latency that is traded for CPU time. A write waits for two flushes of a coordinator
+	// and four of a relay, and has 20 ms in all.
 	maxCostInterval = 2 * time.Millisecond
 	// maxQueueingDelay bounds one sample, so that a pause does not lengthen the interval long after it has ended.
 	maxQueueingDelay = 40 * time.Millisecond
-	// minTimerInterval is the shortest interval that is worth a timer. Go rounds the wait of an idle process up to 1 ms.
+	// minTimerInterval is the shortest interval that is worth a timer. Go rounds the wait of an idle process up to 1
+	// ms.
 	minTimerInterval = 500 * time.Microsecond
 	// smoothingFactor is the number of recent samples that dominate a moving average.
 	smoothingFactor = 8
@@ -21,9 +22,6 @@ const (
 // interval grows with the measured cost of a flush and with the measured queueing delay. A saturated processor or
 // network thus leads to larger batches, and not to more of them. The zero value flushes at once.
 type Pacer struct {
-	// Override, if positive, replaces the interval that follows from the cost.
-	Override time.Duration
-
 	lastFlushTime, flushCost, queueingDelay time.Duration
 }
 
@@ -40,11 +38,8 @@ func (p *Pacer) RecordQueueingDelay(delay time.Duration) {
 
 // Interval returns the time between the starts of two flushes.
 func (p *Pacer) Interval() time.Duration {
-	interval := p.Override
-	if interval == 0 {
-		interval = min(intervalsPerFlushCost*p.flushCost, maxCostInterval)
-	}
-	return max(interval, p.queueingDelay/2)
+	costInterval := min(intervalsPerFlushCost*p.flushCost, maxCostInterval)
+	return max(costInterval, p.queueingDelay/2)
 }
 
 // NextFlushTime returns the earliest start of the next flush. It is in the past after an idle period.

@@ -58,8 +58,8 @@ type Call struct {
 
 // Trace divides the duration of a Call among its phases.
 type Trace struct {
-	// Queue is the time until the first request was sent, Query the time from then until the last query ended, and Store
-	// the remainder.
+	// Queue is the time until the first request was sent, Query the time from then until the last query ended, and
+	// Store the remainder.
 	Queue, Query, Store time.Duration
 	// SlowestMember is the address of the member whose reply ended the longer of Query and Store. It is empty if no
 	// reply did.

@@ -41,7 +41,8 @@ func (c *connection) send(header wire.RequestHeader, body []byte) bool {
 	return true
 }
 
-// requestID tells the loop where a reply belongs, whichever connection carried it. From the lowest bit, it is encoded as:
+// requestID tells the loop where a reply belongs, whichever connection carried it. From the lowest bit, it is encoded
+// as:
 //
 //	member index (3) | is relayed (1) | queue index (20) | sequence (40)
 type requestID struct {

@@ -66,7 +66,8 @@ func (l *loop) diagnoseMembers() {
 // logDiagnosis writes in the background, because a full log pipe must not stop the loop.
 func (m *link) logDiagnosis(isSlow bool) {
 	config, failure := m.queue.loop.config, m.getFailure()
-	logger := config.Logger.With("address", m.getAddress(), "group", m.queue.group.ID, "round_trip", m.roundTrip.average)
+	logger := config.Logger.With("address", m.getAddress(), "group", m.queue.group.ID,
+		"round_trip", m.roundTrip.average)
 	config.Runtime.Go(func() {
 		switch {
 		case !isSlow:

@@ -13,8 +13,9 @@ const never = platform.NoTimeout
 
 // Limits on memory.
 const (
-	// A group's queue refuses new operations above its share of maxQueuedBytes, within the two bounds below. An operation
-	// counts with its name, its value and operationOverheadBytes, so a queue holds at least 20,000 small ones.
+	// A group's queue refuses new operations above its share of maxQueuedBytes, within the two bounds below. An
+	// operation counts with its name, its value and operationOverheadBytes, so a queue holds at least 20,000 small
+	// ones.
 	maxQueuedBytes         = 128 << 20
 	minGroupQueuedBytes    = 8 << 20
 	maxGroupQueuedBytes    = 32 << 20

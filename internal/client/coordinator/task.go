@@ -41,7 +41,7 @@ type task struct {
 	valueLength int32
 	// entryIndex is the entry that answers the task in its batch.
 	entryIndex uint16
-	isMetered  bool // The result has been counted toward Call.ResultLimitBytes.
+	isMetered  bool // The result has been passed to Call.ReserveResult.
 }
 
 func (t *task) hasEnded() bool { return t.operation == nil }

@@ -43,7 +43,8 @@ func NormalizeDialAddress(text string) (string, error) {
 		return "", err
 	}
 	if IsWildcardHost(host) || port == 0 {
-		return "", fmt.Errorf("invalid address %q: expected a specific host and a port from 1 to %d", text, math.MaxUint16)
+		return "", fmt.Errorf("invalid address %q: expected a specific host and a port from 1 to %d",
+			text, math.MaxUint16)
 	}
 	return Format(host, port), nil
 }

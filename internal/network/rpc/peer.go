@@ -42,19 +42,19 @@ type Peer struct {
 	network  platform.Network
 	listener Listener
 
-	mutex          sync.Mutex
-	address        string
-	conn           platform.Conn
-	isClosed       bool
-	lastError      error
-	redialAt       time.Duration
-	redialDelay    time.Duration
-	lastSendAt     time.Duration
-	silentSince    time.Duration // The time of the first request since the last reply, or 0.
-	silenceTimeout time.Duration
-	lastCallID     uint64
-	calls          []*call
-	header         [wire.RequestHeaderBytes]byte
+	mutex            sync.Mutex
+	address          string
+	conn             platform.Conn
+	isClosed         bool
+	lastError        error
+	redialTime       time.Duration
+	redialDelay      time.Duration
+	lastSendTime     time.Duration
+	silenceStartTime time.Duration // The time of the first request since the last reply, or 0.
+	silenceTimeout   time.Duration
+	lastCallID       uint64
+	calls            []*call
+	header           [wire.RequestHeaderBytes]byte
 }
 
 type call struct {
@@ -67,7 +67,9 @@ type call struct {
 
 // NewPeer returns a Peer without a connection. listener may be nil if Send is not used.
 func NewPeer(runtime platform.Runtime, network platform.Network, address string, listener Listener) *Peer {
-	return &Peer{runtime: runtime, network: network, address: address, listener: listener, silenceTimeout: minSilenceTimeout}
+	return &Peer{
+		runtime: runtime, network: network, address: address, listener: listener, silenceTimeout: minSilenceTimeout,
+	}
 }
 
 // SetAddress closes the connection if address differs from the current one.
@@ -76,7 +78,7 @@ func (p *Peer) SetAddress(address string) {
 	defer p.mutex.Unlock()
 	if address != p.address {
 		p.disconnect(fmt.Errorf("member moved to %s", address))
-		p.address, p.redialAt, p.lastError = address, 0, nil
+		p.address, p.redialTime, p.lastError = address, 0, nil
 	}
 }
 
@@ -85,22 +87,23 @@ func (p *Peer) SetAddress(address string) {
 func (p *Peer) Send(header wire.RequestHeader, body []byte, now time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return (p.conn != nil || now >= p.redialAt) && p.send(header, body, now)
+	return (p.conn != nil || now >= p.redialTime) && p.send(header, body, now)
 }
 
 func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) bool {
 	if p.isClosed {
 		return false
 	}
-	if p.silentSince != 0 && now-p.silentSince > p.silenceTimeout {
+	if p.silenceStartTime != 0 && now-p.silenceStartTime > p.silenceTimeout {
 		p.disconnect(fmt.Errorf("%w within %v", ErrTimeout, p.silenceTimeout))
 		p.silenceTimeout = maxSilenceTimeout
 	}
 	if p.conn == nil {
 		p.conn = p.network.Dial(p.address, p)
 	}
-	if p.lastSendAt = now; p.silentSince == 0 {
-		p.silentSince = now
+	p.lastSendTime = now
+	if p.silenceStartTime == 0 {
+		p.silenceStartTime = now
 	}
 	return p.conn.Send(header.Append(p.header[:0]), body)
 }
@@ -139,7 +142,7 @@ func (p *Peer) disconnect(cause error) {
 		pending.err = cause
 		pending.signal.Notify()
 	}
-	p.conn, p.calls, p.silentSince, p.lastError = nil, nil, 0, cause
+	p.conn, p.calls, p.silenceStartTime, p.lastError = nil, nil, 0, cause
 }
 
 // HandleFrame implements platform.Handler.
@@ -152,9 +155,10 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 	isControl := header.Kind > wire.KindStore
 	p.mutex.Lock()
 	if conn == p.conn {
-		p.silentSince, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
+		p.silenceStartTime, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
 	}
-	if index := slices.IndexFunc(p.calls, func(pending *call) bool { return isControl && pending.id == header.ID }); index >= 0 {
+	index := slices.IndexFunc(p.calls, func(pending *call) bool { return isControl && pending.id == header.ID })
+	if index >= 0 {
 		pending := p.calls[index]
 		pending.header, pending.body = header, bytes.Clone(body)
 		p.calls = slices.Delete(p.calls, index, index+1)
@@ -173,7 +177,7 @@ func (p *Peer) HandleClose(conn platform.Conn, cause error) {
 	if conn == p.conn {
 		p.disconnect(cause)
 		p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
-		p.redialAt = p.runtime.Now() + platform.AddJitter(p.runtime, p.redialDelay)
+		p.redialTime = p.runtime.Now() + platform.AddJitter(p.runtime, p.redialDelay)
 	}
 	p.mutex.Unlock()
 	if p.listener != nil {
@@ -182,7 +186,9 @@ func (p *Peer) HandleClose(conn platform.Conn, cause error) {
 }
 
 // roundTrip sends one control request and waits for its reply. It dials at once; callers pace their own retries.
-func (p *Peer) roundTrip(header wire.RequestHeader, body []byte, timeout time.Duration) (wire.ReplyHeader, []byte, error) {
+func (p *Peer) roundTrip(
+	header wire.RequestHeader, body []byte, timeout time.Duration,
+) (wire.ReplyHeader, []byte, error) {
 	p.mutex.Lock()
 	p.lastCallID++
 	header.ID = p.lastCallID

@@ -21,7 +21,7 @@ type Pool struct {
 	peers       []*Peer
 	closeSignal platform.Signal
 	isSweeping  bool
-	lastGetAt   time.Duration
+	lastGetTime time.Duration
 	isClosed    bool
 }
 
@@ -43,7 +43,8 @@ func (p *Pool) GetPeer(address string) *Peer {
 		peer.isClosed = p.isClosed
 		p.byAddress[address], p.peers = peer, append(p.peers, peer)
 	}
-	if p.lastGetAt = p.Runtime.Now(); !p.isSweeping && !p.isClosed {
+	p.lastGetTime = p.Runtime.Now()
+	if !p.isSweeping && !p.isClosed {
 		p.isSweeping = true
 		p.Runtime.Go(p.closeIdleConnections)
 	}
@@ -55,10 +56,10 @@ func (p *Pool) closeIdleConnections() {
 	for isSweeping := true; isSweeping && !p.closeSignal.Wait(p.IdleTimeout); {
 		now := p.Runtime.Now()
 		p.mutex.Lock()
-		isSweeping = now-p.lastGetAt < p.IdleTimeout
+		isSweeping = now-p.lastGetTime < p.IdleTimeout
 		for _, peer := range p.peers {
 			peer.mutex.Lock()
-			if len(peer.calls) == 0 && now-peer.lastSendAt >= p.IdleTimeout {
+			if len(peer.calls) == 0 && now-peer.lastSendTime >= p.IdleTimeout {
 				peer.disconnect(nil)
 			}
 			isSweeping = isSweeping || peer.conn != nil

@@ -43,7 +43,7 @@ func TestReplicaRecoversAfterEveryStart(t *testing.T) {
 
 func TestHigherIncarnationEndsServiceDurably(t *testing.T) {
 	for address, expected := range map[string]wire.State{
-		"node0:7400": wire.StateRecovering, "other:7400": wire.StateRetired,
+		"member0:7400": wire.StateRecovering, "other:7400": wire.StateRetired,
 	} {
 		disk := vfstest.NewMemoryDisk(0)
 		opened := replicatest.Open(t, disk)

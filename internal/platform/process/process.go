@@ -24,7 +24,8 @@ type watchdog struct {
 
 func startWatchdog(script string, arguments ...string) (*watchdog, error) {
 	// The kernel sends SIGHUP to an orphaned process group that has a paused member.
-	command := exec.Command("/bin/sh", append([]string{"-c", "trap '' HUP INT TERM; read -r line; " + script, "quoreg-watchdog"}, arguments...)...)
+	shellArguments := []string{"-c", "trap '' HUP INT TERM; read -r line; " + script, "quoreg-watchdog"}
+	command := exec.Command("/bin/sh", append(shellArguments, arguments...)...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	stdin, err := command.StdinPipe()
 	if err == nil {
@@ -173,6 +174,8 @@ func (c *Child) Wait() error {
 // BuildEnvironment returns the environment of this process without its QUOREG_ variables, which would set flags of
 // the child, followed by additions.
 func BuildEnvironment(additions ...[]string) []string {
-	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "QUOREG_") })
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "QUOREG_")
+	})
 	return append(inherited, slices.Concat(additions...)...)
 }

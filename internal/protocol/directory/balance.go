@@ -143,7 +143,8 @@ func computeQuotas(
 	slices.SortFunc(sharing,
 		func(a, b GroupID) int { return cmp.Or(cmp.Compare(getSurplus(b), getSurplus(a)), cmp.Compare(a, b)) })
 	for index, group := range sharing {
-		if quotas[group] = quotient; index < remainder {
+		quotas[group] = quotient
+		if index < remainder {
 			quotas[group]++
 		}
 	}

@@ -179,9 +179,8 @@ func (c *cycle) raiseThreshold(kind directory.Kind, shards []int) error {
 	}
 	var registers []directory.Register
 	for _, run := range splitIntoRuns(shards) {
-		registers = append(
-			registers,
-			directory.NewThresholdRegisters(kind, run.firstShard, run.lastShard, c.threshold)...)
+		raised := directory.NewThresholdRegisters(kind, run.firstShard, run.lastShard, c.threshold)
+		registers = append(registers, raised...)
 	}
 	var groups []directory.GroupID
 	for _, shard := range shards {

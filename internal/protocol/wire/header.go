@@ -57,8 +57,8 @@ const (
 	FlagExpectedStamp
 	// FlagDeferred marks a store that no operation waits for, so that its commit may wait for further stores.
 	FlagDeferred
-	// FlagPaced marks a store whose sender flushes at regular intervals. The node then commits less often, and sends the
-	// reply with that to the next request.
+	// FlagPaced marks a store whose sender flushes at regular intervals. The node then commits less often, and sends
+	// the reply with that to the next request.
 	FlagPaced
 )
 

@@ -45,7 +45,8 @@ type NodeStatus struct {
 	// HasData reports that the disk has belonged to a group, even if the node has lost its identity.
 	HasData       bool                    `json:"has_data"`
 	GroupManifest directory.GroupManifest `json:"group_manifest,omitzero"`
-	// Secret is the cluster secret, or a random candidate if the node is uninitialized. Only platform.RoleAdmin gets it.
+	// Secret is the cluster secret, or a random candidate if the node is uninitialized. Only platform.RoleAdmin gets
+	// it.
 	Secret []byte `json:"secret,omitempty"`
 	// ServingMemberCount is the number of members of the group, this one included, that served at their last heartbeat.
 	ServingMemberCount int `json:"serving_member_count"`
@@ -73,7 +74,8 @@ type NodeStatus struct {
 	// tombstones that it has removed, whoever ran their cycle.
 	ReclamationCycleCount   uint64 `json:"reclamation_cycle_count"`
 	ReclaimedTombstoneCount int64  `json:"reclaimed_tombstone_count"`
-	// RecoveryReceivedBytes is the size of the summaries and chunks that recovery has received since the process started.
+	// RecoveryReceivedBytes is the size of the summaries and chunks that recovery has received since the process
+	// started.
 	RecoveryReceivedBytes uint64 `json:"recovery_received_bytes"`
 }
 

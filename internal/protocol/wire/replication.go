@@ -35,7 +35,8 @@ type Announcement struct {
 
 // Supersedes reports whether a is more recent than other.
 func (a Announcement) Supersedes(other Announcement) bool {
-	return other.Incarnation.Less(a.Incarnation) || (a.Incarnation == other.Incarnation && a.WallClock > other.WallClock)
+	return other.Incarnation.Less(a.Incarnation) ||
+		(a.Incarnation == other.Incarnation && a.WallClock > other.WallClock)
 }
 
 // Announcements is the request and the reply of Announce.

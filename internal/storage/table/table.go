@@ -45,8 +45,8 @@ type Stats struct {
 // to hold RLock unless it says otherwise, and the records are valid until RUnlock.
 type Table struct {
 	mutex sync.RWMutex
-	// layoutMutex is acquired after mutex by every change but an overwrite in place. A Reader holds only layoutMutex, so
-	// queries and overwrites run in parallel. hasLayoutLock is guarded by mutex.
+	// layoutMutex is acquired after mutex by every change but an overwrite in place. A Reader holds only layoutMutex,
+	// so queries and overwrites run in parallel. hasLayoutLock is guarded by mutex.
 	layoutMutex   sync.RWMutex
 	hasLayoutLock bool
 

@@ -158,12 +158,12 @@ func TestRecoveryStopsYieldingWhenGroupLosesQuorum(t *testing.T) {
 				s.requireSuccess(caller, []*operation{{kind: coordinator.KindPut, name: fmt.Sprintf("large/%d", index), paddingBytes: 64 << 10}})
 			}
 			defer s.startSlowStores(caller, s.groups[0][2:])()
-			startedAt := s.Now()
+			startTime := s.Now()
 			applyToAll((*machine).start, a, b)
 			s.RunFor(5 * time.Millisecond) // The transfers have started.
 			startFault()
 			s.waitUntilServing(a, b)
-			return s.Now() - startedAt
+			return s.Now() - startTime
 		}
 		withQuorum, withoutQuorum := measureRecovery(func() {}), measureRecovery(c.crash)
 		if withoutQuorum > withQuorum*3/4 {

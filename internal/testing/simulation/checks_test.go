@@ -23,8 +23,8 @@ func TestLocationCheckRejectsStaleAndFutureLocations(t *testing.T) {
 			changeLocation(s, shard, groups)
 			after := s.runOperation(caller, coordinator.KindLookup, testName)
 
-			stale := &operation{location: before.location, startedAt: after.endedAt + 1, endedAt: after.endedAt + 2}
-			future := &operation{location: after.location, startedAt: before.startedAt, endedAt: before.endedAt}
+			stale := &operation{location: before.location, startTime: after.endTime + 1, endTime: after.endTime + 2}
+			future := &operation{location: after.location, startTime: before.startTime, endTime: before.endTime}
 			for _, operations := range [][]*operation{{before, after, stale}, {future}} {
 				if err := s.versions.checkLocations(operations); !errors.Is(err, errWrongAnswer) {
 					s.t.Errorf("%s: checkLocations(%v) = %v, expected a violation", name, operations, err)

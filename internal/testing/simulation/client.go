@@ -35,14 +35,16 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 	started := &client{Host: c.newHost(platform.RoleClient), cluster: c, timeout: timeout}
 	started.id = c.processCount
 	config := coordinator.Config{
-		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout, MinLoopCount: drawElement(c.Scheduler, 1, 1, 3),
+		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout,
+		MinLoopCount:         drawElement(c.Scheduler, 1, 1, 3),
 		BatchInterval:        c.config.batchInterval,
 		MinRelayedGroupCount: min(len(c.relays), 1), // The few groups of a run use its relays, if it has any.
 	}
 	started.Go(func() {
 		for {
 			var err error
-			if started.coordinator, err = coordinator.Connect(context.Background(), config); err == nil {
+			started.coordinator, err = coordinator.Connect(context.Background(), config)
+			if err == nil {
 				return
 			}
 			platform.Sleep(started, reconnectDelay)
@@ -112,7 +114,7 @@ func (c *client) startScan(request coordinator.ScanRequest, done func(error)) {
 // scanPage records a page as one read of each name in its range of hashes, listed or not.
 func (c *client) scanPage(request coordinator.ScanRequest) (nextCursor uint64, err error) {
 	log := &c.cluster.recorder
-	startedAt := log.advanceClock()
+	startTime := log.advanceClock()
 	page, err := c.coordinator.ScanPage(context.Background(), request)
 	if err != nil {
 		if !errors.Is(err, register.ErrUnavailable) {
@@ -121,22 +123,25 @@ func (c *client) scanPage(request coordinator.ScanRequest) (nextCursor uint64, e
 		return 0, err
 	}
 	for _, name := range log.names {
-		if hash := register.HashNameString(name); hash < request.Cursor || hash > page.NextCursor-1 || !strings.HasPrefix(name, request.Prefix) {
+		hash := register.HashNameString(name)
+		if hash < request.Cursor || hash > page.NextCursor-1 || !strings.HasPrefix(name, request.Prefix) {
 			continue
 		}
 		read, result := &operation{kind: coordinator.KindGet, name: name, isScan: true}, coordinator.Operation{}
 		if request.OmitValues {
 			read.kind = coordinator.KindExists
 		}
-		if index := slices.IndexFunc(page.Entries, func(entry coordinator.Entry) bool { return entry.Name == name }); index >= 0 {
+		index := slices.IndexFunc(page.Entries, func(entry coordinator.Entry) bool { return entry.Name == name })
+		if index >= 0 {
 			result.Found, result.Value = true, page.Entries[index].Value
 			page.Entries = slices.Delete(page.Entries, index, index+1)
 		}
-		log.recordStart(read, c.id, startedAt)
+		log.recordStart(read, c.id, startTime)
 		c.recordResult(read, &result)
 	}
 	for _, entry := range page.Entries {
-		c.cluster.Fail(fmt.Errorf("%w: scan listed %q twice or outside the range of its page", errWrongAnswer, entry.Name))
+		c.cluster.Fail(fmt.Errorf("%w: scan listed %q twice or outside the range of its page",
+			errWrongAnswer, entry.Name))
 	}
 	return page.NextCursor, nil
 }

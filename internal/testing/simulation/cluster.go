@@ -29,7 +29,8 @@ type clusterConfig struct {
 	// storage lacks the file system and the directory.
 	storage     storage.Options
 	reclamation node.ReclamationConfig
-	// awaitsEveryPeer makes recovery hear from every peer: no address refuses connections, and the grace period never ends.
+	// awaitsEveryPeer makes recovery hear from every peer: no address refuses connections, and the grace period never
+	// ends.
 	awaitsEveryPeer bool
 	// trace receives a description of every event, unless it is nil.
 	trace io.Writer

@@ -45,7 +45,8 @@ func (c *cluster) requireCommand(requested procedure) { c.awaitSuccess(c.startCo
 func (c *cluster) awaitSuccess(started *command) bool {
 	requested := started.procedure
 	if c.awaitProgress(requested.description, started.IsTerminated) && started.err != nil {
-		c.Fail(fmt.Errorf("%w: %s: %w; nodes:%s", errNoProgress, requested.description, started.err, c.describeMachines()))
+		c.Fail(fmt.Errorf("%w: %s: %w; nodes:%s",
+			errNoProgress, requested.description, started.err, c.describeMachines()))
 	}
 	return c.Err() == nil
 }
@@ -54,7 +55,8 @@ func discardResult[Result any](_ Result, err error) error { return err }
 
 func newInit(founders []*machine, shardCount int) procedure {
 	return procedure{"init", func(client *admin.Client) error {
-		return discardResult(client.Init(context.Background(), admin.InitOptions{Addresses: listAddresses(founders), ShardCount: shardCount}))
+		options := admin.InitOptions{Addresses: listAddresses(founders), ShardCount: shardCount}
+		return discardResult(client.Init(context.Background(), options))
 	}}
 }
 
@@ -62,7 +64,8 @@ func newInit(founders []*machine, shardCount int) procedure {
 func (c *cluster) newReplace(old *machine) (*machine, procedure) {
 	replacement := c.addReplacement(old)
 	options := admin.ReplaceOptions{OldAddress: old.address, NewAddress: replacement.address}
-	return replacement, procedure{fmt.Sprintf("replace %s %s", old.address, replacement.address), func(client *admin.Client) error {
+	description := fmt.Sprintf("replace %s %s", old.address, replacement.address)
+	return replacement, procedure{description, func(client *admin.Client) error {
 		return discardResult(client.Replace(context.Background(), options))
 	}}
 }

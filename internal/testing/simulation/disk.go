@@ -132,7 +132,8 @@ func (d *disk) removeRandomFile() {
 func (d *disk) truncateRandomFile() {
 	d.damageFile(func(path string, blockCount int) error {
 		keptCount := d.scheduler.Random.IntN(blockCount)
-		// Cutting through a last batch that extended its file leaves no evidence, so the cut moves to the file's header.
+		// Cutting through a last batch that extended its file leaves no evidence, so the cut moves to the file's
+		// header.
 		if slices.ContainsFunc(d.lastBatches, func(batch extent) bool { return batch.path == path }) {
 			keptCount = min(keptCount, 1)
 		}
@@ -144,7 +145,10 @@ func (d *disk) truncateRandomFile() {
 func (d *disk) flipBitOutsideLastBatch() {
 	d.damageFile(func(path string, blockCount int) error {
 		offset := int64(d.scheduler.Random.IntN(blockCount)) * vfs.BlockBytes
-		if slices.ContainsFunc(d.lastBatches, func(batch extent) bool { return batch.path == path && batch.start <= offset && offset < batch.end }) {
+		containsOffset := func(batch extent) bool {
+			return batch.path == path && batch.start <= offset && offset < batch.end
+		}
+		if slices.ContainsFunc(d.lastBatches, containsOffset) {
 			offset = 0
 		}
 		return d.flipBitNear(path, offset)
@@ -166,7 +170,8 @@ func (d *disk) flipBitNear(path string, offset int64) error {
 	return d.FlipBit(path, uint64(8*offset)+d.scheduler.Random.Uint64N(8*occupiedBytes))
 }
 
-// trackedFileSystem maintains disk.lastBatches, so that the fault models do not depend on the damage detection under test.
+// trackedFileSystem maintains disk.lastBatches, so that the fault models do not depend on the damage detection under
+// test.
 type trackedFileSystem struct {
 	vfs.FileSystem
 	disk *disk
@@ -198,7 +203,8 @@ type trackedFile struct {
 func (f *trackedFile) WriteAt(content []byte, offset int64) (int, error) {
 	// Every write but that of a batch is at the start of a file or consists of zeros.
 	if offset > 0 && slices.ContainsFunc(content, func(value byte) bool { return value != 0 }) {
-		f.disk.lastBatches, f.hasUnsyncedBatch = append(f.disk.lastBatches, extent{f.path, offset, offset + int64(len(content))}), true
+		f.disk.lastBatches = append(f.disk.lastBatches, extent{f.path, offset, offset + int64(len(content))})
+		f.hasUnsyncedBatch = true
 	}
 	return f.File.WriteAt(content, offset)
 }

@@ -21,8 +21,12 @@ type fault struct {
 
 // crashFaults lose nothing that was durable. Both fault models include them.
 var crashFaults = []fault{
-	{"partition", injectPartition(func(sourceSide, destinationSide bool) bool { return sourceSide != destinationSide })},
-	{"one-way partition", injectPartition(func(sourceSide, destinationSide bool) bool { return sourceSide && !destinationSide })},
+	{"partition", injectPartition(func(sourceSide, destinationSide bool) bool {
+		return sourceSide != destinationSide
+	})},
+	{"one-way partition", injectPartition(func(sourceSide, destinationSide bool) bool {
+		return sourceSide && !destinationSide
+	})},
 	{"partial partition", (*run).blockRandomLinks},
 	{"delayed stores", (*run).delayStores},
 	{"delayed requests of one kind", (*run).delayRequests},
@@ -129,7 +133,9 @@ func (r *run) shutDownNode(victim *machine) {
 
 // listGroupOf returns the past, present and future members of the group of member.
 func (c *cluster) listGroupOf(member *machine) []*machine {
-	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.target.Group != member.target.Group })
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool {
+		return m.target.Group != member.target.Group
+	})
 }
 
 func (r *run) losePowerOfGroup(member *machine) {

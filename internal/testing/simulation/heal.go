@@ -63,8 +63,10 @@ func (c *cluster) hasRecovered() bool {
 		members = append(members, c.listMembers(merged, group)...)
 	}
 	return !slices.ContainsFunc(c.machines, func(m *machine) bool {
-		isSpare := (m.getState() == wire.StateRetired || m.getState() == wire.StateUninitialized) && !slices.Contains(members, m)
-		isUnrecoverable := m.getState() == wire.StateRecovering && merged.GetGroupState(m.target.Group) == directory.GroupRemoved &&
+		isSpare := (m.getState() == wire.StateRetired || m.getState() == wire.StateUninitialized) &&
+			!slices.Contains(members, m)
+		isUnrecoverable := m.getState() == wire.StateRecovering &&
+			merged.GetGroupState(m.target.Group) == directory.GroupRemoved &&
 			findUntrustedMembers(c.listMembers(merged, m.target.Group)).IsQuorum()
 		return !m.isDecommissioned && !areServing(m) && !isSpare && !isUnrecoverable
 	})
@@ -73,7 +75,8 @@ func (c *cluster) hasRecovered() bool {
 // findUntrustedMembers returns the members that neither serve nor have a trusted disk.
 func findUntrustedMembers(members []*machine) (untrusted quorum.Set) {
 	for memberIndex, member := range members {
-		if !areServing(member) && (member.isDamaged || member.isDecommissioned || member.getState() == wire.StateUninitialized) {
+		if !areServing(member) &&
+			(member.isDamaged || member.isDecommissioned || member.getState() == wire.StateUninitialized) {
 			untrusted |= quorum.SetOf(memberIndex)
 		}
 	}
@@ -126,7 +129,8 @@ func (r *run) restoreQuorum(group directory.GroupID, members []*machine) {
 		return
 	}
 	if !findUntrustedMembers(members).IsQuorum() {
-		r.Fail(fmt.Errorf("%w: group %v has three trusted disks and no quorum; nodes:%s", errNoProgress, group, r.describeMachines()))
+		r.Fail(fmt.Errorf("%w: group %v has three trusted disks and no quorum; nodes:%s",
+			errNoProgress, group, r.describeMachines()))
 		return
 	}
 	var emptyMachines []*machine

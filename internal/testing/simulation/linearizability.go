@@ -15,9 +15,11 @@ import (
 const checkTimeout = time.Minute
 
 var historyKinds = map[coordinator.Kind]history.Kind{
-	coordinator.KindGet: history.KindGet, coordinator.KindExists: history.KindExists, coordinator.KindLookup: history.KindExists,
-	coordinator.KindPut: history.KindPut, coordinator.KindDelete: history.KindDelete, coordinator.KindCreate: history.KindCreate,
-	coordinator.KindPutAt: history.KindPutAt,
+	coordinator.KindGet: history.KindGet, coordinator.KindExists: history.KindExists,
+	coordinator.KindLookup: history.KindExists,
+	coordinator.KindPut:    history.KindPut, coordinator.KindDelete: history.KindDelete,
+	coordinator.KindCreate: history.KindCreate,
+	coordinator.KindPutAt:  history.KindPutAt,
 }
 
 // checkHistory checks that the operations so far, and the locations that they returned, are linearizable.
@@ -40,7 +42,8 @@ func (c *cluster) checkHistory() error {
 
 func (o *operation) convertToHistory() history.Operation {
 	converted := history.Operation{
-		ClientID: o.clientID, Kind: historyKinds[o.kind], Name: o.name, Found: o.isFound, Outcome: o.getOutcome(), Start: o.startedAt, End: o.endedAt,
+		ClientID: o.clientID, Kind: historyKinds[o.kind], Name: o.name, Found: o.isFound, Outcome: o.getOutcome(),
+		Start: o.startTime, End: o.endTime,
 	}
 	switch o.kind {
 	case coordinator.KindPutAt:

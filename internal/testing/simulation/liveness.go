@@ -11,7 +11,8 @@ import (
 // checkNoWriteIsLost requires every client, whatever directory it has cached, to read every name.
 func (r *run) checkNoWriteIsLost() {
 	for _, caller := range r.clients {
-		if !r.awaitProgress("the calls of "+caller.Address, func() bool { return caller.isReady() && caller.isIdle() }) {
+		hasFinished := func() bool { return caller.isReady() && caller.isIdle() }
+		if !r.awaitProgress("the calls of "+caller.Address, hasFinished) {
 			return
 		}
 		caller.timeout = livenessTimeout / 2
@@ -73,7 +74,8 @@ func (c *cluster) checkReplicasConverge() {
 			}
 			first := members[0].node.Status()
 			for _, member := range members[1:] {
-				if other := member.node.Status(); other.RecordCount != first.RecordCount || other.TombstoneCount != first.TombstoneCount {
+				other := member.node.Status()
+				if other.RecordCount != first.RecordCount || other.TombstoneCount != first.TombstoneCount {
 					return false
 				}
 			}
@@ -82,7 +84,8 @@ func (c *cluster) checkReplicasConverge() {
 		return storedCount <= len(c.recorder.names) || len(current.ListUnfinishedMoves()) > 0
 	}
 	if !c.pollUntil(livenessTimeout, hasConverged) {
-		c.Fail(fmt.Errorf("%w: members differ, or the groups store %d of %d names; nodes:%s", errNoProgress, storedCount, len(c.recorder.names), c.describeMachines()))
+		c.Fail(fmt.Errorf("%w: members differ, or the groups store %d of %d names; nodes:%s",
+			errNoProgress, storedCount, len(c.recorder.names), c.describeMachines()))
 	}
 }
 

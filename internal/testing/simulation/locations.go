@@ -19,12 +19,12 @@ type directoryVersions struct {
 type directoryVersion struct {
 	tag register.Tag
 	// value is the group of an owner register, or the address of a member register.
-	value     string
-	createdAt int64
+	value        string
+	creationTime int64
 }
 
-func readVersion(source *directory.Directory, key directory.Key, createdAt int64) directoryVersion {
-	version := directoryVersion{tag: source.GetRegister(key).Tag, createdAt: createdAt}
+func readVersion(source *directory.Directory, key directory.Key, creationTime int64) directoryVersion {
+	version := directoryVersion{tag: source.GetRegister(key).Tag, creationTime: creationTime}
 	if key.Kind == directory.KindOwner {
 		version.value = source.GetPlacement(key.Index).Owner.Group.String()
 	} else {
@@ -45,7 +45,8 @@ func (v *directoryVersions) record(source *directory.Directory, now int64) {
 			continue
 		}
 		versions := v.byKey[entry.Key]
-		index, isKnown := slices.BinarySearchFunc(versions, entry.Tag, func(known directoryVersion, tag register.Tag) int { return known.tag.Compare(tag) })
+		index, isKnown := slices.BinarySearchFunc(versions, entry.Tag,
+			func(known directoryVersion, tag register.Tag) int { return known.tag.Compare(tag) })
 		if !isKnown {
 			v.byKey[entry.Key] = slices.Insert(versions, index, readVersion(source, entry.Key, now))
 		}
@@ -65,17 +66,18 @@ func (v *directoryVersions) checkLocations(operations []*operation) error {
 	checkRead := func(lookup *operation, key directory.Key, value string) error {
 		var newest locationRead
 		for _, earlier := range reads[key] {
-			if earlier.lookup.endedAt < lookup.startedAt && newest.tag.Less(earlier.tag) {
+			if earlier.lookup.endTime < lookup.startTime && newest.tag.Less(earlier.tag) {
 				newest = earlier
 			}
 		}
 		for _, version := range append([]directoryVersion{readVersion(initial, key, 0)}, v.byKey[key]...) {
-			if version.value == value && version.createdAt < lookup.endedAt && !version.tag.Less(newest.tag) {
+			if version.value == value && version.creationTime < lookup.endTime && !version.tag.Less(newest.tag) {
 				reads[key] = append(reads[key], locationRead{lookup, version.tag})
 				return nil
 			}
 		}
-		return fmt.Errorf("%w: %v has the stale value %q of %v after %v", errWrongAnswer, lookup, value, key, newest.lookup)
+		return fmt.Errorf("%w: %v has the stale value %q of %v after %v",
+			errWrongAnswer, lookup, value, key, newest.lookup)
 	}
 	for _, lookup := range operations {
 		location := lookup.location
@@ -86,11 +88,13 @@ func (v *directoryVersions) checkLocations(operations []*operation) error {
 		if err := group.UnmarshalText([]byte(location.Group)); err != nil {
 			return err
 		}
-		if err := checkRead(lookup, directory.Key{Kind: directory.KindOwner, Index: location.Shard}, location.Group); err != nil {
+		ownerKey := directory.Key{Kind: directory.KindOwner, Index: location.Shard}
+		if err := checkRead(lookup, ownerKey, location.Group); err != nil {
 			return err
 		}
 		for memberIndex, address := range location.Replicas {
-			if err := checkRead(lookup, directory.Key{Kind: directory.KindMember, Index: memberIndex, Group: group}, address); err != nil {
+			memberKey := directory.Key{Kind: directory.KindMember, Index: memberIndex, Group: group}
+			if err := checkRead(lookup, memberKey, address); err != nil {
 				return err
 			}
 		}

@@ -49,7 +49,9 @@ func (m *machine) start() {
 	host := c.network.NewHost(m.address, platform.RoleNode)
 	host.ClockOffset, host.AfterEvent = m.clockOffset, m.observeSnapshot
 	m.host, m.isPoweredOff = host, false
-	config := node.Config{Runtime: host, Network: host, Storage: c.config.storage, Address: m.address, Logger: c.newLogger(m.address)}
+	config := node.Config{
+		Runtime: host, Network: host, Storage: c.config.storage, Address: m.address, Logger: c.newLogger(m.address),
+	}
 	config.Storage.FileSystem, config.Storage.Directory = m.disk.mount(host), dataDirectory
 	config.Storage.MaxMemoryBytes = cmp.Or(m.limits.memoryBytes, config.Storage.MaxMemoryBytes)
 	config.Storage.MaxDiskBytes = cmp.Or(m.limits.diskBytes, config.Storage.MaxDiskBytes)
@@ -61,7 +63,8 @@ func (m *machine) start() {
 	}
 	host.Go(func() {
 		var err error
-		switch m.node, err = node.Open(config); {
+		m.node, err = node.Open(config)
+		switch {
 		case err == nil:
 			host.Listen(m.node)
 		case errors.Is(err, errInjected), errors.Is(err, syscall.EMFILE):
@@ -124,10 +127,12 @@ func (m *machine) observeSnapshot() {
 		return
 	}
 	c, previous, current := m.cluster, m.snapshot, m.node.Snapshot()
-	if m.snapshot = current; current.State == wire.StateUninitialized {
+	m.snapshot = current
+	if current.State == wire.StateUninitialized {
 		return
 	}
-	if m.target = current.Target; previous == nil || previous.Directory != current.Directory {
+	m.target = current.Target
+	if previous == nil || previous.Directory != current.Directory {
 		c.versions.record(current.Directory, c.recorder.advanceClock())
 	}
 	own, highest := current.Metadata.Incarnation, c.versions.merged.GetGroup(m.target.Group).View[m.target.MemberIndex]

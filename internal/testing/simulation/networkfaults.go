@@ -42,12 +42,15 @@ func (r *run) blockRandomLinks(count func()) {
 func (r *run) delayStores(count func()) {
 	writer, isDelayed := drawElement(r.Scheduler, r.clients...), r.drawSubset()
 	r.blockPackets(func(packet *network.Packet) bool {
-		return packet.Source == writer.Address && getFrameKind(packet) == wire.KindStore && isDelayed(packet.Destination)
+		return packet.Source == writer.Address && getFrameKind(packet) == wire.KindStore &&
+			isDelayed(packet.Destination)
 	})
 	count()
 }
 
-var delayableKinds = []wire.Kind{wire.KindQuery, wire.ExchangeDirectory.Kind, wire.Probe.Kind, wire.Transfer.Kind, wire.Move.Kind}
+var delayableKinds = []wire.Kind{
+	wire.KindQuery, wire.ExchangeDirectory.Kind, wire.Probe.Kind, wire.Transfer.Kind, wire.Move.Kind,
+}
 
 func (r *run) delayRequests(count func()) {
 	kind, isDelayed := drawElement(r.Scheduler, delayableKinds...), r.drawSubset()
@@ -62,7 +65,8 @@ func (r *run) restrictToQuorum(count func()) {
 	salt := r.Random.Uint64()
 	r.blockPackets(func(packet *network.Packet) bool {
 		destination := r.findReceiver(packet)
-		return destination != nil && r.byAddress[packet.Source] == nil && !destination.isInQuorum(xxhash.Sum64String(packet.Source)^salt)
+		return destination != nil && r.byAddress[packet.Source] == nil &&
+			!destination.isInQuorum(xxhash.Sum64String(packet.Source)^salt)
 	})
 	count()
 }

@@ -52,7 +52,8 @@ func (r *run) startOperatorCommand(requested procedure, count func()) {
 // injectCommand starts a procedure that needs at least two groups.
 func injectCommand(drawProcedure func(*run) procedure) func(*run, func()) {
 	return func(r *run, count func()) {
-		if len(r.versions.merged.ListLiveGroups()) > 1 && len(r.operator.listRunningCommands()) < maxRunningCommandCount {
+		if len(r.versions.merged.ListLiveGroups()) > 1 &&
+			len(r.operator.listRunningCommands()) < maxRunningCommandCount {
 			r.startOperatorCommand(drawProcedure(r), count)
 		}
 	}
@@ -69,7 +70,8 @@ func injectIntoCommand(inject func(r *run, victim *command)) func(*run, func()) 
 
 // repeatCommand starts a copy of the last command, whether that is running, was interrupted or has returned.
 func (r *run) repeatCommand(count func()) {
-	if commands := r.operator.commands; len(commands) > 0 && len(r.operator.listRunningCommands()) < maxRunningCommandCount {
+	commands := r.operator.commands
+	if len(commands) > 0 && len(r.operator.listRunningCommands()) < maxRunningCommandCount {
 		r.startOperatorCommand(commands[len(commands)-1].procedure, count)
 	}
 }

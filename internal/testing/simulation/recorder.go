@@ -43,11 +43,11 @@ type operation struct {
 	isFound  bool
 	location *coordinator.Location
 	err      error
-	// startedAt and endedAt are logical times. endedAt is 0 while the operation is pending.
-	startedAt, endedAt int64
+	// startTime and endTime are logical times. endTime is 0 while the operation is pending.
+	startTime, endTime int64
 }
 
-func (o *operation) hasEnded() bool { return o.endedAt != 0 }
+func (o *operation) hasEnded() bool { return o.endTime != 0 }
 
 func (o *operation) hasSucceeded() bool { return o.getOutcome() == history.OutcomeSuccess }
 
@@ -57,7 +57,9 @@ func (o *operation) hasInputValue() bool {
 
 // repeat returns another attempt of a PutAt that has started.
 func (o *operation) repeat() *operation {
-	return &operation{kind: o.kind, name: o.name, paddingBytes: o.paddingBytes, timestamp: o.timestamp, valueID: o.valueID}
+	return &operation{
+		kind: o.kind, name: o.name, paddingBytes: o.paddingBytes, timestamp: o.timestamp, valueID: o.valueID,
+	}
 }
 
 // listDocumentedErrors returns the errors with which the operation may end.
@@ -83,12 +85,14 @@ func (o *operation) encodeValue() []byte {
 	if !o.hasInputValue() {
 		return nil
 	}
-	return slices.Concat(binary.LittleEndian.AppendUint64(nil, o.valueID), []byte(o.name), bytes.Repeat([]byte{byte(o.valueID)}, o.paddingBytes))
+	return slices.Concat(binary.LittleEndian.AppendUint64(nil, o.valueID), []byte(o.name),
+		bytes.Repeat([]byte{byte(o.valueID)}, o.paddingBytes))
 }
 
 // String describes the operation and its result so far.
 func (o *operation) String() string {
-	description := fmt.Sprintf("[%d, %d] %s(%q) value=%d found=%t", o.startedAt, o.endedAt, kindNames[o.kind], o.name, o.valueID, o.isFound)
+	description := fmt.Sprintf("[%d, %d] %s(%q) value=%d found=%t",
+		o.startTime, o.endTime, kindNames[o.kind], o.name, o.valueID, o.isFound)
 	if o.kind == coordinator.KindPutAt {
 		description += fmt.Sprintf(" timestamp=%d", o.timestamp)
 	}
@@ -119,8 +123,8 @@ func (r *recorder) advanceClock() int64 {
 	return r.clock
 }
 
-func (r *recorder) recordStart(started *operation, clientID int, startedAt int64) {
-	started.clientID, started.startedAt, r.operations = clientID, startedAt, append(r.operations, started)
+func (r *recorder) recordStart(started *operation, clientID int, startTime int64) {
+	started.clientID, started.startTime, r.operations = clientID, startTime, append(r.operations, started)
 	if index, isKnown := slices.BinarySearch(r.names, started.name); !isKnown {
 		r.names = slices.Insert(r.names, index, started.name)
 	}
@@ -132,7 +136,8 @@ func (r *recorder) recordStart(started *operation, clientID int, startedAt int64
 
 // recordEnd returns an error if result has an undocumented error, or a value that no Put of its name wrote.
 func (r *recorder) recordEnd(ended *operation, result *coordinator.Operation) error {
-	ended.endedAt, ended.isFound, ended.location, ended.err = r.advanceClock(), result.Found, result.Location, result.Err
+	ended.endTime = r.advanceClock()
+	ended.isFound, ended.location, ended.err = result.Found, result.Location, result.Err
 	matchesResult := func(documented error) bool { return errors.Is(result.Err, documented) }
 	if !slices.ContainsFunc(ended.listDocumentedErrors(), matchesResult) {
 		return fmt.Errorf("%w: %v has an undocumented error", errWrongAnswer, ended)
@@ -146,8 +151,11 @@ func (r *recorder) recordEnd(ended *operation, result *coordinator.Operation) er
 	if len(result.Value) >= valueIDBytes {
 		ended.valueID = binary.LittleEndian.Uint64(result.Value)
 	}
-	if index := ended.valueID - 1; !result.Found || index >= uint64(len(r.puts)) || r.puts[index].name != ended.name || !bytes.Equal(r.puts[index].encodeValue(), result.Value) {
-		return fmt.Errorf("%w: %v returned %d bytes that are not a value of its name", errWrongAnswer, ended, len(result.Value))
+	index := ended.valueID - 1
+	if !result.Found || index >= uint64(len(r.puts)) || r.puts[index].name != ended.name ||
+		!bytes.Equal(r.puts[index].encodeValue(), result.Value) {
+		return fmt.Errorf("%w: %v returned %d bytes that are not a value of its name",
+			errWrongAnswer, ended, len(result.Value))
 	}
 	return nil
 }

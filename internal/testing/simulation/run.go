@@ -50,7 +50,9 @@ func newRun(seed uint64, trace io.Writer) *run {
 	events.MaxWakeDelay = events.DrawDuration(time.Microsecond, time.Millisecond)
 	r := &run{cluster: newCluster(events, drawClusterConfig(events, trace))}
 	r.groupCount = drawElement(events, 1, 1, 1, 2, 2, 3)
-	r.workload = workload{kinds: drawElement(events, kindMixes...), largeValueProbability: drawElement(events, 0, 0, 0, 0.05)}
+	r.workload = workload{
+		kinds: drawElement(events, kindMixes...), largeValueProbability: drawElement(events, 0, 0, 0, 0.05),
+	}
 	r.drawNames("driver/")
 	r.drawFaults()
 	return r
@@ -79,7 +81,8 @@ func (r *run) drawFaults() {
 	r.faultProbability = drawElement(r.Scheduler, 0.1, 0.2, 0.4)
 	r.maxFaultDuration = r.DrawDuration(30*time.Millisecond, 10*time.Second)
 	r.maxDamagedCount = quorum.MemberCount - quorum.Size
-	candidates := slices.Concat(crashFaults, evidentDamageFaults, slices.Repeat(operatorActions, drawElement(r.Scheduler, 0, 1, 1)+2*min(r.groupCount-1, 1)))
+	candidates := slices.Concat(crashFaults, evidentDamageFaults,
+		slices.Repeat(operatorActions, drawElement(r.Scheduler, 0, 1, 1)+2*min(r.groupCount-1, 1)))
 	if r.config.awaitsEveryPeer {
 		r.counts["model: (b) damage without evidence"]++
 		r.faults = slices.Repeat(silentDamageFaults, 3)
@@ -112,7 +115,8 @@ func (c *cluster) awaitProgress(description string, condition func() bool) bool 
 }
 
 func (c *cluster) failWithTimeout(description string) {
-	c.Fail(fmt.Errorf("%w: waited %v for %s; nodes:%s", errNoProgress, livenessTimeout, description, c.describeMachines()))
+	c.Fail(fmt.Errorf("%w: waited %v for %s; nodes:%s",
+		errNoProgress, livenessTimeout, description, c.describeMachines()))
 }
 
 func (r *run) formCluster() {
@@ -132,14 +136,16 @@ func (r *run) runWithFaults() {
 	drawRate := func() float64 { return drawElement(r.Scheduler, 0, 0, 0.01, 0.1) }
 	r.network.Conditions = network.Conditions{
 		Latency: r.config.networkLatency, MaxDelay: r.DrawDuration(10*time.Millisecond, time.Second),
-		LossProbability: drawRate() / 4, DuplicationProbability: drawRate(), DelayProbability: drawRate(), ReorderProbability: drawRate(),
+		LossProbability: drawRate() / 4, DuplicationProbability: drawRate(),
+		DelayProbability: drawRate(), ReorderProbability: drawRate(),
 	}
 	// Slowing one kind of request keeps its effect at a minority for many round trips of the other kinds.
 	slowKind := drawElement(r.Scheduler, 0, wire.KindStore, wire.KindStore, drawElement(r.Scheduler, delayableKinds...))
 	r.network.IsSlow = func(packet *network.Packet) bool {
 		return !packet.IsReply && getFrameKind(packet) == slowKind && r.DrawBool(0.7)
 	}
-	for r.Err() == nil && r.recorder.successCount < MinOperationCount && r.counts[operationCountName] < maxOperationCount && r.awaitClient() {
+	for r.Err() == nil && r.recorder.successCount < MinOperationCount &&
+		r.counts[operationCountName] < maxOperationCount && r.awaitClient() {
 		r.startRandomCall()
 		r.RunFor(r.drawCallInterval())
 		if r.DrawBool(r.reclaimProbability) {

@@ -66,7 +66,7 @@ func (s *schedule) checkConvergence() {
 		// A node sends or answers one heartbeat per peer and second, and rarely gossips.
 		maxFramesPerNodeAndSecond = 2 * quorum.MemberCount
 	)
-	frameCount, startedAt, expected := 0, s.Now(), s.versions.merged.Digest()
+	frameCount, startTime, expected := 0, s.Now(), s.versions.merged.Digest()
 	s.network.OnArrival = func(packet *network.Packet) {
 		if hasFrame(packet) {
 			frameCount++
@@ -74,12 +74,12 @@ func (s *schedule) checkConvergence() {
 	}
 	isStale := func(m *machine) bool { return !m.isDecommissioned && m.snapshot.Directory.Digest() != expected }
 	for s.Err() == nil && slices.ContainsFunc(s.machines, isStale) {
-		if s.RunFor(time.Second); s.Now()-startedAt > convergenceTimeout {
+		if s.RunFor(time.Second); s.Now()-startTime > convergenceTimeout {
 			s.t.Fatalf("directories differ after %v", convergenceTimeout)
 		}
 	}
-	frameRate := float64(frameCount) / float64(len(s.machines)) / (s.Now() - startedAt).Seconds()
-	s.t.Logf("directories converged in %v of virtual time, at %.1f frames per node and second", s.Now()-startedAt, frameRate)
+	frameRate := float64(frameCount) / float64(len(s.machines)) / (s.Now() - startTime).Seconds()
+	s.t.Logf("directories converged in %v of virtual time, at %.1f frames per node and second", s.Now()-startTime, frameRate)
 	if frameRate > maxFramesPerNodeAndSecond {
 		s.t.Errorf("frame rate = %.1f, expected at most %d", frameRate, maxFramesPerNodeAndSecond)
 	}

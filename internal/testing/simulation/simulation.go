@@ -47,5 +47,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		}
 	}
 	r.countOutcomes()
-	return Result{Err: errors.Join(r.Err(), r.checkHistory()), Digest: r.Digest(), Counts: r.counts, Elapsed: r.Elapsed()}
+	return Result{
+		Err: errors.Join(r.Err(), r.checkHistory()), Digest: r.Digest(), Counts: r.counts, Elapsed: r.Elapsed(),
+	}
 }

@@ -11,8 +11,9 @@ import (
 
 var frameKindNames = map[wire.Kind]string{
 	wire.KindQuery: "query", wire.KindStore: "store", wire.GetStatus.Kind: "status", wire.GetManifest.Kind: "manifest",
-	wire.ExchangeDirectory.Kind: "exchange", wire.Join.Kind: "join", wire.Probe.Kind: "probe", wire.Transfer.Kind: "transfer",
-	wire.Move.Kind: "move",
+	wire.ExchangeDirectory.Kind: "exchange", wire.Join.Kind: "join", wire.Probe.Kind: "probe",
+	wire.Transfer.Kind: "transfer",
+	wire.Move.Kind:     "move",
 }
 
 // getFrameKind returns the kind of the request or reply in packet, or 0 if it has no frame.
@@ -39,7 +40,8 @@ func (c *cluster) tracePacket(packet *network.Packet) {
 		c.tracef("%s <- %s: %s reply %d, %d bytes: %v",
 			packet.Destination, packet.Source, frameKindNames[reply.Kind], reply.ID, len(body), reply.Status)
 	} else if request, body, err := wire.ParseRequest(packet.Frame); err == nil {
-		c.tracef("%s <- %s: %s request %d, %d bytes", packet.Destination, packet.Source, frameKindNames[request.Kind], request.ID, len(body))
+		c.tracef("%s <- %s: %s request %d, %d bytes",
+			packet.Destination, packet.Source, frameKindNames[request.Kind], request.ID, len(body))
 	}
 }
 
@@ -67,5 +69,6 @@ func (c *cluster) newLogger(address string) *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(c.config.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime})).With("node", address)
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
+	return slog.New(slog.NewTextHandler(c.config.trace, options)).With("node", address)
 }

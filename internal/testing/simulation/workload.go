@@ -21,7 +21,8 @@ const (
 )
 
 var allKinds = []coordinator.Kind{
-	coordinator.KindGet, coordinator.KindExists, coordinator.KindLookup, coordinator.KindPut, coordinator.KindDelete, coordinator.KindCreate,
+	coordinator.KindGet, coordinator.KindExists, coordinator.KindLookup,
+	coordinator.KindPut, coordinator.KindDelete, coordinator.KindCreate,
 }
 
 // kindMixes list each kind as often as its weight.
@@ -39,7 +40,7 @@ type workload struct {
 	prefix string
 	names  []string
 	kinds  []coordinator.Kind
-	// largeValueProbability is the share of the Puts that use the bulk lane.
+	// largeValueProbability is the share of the Puts that use the bulk queue.
 	largeValueProbability float64
 }
 
@@ -58,7 +59,9 @@ func (c *client) canStartCall() bool { return c.isReady() && c.pendingCallCount 
 
 // awaitClient waits until a client can start a call. A timeout fails the simulation, unless no client can ever connect.
 func (r *run) awaitClient() bool {
-	isReady := r.RunUntil(livenessTimeout, func() bool { return slices.ContainsFunc(r.clients, (*client).canStartCall) })
+	isReady := r.RunUntil(livenessTimeout, func() bool {
+		return slices.ContainsFunc(r.clients, (*client).canStartCall)
+	})
 	if !isReady && !r.isDirectoryLost() {
 		r.failWithTimeout("a client to connect or a pending call to end")
 	}
@@ -68,7 +71,9 @@ func (r *run) awaitClient() bool {
 // isDirectoryLost reports whether every node is uninitialized and no client has connected, so that no call is pending.
 func (r *run) isDirectoryLost() bool {
 	return !slices.ContainsFunc(r.clients, func(c *client) bool { return c.coordinator != nil }) &&
-		!slices.ContainsFunc(r.machines, func(m *machine) bool { return !m.isDecommissioned && m.getState() != wire.StateUninitialized })
+		!slices.ContainsFunc(r.machines, func(m *machine) bool {
+			return !m.isDecommissioned && m.getState() != wire.StateUninitialized
+		})
 }
 
 // startRandomCall starts a call or a scan. awaitClient must have returned true.
@@ -79,7 +84,8 @@ func (r *run) startRandomCall() {
 	}
 	if r.DrawBool(scanProbability) {
 		r.counts["operation: Scan"]++
-		caller.startScan(coordinator.ScanRequest{OmitValues: r.DrawBool(0.3), MinEntryCount: drawElement(r.Scheduler, 1, 100)}, func(error) {})
+		request := coordinator.ScanRequest{OmitValues: r.DrawBool(0.3), MinEntryCount: drawElement(r.Scheduler, 1, 100)}
+		caller.startScan(request, func(error) {})
 		return
 	}
 	operations := make([]*operation, 1+r.Random.IntN(maxCallLength))
@@ -89,18 +95,23 @@ func (r *run) startRandomCall() {
 	call := caller.submit(operations...)
 	if r.DrawBool(cancellationProbability) {
 		r.counts["fault: canceled call"]++
-		r.Schedule(r.DrawJitter(3*r.config.networkLatency), func() { caller.Dispatch(func() { caller.coordinator.Cancel(call) }) })
+		r.Schedule(r.DrawJitter(3*r.config.networkLatency), func() {
+			caller.Dispatch(func() { caller.coordinator.Cancel(call) })
+		})
 	}
 }
 
 func (r *run) drawOperation() *operation {
-	drawn := &operation{kind: drawElement(r.Scheduler, r.workload.kinds...), name: drawElement(r.Scheduler, r.workload.names...)}
+	drawn := &operation{
+		kind: drawElement(r.Scheduler, r.workload.kinds...), name: drawElement(r.Scheduler, r.workload.names...),
+	}
 	r.counts[operationCountName]++
 	r.counts["operation: "+kindNames[drawn.kind]]++
 	if !drawn.hasInputValue() {
 		return drawn
 	}
-	if drawn.paddingBytes = drawElement(r.Scheduler, 0, 0, 100, 1500); r.DrawBool(r.workload.largeValueProbability) {
+	drawn.paddingBytes = drawElement(r.Scheduler, 0, 0, 100, 1500)
+	if r.DrawBool(r.workload.largeValueProbability) {
 		r.counts["operation: Put of a large value"]++
 		drawn.paddingBytes += wire.MaxInlineValueBytes
 	}

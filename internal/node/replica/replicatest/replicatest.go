@@ -20,7 +20,7 @@ func Open(t testing.TB, disk *vfstest.MemoryDisk) *replica.Replica {
 	t.Helper()
 	var group directory.GroupManifest
 	for index := range group.Founders {
-		member := directory.Member{Address: fmt.Sprintf("node%d:7400", index)}
+		member := directory.Member{Address: fmt.Sprintf("member%d:7400", index)}
 		group.Founders[index] = directory.Founder{ID: directory.NodeID(index + 1), Member: member}
 	}
 	manifest, err := directory.NewManifest(1, []directory.GroupManifest{group})

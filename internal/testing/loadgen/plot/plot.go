@@ -99,11 +99,13 @@ func formatTick(value float64) string {
 type canvas struct{ strings.Builder }
 
 func (c *canvas) drawText(x, y float64, anchor, color, text string) {
-	fmt.Fprintf(c, `<text x="%.1f" y="%.1f" text-anchor="%s" fill="%s">%s</text>`+"\n", x, y, anchor, color, html.EscapeString(text))
+	fmt.Fprintf(c, `<text x="%.1f" y="%.1f" text-anchor="%s" fill="%s">%s</text>`+"\n",
+		x, y, anchor, color, html.EscapeString(text))
 }
 
 func (c *canvas) drawSegment(from, to Point, color, dashes string) {
-	fmt.Fprintf(c, `<path d="M%.1f %.1fL%.1f %.1f" stroke="%s" stroke-dasharray="%s"/>`+"\n", from.X, from.Y, to.X, to.Y, color, dashes)
+	fmt.Fprintf(c, `<path d="M%.1f %.1fL%.1f %.1f" stroke="%s" stroke-dasharray="%s"/>`+"\n",
+		from.X, from.Y, to.X, to.Y, color, dashes)
 }
 
 // FormatSVG returns the chart as an SVG document, which is also valid inside HTML.
@@ -118,7 +120,8 @@ func (c Chart) FormatSVG() string {
 	scaleX, scaleY := c.X.buildScale(xTicks, leftEdge, rightEdge), c.Y.buildScale(yTicks, bottomEdge, topEdge)
 
 	var image canvas
-	fmt.Fprintf(&image, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`, imageWidth, imageHeight)
+	fmt.Fprintf(&image, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d"`+
+		` font-family="sans-serif" font-size="13">`, imageWidth, imageHeight)
 	image.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
 	image.drawText((leftEdge+rightEdge)/2, 20, "middle", "black", c.Title)
 	image.drawText((leftEdge+rightEdge)/2, bottomEdge+40, "middle", "black", c.X.Label)
@@ -150,7 +153,8 @@ func (c Chart) FormatSVG() string {
 				fmt.Fprintf(&image, `<circle cx="%.1f" cy="%.1f" r="2" fill="%s"/>`, x, y, color)
 			}
 		}
-		fmt.Fprintf(&image, `<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`+"\n", coordinates, color)
+		fmt.Fprintf(&image, `<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`+"\n",
+			coordinates, color)
 		image.drawText(rightEdge+20, float64(topEdge+10+index*19), "start", color, "● "+line.Label)
 	}
 	return image.String() + "</svg>\n"

@@ -25,9 +25,9 @@ type conn struct {
 
 	isAccepted, isEstablished, isClosed bool
 
-	unflushed     [][]byte
-	queuedBytes   int
-	lastArrivalAt time.Duration
+	unflushed       [][]byte
+	queuedBytes     int
+	lastArrivalTime time.Duration
 }
 
 func (c *conn) Send(header, body []byte) bool {
@@ -56,7 +56,8 @@ func (c *conn) Role() platform.Role { return c.remote.host.role }
 
 func (c *conn) transmit(receive func(*conn, *Packet), frame []byte) {
 	c.network.transmit(&Packet{
-		Source: c.address, Destination: c.remote.address, Frame: frame, IsReply: c.isAccepted, sender: c, receive: receive,
+		Source: c.address, Destination: c.remote.address, Frame: frame, IsReply: c.isAccepted,
+		sender: c, receive: receive,
 	})
 }
 
@@ -70,7 +71,8 @@ func (c *conn) abort(cause error) {
 
 func (c *conn) closeLocally(cause error) {
 	wasOpen := !c.isClosed && c.host != nil
-	if c.isClosed = true; wasOpen {
+	c.isClosed = true
+	if wasOpen {
 		c.host.conns = slices.DeleteFunc(c.host.conns, func(other *conn) bool { return other == c })
 		c.network.scheduler.Schedule(0, func() { c.host.Dispatch(func() { c.handler.HandleClose(c, cause) }) })
 	}

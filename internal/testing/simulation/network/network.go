@@ -90,8 +90,8 @@ func (n *Network) transmit(packet *Packet) {
 		n.Stats.DelayCount++
 		delay += drawExtraDelay()
 	}
-	sender.lastArrivalAt = max(sender.lastArrivalAt, events.Now()+delay)
-	n.scheduleArrival(packet, sender.lastArrivalAt-events.Now())
+	sender.lastArrivalTime = max(sender.lastArrivalTime, events.Now()+delay)
+	n.scheduleArrival(packet, sender.lastArrivalTime-events.Now())
 }
 
 func (n *Network) scheduleArrival(packet *Packet, delay time.Duration) {

@@ -4,7 +4,7 @@ import "time"
 
 type event struct {
 	callback func()
-	dueAt    time.Duration
+	dueTime  time.Duration
 	// sequence orders the events that are due at the same time.
 	sequence   uint64
 	queueIndex int
@@ -18,7 +18,7 @@ func (q *eventQueue) Len() int { return len(*q) }
 
 func (q *eventQueue) Less(i, j int) bool {
 	a, b := (*q)[i], (*q)[j]
-	return a.dueAt < b.dueAt || (a.dueAt == b.dueAt && a.sequence < b.sequence)
+	return a.dueTime < b.dueTime || (a.dueTime == b.dueTime && a.sequence < b.sequence)
 }
 
 func (q *eventQueue) Swap(i, j int) {

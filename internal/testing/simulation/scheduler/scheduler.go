@@ -49,9 +49,10 @@ func (s *Scheduler) Schedule(delay time.Duration, callback func()) {
 }
 
 // enqueue adds an event to the queue, or moves it if it is already there.
-func (s *Scheduler) enqueue(pending *event, dueAt time.Duration) {
+func (s *Scheduler) enqueue(pending *event, dueTime time.Duration) {
 	s.lastSequence++
-	if pending.dueAt, pending.sequence = dueAt, s.lastSequence; pending.isQueued {
+	pending.dueTime, pending.sequence = dueTime, s.lastSequence
+	if pending.isQueued {
 		heap.Fix(&s.queue, pending.queueIndex)
 	} else {
 		heap.Push(&s.queue, pending)
@@ -65,12 +66,12 @@ func (s *Scheduler) RunUntil(timeout time.Duration, condition func() bool) bool 
 		if condition() {
 			return true
 		}
-		if len(s.queue) == 0 || s.queue[0].dueAt > deadline {
+		if len(s.queue) == 0 || s.queue[0].dueTime > deadline {
 			s.now = deadline
 			break
 		}
 		next, _ := heap.Pop(&s.queue).(*event)
-		s.now, s.runtimeCallCount = next.dueAt, 0
+		s.now, s.runtimeCallCount = next.dueTime, 0
 		s.AddToDigest(uint64(s.now) ^ next.sequence)
 		next.callback()
 	}

@@ -68,9 +68,9 @@ func (t *task) runTimeSlice() {
 // wakeAfter schedules a time slice after delay plus a random wake delay, unless one is due earlier.
 func (t *task) wakeAfter(delay time.Duration) {
 	s := t.scheduler
-	dueAt := s.now + delay + 1 + time.Duration(s.Random.Int64N(int64(s.MaxWakeDelay)))
-	if !t.wakeEvent.isQueued || dueAt < t.wakeEvent.dueAt {
-		s.enqueue(&t.wakeEvent, dueAt)
+	dueTime := s.now + delay + 1 + time.Duration(s.Random.Int64N(int64(s.MaxWakeDelay)))
+	if !t.wakeEvent.isQueued || dueTime < t.wakeEvent.dueTime {
+		s.enqueue(&t.wakeEvent, dueTime)
 	}
 }
 

@@ -42,7 +42,7 @@ func main() {
 	var parsed options
 	kong.Parse(&parsed, kong.Description("Run a range of simulator seeds on all cores."))
 	debug.SetGCPercent(simulation.GarbageCollectionPercent)
-	output, startedAt := bufio.NewWriter(os.Stdout), time.Now()
+	output, startTime := bufio.NewWriter(os.Stdout), time.Now()
 	total := summary{counts: make(map[string]int), failures: make(map[uint64]error)}
 	if parsed.Trace {
 		result := simulation.Run(parsed.FirstSeed, output)
@@ -51,7 +51,7 @@ func main() {
 	} else {
 		total.runSeeds(parsed.FirstSeed, parsed.SeedCount)
 	}
-	total.writeReport(output, time.Since(startedAt))
+	total.writeReport(output, time.Since(startTime))
 	if output.Flush() != nil || len(total.failures) > 0 {
 		os.Exit(1)
 	}
