@@ -38,6 +38,17 @@ Users are an immutable set behind one atomic pointer, which each command compare
 | The same as a prefix and a suffix | 9 to 12 ns |
 | `~*/*/position`, which still needs glob matching | 141 to 164 ns |
 
+A gateway on one core of a 32-core AMD EPYC was then saturated by
+`quoreg bench --gateways ADDR --mode batch --rate 3000000 --max-backlog 100ms --duration 5s`, 7 times each way, alternately:
+
+| Users file | Median operations/s | Range |
+|---|---|---|
+| None | 1,428,000 | 1,262,000 to 1,520,000 |
+| Three prefixes | 1,362,000 (4.6% less) | 1,182,000 to 1,456,000 |
+
+That is close to the limit of 5%, so the first 8 bytes of a prefix are now compared as one integer. In three alternating
+runs on a busier machine, the three prefixes went from 19 to 25 ns down to 8 to 13 ns. The saturated run was not repeated.
+
 ## Real clients through faults
 
 A driver that alternates between two gateways would hide a late write: its next report joins the same pipeline and

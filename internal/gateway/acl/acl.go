@@ -7,7 +7,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/korimo/quoreg/internal/gateway/glob"
 )
@@ -50,9 +49,6 @@ type User struct {
 	globPatterns   []string
 }
 
-// affixPattern is a pattern of the form "prefix*suffix", which is about ten times faster to match than a general one.
-type affixPattern struct{ prefix, suffix string }
-
 // CanRun reports whether u may run the commands of category.
 func (u *User) CanRun(category Category) bool { return u.categories&category == category }
 
@@ -60,9 +56,9 @@ func (u *User) CanRun(category Category) bool { return u.categories&category == 
 func (u *User) CanAccess(name string) bool { return u.hasAllNames || u.matchPatterns(name) }
 
 func (u *User) matchPatterns(name string) bool {
-	for _, pattern := range u.affixPatterns {
-		rest, hasPrefix := strings.CutPrefix(name, pattern.prefix)
-		if hasPrefix && (pattern.suffix == "" || strings.HasSuffix(rest, pattern.suffix)) {
+	nameHead := loadHead(name)
+	for index := range u.affixPatterns {
+		if pattern := &u.affixPatterns[index]; nameHead&pattern.headMask == pattern.head && pattern.matchRest(name) {
 			return true
 		}
 	}

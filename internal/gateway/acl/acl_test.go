@@ -32,10 +32,10 @@ func TestAuthenticate(t *testing.T) {
 }
 
 func TestCanAccessAgreesWithGlobMatching(t *testing.T) {
-	for _, pattern := range strings.Fields(`* a a* *a a*a ab*ba a*b* a?* a\* [ab]*a`) {
+	for _, pattern := range strings.Fields(`* a a* *a a*a ab*ba a*b* a?* a\* [ab]*a 1234567* 12345678* 123456789*9`) {
 		users, err := ParseUsers("user a on ~" + pattern)
 		testkit.RequireNoError(t, err)
-		for _, name := range strings.Fields("a b aa ab ba a* aba abba") {
+		for _, name := range strings.Fields("a b aa ab ba a* aba abba 1234567 12345678 123456789 1234567899 1234567809") {
 			if actual, expected := users.Find("a").CanAccess(name), glob.Match(pattern, name); actual != expected {
 				t.Errorf("CanAccess(%q) with ~%s = %t, expected %t", name, pattern, actual, expected)
 			}

@@ -114,7 +114,7 @@ func (u *User) addPattern(pattern string) {
 	case pattern == "*":
 		u.hasAllNames = true
 	case hasStar && glob.GetLiteralPrefix(prefix+suffix) == prefix+suffix:
-		u.affixPatterns = append(u.affixPatterns, affixPattern{prefix, suffix})
+		u.affixPatterns = append(u.affixPatterns, newAffixPattern(prefix, suffix))
 	default:
 		u.globPatterns = append(u.globPatterns, pattern)
 	}
