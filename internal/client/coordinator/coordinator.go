@@ -94,7 +94,7 @@ func (c *Coordinator) Submit(call *Call) {
 
 // startCall returns false, with the error of each operation set, if no operation could start.
 func (c *Coordinator) startCall(call *Call) bool {
-	wallClock := c.config.Runtime.WallClock() / uint64(time.Microsecond)
+	wallClock := platform.ReadUnixMicroseconds(c.config.Runtime)
 	call.submitTime, call.loop, call.Trace = c.config.Runtime.Now(), nil, Trace{}
 	call.isCanceled.Store(false)
 	validCount := 0

@@ -2,15 +2,6 @@ package coordinator
 
 import "time"
 
-const (
-	// A member is slow if its round trip exceeds slowRoundTrip plus slowFactor times that of the fastest member of the
-	// cluster. It has recovered below half of that.
-	slowRoundTrip = 10 * time.Millisecond
-	slowFactor    = 4
-	// diagnosisInterval separates two checks for slow members, and so bounds the rate of log records.
-	diagnosisInterval = time.Second
-)
-
 // roundTripMeter times one query of a member at a time, whether or not a batch still waits for its reply.
 type roundTripMeter struct {
 	// sequence is that of the timed query, or 0.

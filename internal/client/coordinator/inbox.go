@@ -3,8 +3,8 @@ package coordinator
 import (
 	"encoding/binary"
 	"sync"
-	"time"
 
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -96,7 +96,7 @@ func (l *loop) processInput() {
 	l.replyInbox.frames = l.spareFrames
 	l.replyInbox.mutex.Unlock()
 
-	l.now, l.wallClock = l.config.Runtime.Now(), l.config.Runtime.WallClock()/uint64(time.Microsecond)
+	l.now, l.wallClock = l.config.Runtime.Now(), platform.ReadUnixMicroseconds(l.config.Runtime)
 	if routes := l.coordinator.routes.Load(); routes != l.routes {
 		l.setRoutes(routes)
 	}

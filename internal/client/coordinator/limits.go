@@ -9,6 +9,7 @@ import (
 // DefaultTimeout is the value of Config.Timeout if that is zero.
 const DefaultTimeout = 2 * time.Second
 
+// never is the time of a timer that is not set.
 const never = platform.NoTimeout
 
 // Limits on memory.
@@ -82,4 +83,25 @@ const (
 	// Splitting a loop at addLoopPercent leaves two above removeLoopPercent.
 	addLoopPercent    = 75
 	removeLoopPercent = 25
+)
+
+// Reporting of slow members.
+const (
+	// A member is slow if its round trip exceeds slowRoundTrip plus slowFactor times that of the fastest member of the
+	// cluster. It has recovered below half of that.
+	slowRoundTrip = 10 * time.Millisecond
+	slowFactor    = 4
+	// diagnosisInterval separates two checks for slow members, and so bounds the rate of log records.
+	diagnosisInterval = time.Second
+)
+
+// Limits of a scan.
+const (
+	// typicalRecordBytes converts ScanRequest.MinEntryCount to the size of the first chunk.
+	typicalRecordBytes = 256
+	// maxPageChunkCount and maxPageBytes bound the time and the memory of one page.
+	maxPageChunkCount = 16
+	maxPageBytes      = 4 << 20
+	// contextPollInterval bounds the delay in noticing that a context has ended.
+	contextPollInterval = 25 * time.Millisecond
 )

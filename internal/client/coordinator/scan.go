@@ -6,22 +6,11 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-)
-
-const (
-	// typicalRecordBytes converts ScanRequest.MinEntryCount to the size of the first chunk.
-	typicalRecordBytes = 256
-	// maxPageChunkCount and maxPageBytes bound the time and the memory of one page.
-	maxPageChunkCount = 16
-	maxPageBytes      = 4 << 20
-	// contextPollInterval bounds the delay in noticing that a context has ended.
-	contextPollInterval = 25 * time.Millisecond
 )
 
 // Entry is a name with its value.
