@@ -69,3 +69,23 @@ The noise exceeds each step, so no change has a proven gain by itself, and the l
 - A fixed 250 us of work per goroutine did not scale. With 64 connections of single `GET`s, a request took 9.6 to 11.3 us
   on 2 cores and 11.6 to 12.1 us on 8, where the goroutines took 3.5 to 3.9 us. The threshold now follows the dispatcher's
   busy time.
+
+## Workers by busy time
+
+The same machine type and commands, in three alternating runs. The rest of the system had changed in the meantime, and in
+these runs no relay carried traffic, so the figures do not compare with the tables above.
+
+| | Fixed threshold (5995ea8) | By busy time (2bb08db) |
+|---|---|---|
+| `BenchmarkRequest/GET`, us per request on 2 cores | 11.5, 11.5, 8.8 | 9.2, 9.8, 12.5 |
+| The same on 8 cores | 11.7, 12.1, 11.5 | 5.6, 5.1, 5.1 |
+| `BenchmarkRequest/Pipeline512` on 2 cores | 99, 94, 99 | 90, 75, 79 |
+| The same on 8 cores | 35, 40, 33 | 39, 30, 30 |
+| Cores of 8 gateways at 2 million operations per second | 10, 8.6, 8.2 | 8.5, 8.0, 8.0 |
+| Read / write p99 at that load, ms | 13 / 23, 11 / 21, 10 / 20 | 11 / 23, 10 / 20, 10 / 20 |
+| Everything on 2 cores, pipelined, thousands per second | 826, 712, 891 | 658, 763, 776 |
+| The same with single commands | 56, 58, 50 | 51, 54, 50 |
+
+From 2 cores to 8, single commands now gain 1.9 times and pipelines 2.7 times, against a goal of 3. The goroutines gained
+3.7 and 3.5 times, so one saturated gateway on 8 cores is still slower than before for single commands. The change is kept
+for the second row. It may cost a tenth of the pipelined throughput on 2 cores, where the ranges overlap.
