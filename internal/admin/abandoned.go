@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -16,7 +17,7 @@ const (
 	repairNothing groupRepair = iota
 	// repairByRestart forces the recovery of a group that has fewer than 3 trusted disks.
 	repairByRestart
-	// repairByRemoval removes a group that can never have a quorum, because 3 of its nodes have joined other groups.
+	// repairByRemoval removes a group that has no quorum, because 3 of its nodes have joined other groups.
 	repairByRemoval
 )
 
@@ -25,6 +26,7 @@ const (
 //
 // Neither action can lose data. A move stores its target at a quorum of the shard's placement before it copies a
 // record, so a group that no placement names after a sync with those quorums has never held a record that is needed.
+// removeUnusedGroup excludes later moves, and a node that may have lost their records refuses the forced join (R19).
 func (c *Client) repairAbandonedGroups(
 	ctx context.Context, s *probeRound, nodes []wire.NodeStatus, isDryRun bool,
 ) error {
@@ -50,16 +52,30 @@ func (c *Client) repairAbandonedGroups(
 				err = c.restartMembers(ctx, s, id, members, true)
 			}
 		case repairByRemoval:
-			removal := directory.NewGroupRegister(id, directory.GroupRemoved)
-			if err = s.connection.MergeDirectory([]directory.Register{removal}); err == nil {
-				err = syncPlacements()
-			}
+			err = removeUnusedGroup(s.connection, id, syncPlacements)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeUnusedGroup is R12 for a group without a quorum, whose state draining it stores at the groups of all placements.
+// Each concurrent move to the group has either left its target at one of them, or finds that state there and stops. In
+// the first case the group stays draining.
+func removeUnusedGroup(connection *cluster.Client, id directory.GroupID, syncPlacements func() error) error {
+	storeState := func(state directory.GroupState) error {
+		if err := connection.MergeDirectory([]directory.Register{directory.NewGroupRegister(id, state)}); err != nil {
+			return err
+		}
+		return syncPlacements()
+	}
+	err := storeState(directory.GroupDraining)
+	if err != nil || slices.Contains(listPlacementGroups(connection.Directory()), id) {
+		return err
+	}
+	return storeState(directory.GroupRemoved)
 }
 
 // chooseRepair returns the action for the group with id. For repairByRestart, it also returns its nodes by member

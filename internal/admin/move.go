@@ -76,7 +76,6 @@ func (m *mover) addTarget(
 		target.Tag.Counter = max(target.Tag.Counter, snapshot.GetPlacement(shard).HighestTag.Counter+1)
 	}
 	registers := newShardRegisters(run, directory.NewTargetRegister, target)
-	// The other groups receive the target with the first read, which they refuse until their placement matches (R9).
 	return snapshot.Merge(registers).GetPlacement(run.FirstShard), m.storeRegisters(ctx, registers, run.Destination)
 }
 
@@ -84,16 +83,23 @@ func (m *mover) addTarget(
 func (m *mover) finishMove(
 	ctx context.Context, placement *directory.Placement, run directory.Move, usesReserve bool,
 ) error {
+	owner := placement.GetFinalAssignment()
+	isOwner := func(group directory.GroupID) bool { return group == owner.Group }
+	sources := slices.DeleteFunc(slices.Clone(placement.Groups), isOwner)
+	// If the destination had no quorum when its removal began, only the sources know that it is draining (R12).
+	if err := m.syncGroups(ctx, sources); err != nil {
+		return err
+	}
+	if m.connection.Directory().GetGroupState(owner.Group) != directory.GroupActive {
+		return cluster.ErrObsolete
+	}
 	if err := m.copyRecords(ctx, placement, run, usesReserve); err != nil {
 		return err
 	}
-	owner := placement.GetFinalAssignment()
 	if err := m.storeRegisters(ctx, newShardRegisters(run, directory.NewOwnerRegister, owner), owner.Group); err != nil {
 		return err
 	}
-	// The other groups drop the records when they learn the new owner.
-	isOwner := func(group directory.GroupID) bool { return group == owner.Group }
-	return m.syncGroups(ctx, slices.DeleteFunc(slices.Clone(placement.Groups), isOwner))
+	return m.syncGroups(ctx, sources) // They drop the records when they learn the new owner.
 }
 
 func (m *mover) syncGroups(ctx context.Context, groups []directory.GroupID) error {

@@ -159,6 +159,9 @@ func (c *Client) restartMembers(
 	err := c.runConcurrently(len(members), func(memberIndex int) error {
 		request := template
 		request.MemberIndex = memberIndex
+		if isForced { // A node that has restarted may have lost more data than the caller has accepted (R19).
+			request.StartID = members[memberIndex].StartID
+		}
 		return c.sendJoin(ctx, members[memberIndex].Address, request, encoded)
 	})
 	if err != nil {

@@ -96,7 +96,8 @@ func (n *Node) applyJoin(join *pendingJoin) (err error) {
 			current.Target.MemberIndex, current.Target.Group, current.Target.Cluster)
 	case owner != wire.Target{} && (owner.Cluster != target.Cluster || owner.Group != target.Group):
 		return fmt.Errorf("data directory holds records of group %v in cluster %v", owner.Group, owner.Cluster)
-	case current.State == wire.StateUninitialized && join.StartID != 0 && join.StartID != n.startID:
+	case (current.State == wire.StateUninitialized || join.Force != nil) &&
+		join.StartID != 0 && join.StartID != n.startID:
 		return errors.New("node has restarted since the command read its status; repeat the command")
 	case current.State == wire.StateUninitialized:
 		err = n.replica.UpdateMetadata(func(next *replica.Metadata) {

@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// addProbedGroup returns the ID and the nodes, by member index, of a new group that has no shard.
+func (c *testCluster) addProbedGroup() (directory.GroupID, []wire.NodeStatus) {
+	added := c.addEmptyGroup()
+	members, err := c.newClient().fetchCandidates(c.t.Context(), getAddresses(added))
+	c.requireSuccess(err)
+	return added.Group, members
+}
+
+// The group has a quorum although its addresses were seen in another group, as after "group recover --empty-nodes".
+func TestF43DelayedRepairRemovesNoOwner(t *testing.T) {
+	c, groups := startTestCluster(t, 1)
+	added, nodes := c.addProbedGroup()
+	for index := range nodes {
+		nodes[index].Group = groups[0].Group
+	}
+	rebalanceOnce := sync.OnceValue(func() error { return getError(c.newClient().Rebalance(t.Context(), MoveOptions{})) })
+	var repairConnection atomic.Pointer[cluster.Client]
+	network := filteredNetwork{c.network, func([]byte) bool {
+		connection := repairConnection.Load()
+		isActive := connection == nil || connection.Directory().GetGroupState(added) == directory.GroupActive
+		return isActive || rebalanceOnce() == nil
+	}}
+	delayed := NewClient(Config{Runtime: platform.System{}, Network: network, Seeds: c.seeds, Timeout: testTimeout})
+	defer delayed.Close()
+	round, err := delayed.probeCluster(t.Context(), testTimeout)
+	c.requireSuccess(err)
+	repairConnection.Store(round.connection)
+	c.requireSuccess(delayed.repairAbandonedGroups(t.Context(), round, nodes, false))
+
+	current := round.connection.Directory()
+	state, shards := current.GetGroupState(added), current.ListOwnedShards(added)
+	if len(shards) == 0 || state == directory.GroupRemoved {
+		t.Fatalf("group is %v and owns shards %v, expected an owner that is not removed", state, shards)
+	}
+	c.requireSuccess(getError(c.newClient().RemoveGroup(t.Context(), added, MoveOptions{})))
+	c.stopNodes(current.GetGroup(added).Addresses()...)
+	c.checkRecords()
+}
+
+func TestF43MoveStopsIfOnlyItsSourceKnowsOfTheDraining(t *testing.T) {
+	c, groups := startTestCluster(t, 1)
+	added, _ := c.addProbedGroup()
+	client := c.newClient()
+	moveConnection, err := client.connectToAllGroups(t.Context())
+	c.requireSuccess(err)
+	repairConnection, err := client.connectToAllGroups(t.Context())
+	c.requireSuccess(err)
+	draining := []directory.Register{directory.NewGroupRegister(added, directory.GroupDraining)}
+	c.requireSuccess(repairConnection.MergeDirectory(draining))
+	c.requireSuccess(client.syncGroup(t.Context(), repairConnection, groups[0].Group))
+
+	// The source learns the target from a third party, so that it never reports a placement mismatch to the move.
+	m, run := client.newMover(moveConnection, MoveOptions{}), directory.Move{Source: groups[0].Group, Destination: added}
+	_, err = m.addTarget(t.Context(), moveConnection.Directory(), run)
+	c.requireSuccess(err)
+	c.requireSuccess(repairConnection.MergeDirectory(moveConnection.Directory().Registers()))
+	c.stopNodes(getAddresses(groups[0])[:2]...)
+	c.requireSuccess(client.syncGroup(t.Context(), repairConnection, groups[0].Group))
+	if err := m.moveRun(t.Context(), moveConnection.Directory(), run); !errors.Is(err, cluster.ErrObsolete) {
+		t.Fatalf("move to a draining group = %v, expected ErrObsolete", err)
+	}
+}
+
+func TestF43DelayedRepairForcesNoGroupThatHasLostData(t *testing.T) {
+	c, _ := startTestCluster(t, 1)
+	added, members := c.addProbedGroup()
+	delayed := c.newClient()
+	round, err := delayed.probeCluster(t.Context(), testTimeout)
+	c.requireSuccess(err)
+	c.requireSuccess(getError(c.newClient().Rebalance(t.Context(), MoveOptions{})))
+	c.wipeNodes(round.connection.Directory().GetGroup(added).Addresses()...)
+	c.requireError(delayed.restartMembers(t.Context(), round, added, members, true), "node has restarted")
+}
