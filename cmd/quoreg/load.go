@@ -24,10 +24,10 @@ func (f loadFlags) loadRecords(
 		return bulk.LoadResult{}, err
 	}
 	defer destination.Close()
-	options := bulk.LoadOptions{Overwrite: f.Overwrite, OnConflict: onConflict}
+	options := bulk.LoadOptions{Overwrite: f.Overwrite, AllowReclaimed: f.AllowReclaimed, OnConflict: onConflict}
 	var result bulk.LoadResult
 	if !f.Overwrite && !f.AllowReclaimed {
-		source, err = source.RefuseReclaimed(ctx, destination.Cluster(), f.Timeout)
+		err = source.CheckReclaimed(ctx, destination.Cluster(), f.Timeout)
 	}
 	if err == nil {
 		result, err = runWithProgressBar(label, func(onProgress func(float64)) (bulk.LoadResult, error) {

@@ -12,6 +12,8 @@ import (
 type LoadOptions struct {
 	// Overwrite writes with Put. Without it, a record is stored only if its name was never written or deleted (R5).
 	Overwrite bool
+	// AllowReclaimed also stores in shards that have been swept, where Load otherwise fails with ErrReclaimed.
+	AllowReclaimed bool
 	// OnConflict, if set, receives each name that holds another value or a tombstone, and is therefore left alone.
 	OnConflict func(name string)
 }
@@ -76,7 +78,7 @@ func (l *loader) addRecord(name, value []byte) error {
 	batch.values = append(batch.values, value...)
 	batch.bytes += len(name) + len(value)
 	operation := coordinator.Operation{
-		Kind: coordinator.KindRestore, Name: string(name),
+		Kind: coordinator.KindRestore, Name: string(name), AllowsReclaimed: l.AllowReclaimed,
 		Value: slices.Clip(batch.values[len(batch.values)-len(value):]),
 	}
 	if l.Overwrite {

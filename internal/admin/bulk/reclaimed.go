@@ -7,29 +7,26 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // ErrReclaimed reports a record whose shard has been swept (R28), so that storing it could undo a deletion.
-var ErrReclaimed = errors.New("its shard has reclaimed its tombstones, so the name may have been deleted")
+var ErrReclaimed = abd.ErrReclaimed
 
-// RefuseReclaimed returns a source that fails with ErrReclaimed at the first record of s whose shard has been swept. If
-// any shard has been swept already, it reads s once, so that the refusal precedes the first write.
-func (s Source) RefuseReclaimed(ctx context.Context, client *cluster.Client, timeout time.Duration) (Source, error) {
-	var checked Source = func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
-		return s(ctx, func(name, value []byte) error {
-			if client.Directory().GetSweep(register.HashName(name)) > 0 {
-				return fmt.Errorf("name %q: %w", name, ErrReclaimed)
-			}
-			return visit(name, value)
-		}, onProgress)
+// CheckReclaimed fails with ErrReclaimed if the shard of a record of s has been swept, so that the refusal precedes the
+// first write of Load. It reads s only if some shard has been swept.
+func (s Source) CheckReclaimed(ctx context.Context, client *cluster.Client, timeout time.Duration) error {
+	if isSwept, err := hasSweptShard(ctx, client, timeout); !isSwept {
+		return err
 	}
-	isSwept, err := hasSweptShard(ctx, client, timeout)
-	if isSwept {
-		_, err = checked.CountRecords(ctx, IgnoreProgress)
-	}
-	return checked, err
+	return s(ctx, func(name, _ []byte) error {
+		if client.Directory().GetSweep(register.HashName(name)) > 0 {
+			return fmt.Errorf("name %q: %w", name, ErrReclaimed)
+		}
+		return nil
+	}, IgnoreProgress)
 }
 
 // hasSweptShard first syncs the directory with a quorum of each owner, because the copy of a seed may be stale.

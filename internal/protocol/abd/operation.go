@@ -81,6 +81,8 @@ type Operation struct {
 	Kind  Kind
 	// Found reports that the name existed. For a Restore it reports a conflict: another value, or a tombstone.
 	Found bool
+	// AllowsReclaimed lets a Restore store in a shard that has been swept, where it otherwise fails with ErrReclaimed.
+	AllowsReclaimed bool
 
 	state
 

@@ -2,11 +2,15 @@ package abd
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
+
+// ErrReclaimed reports a Restore whose shard has been swept (R28), so that storing it could undo a deletion.
+var ErrReclaimed = errors.New("its shard has reclaimed its tombstones, so the name may have been deleted")
 
 var errGroupFull = fmt.Errorf("%w: fewer than 3 replicas are below their memory and disk limits", register.ErrNoSpace)
 
@@ -118,6 +122,8 @@ func (o *Operation) finishQuery(round *Round) Action {
 	switch {
 	case !o.overwrites(o.selection.Tag, o.exists):
 		return o.completeAsGet()
+	case o.Kind == KindRestore && o.placement.Sweep > 0 && !o.AllowsReclaimed:
+		return o.Fail(ErrReclaimed)
 	case o.lacksSpace && o.Kind == KindDelete && o.selection.Tag.IsZero():
 		return o.completeAsGet() // The tombstone of a name that was never written needs space (R5).
 	case o.lacksSpace && o.Kind != KindDelete:

@@ -63,10 +63,18 @@ func TestR5DeleteOfAnAbsentNameStoresATombstoneUnlessSpaceIsShort(t *testing.T) 
 	}
 }
 
-func TestR5RestoreStoresAtTheFenceOrReportsAConflict(t *testing.T) {
+func TestR5RestoreStoresAtTheSweepOrReportsAConflict(t *testing.T) {
 	for _, state := range []memberState{absent, {tag: register.Tag{}.Successor()}} {
 		r := startTrace(t, abd.KindRestore, "older", 0)
-		r.SetPlacement(newPlacement(2, 1, 40))
+		swept := newPlacement(2, 1, 50)
+		swept.Sweep = 40
+		r.SetPlacement(swept)
+		r.answerQuery(abd.ActionReturn, state, state, state)
+		r.checkError(abd.ErrReclaimed)
+
+		r = startTrace(t, abd.KindRestore, "older", 0)
+		r.AllowsReclaimed = true
+		r.SetPlacement(swept)
 		r.answerQuery(abd.ActionAdmitWrite, state, state, state)
 		if tag := r.acknowledgeStore(abd.ActionReturn).tag; tag.Counter != 40 || tag.Sequence != 1 || r.Found {
 			t.Errorf("tag = %v with Found=%t, expected counter 40, sequence 1 and no conflict", tag, r.Found)

@@ -47,7 +47,7 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 		o.selection.Tag = o.selection.Tag.Successor()
 		o.raiseMarkToFloor()
 	case KindRestore:
-		o.selection.Tag = register.Tag{Counter: o.placement.Fence, Sequence: restoreSequence, WriterID: o.valueHash[1]}
+		o.selection.Tag = register.Tag{Counter: o.placement.Sweep, Sequence: restoreSequence, WriterID: o.valueHash[1]}
 		o.raiseMarkToFloor()
 	case KindPutAt:
 		o.selection.Tag, o.selection.Mark = o.getTimestampedTag(), o.Timestamp

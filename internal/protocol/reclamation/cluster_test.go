@@ -60,7 +60,7 @@ type cluster struct {
 // to one group, and * runs the task to its end. The phases of a cycle are first scan, floor, second scan and sweep; a
 // scan takes more if it writes back. The clock of cycle1+ is fast, and that of cycle1= has not advanced since the last
 // cycle. An odd move goes to group 1 and an even one to group 0. repairXY sends the records of X to Y, and restartX
-// replays the log of X, in both groups.
+// replays the log of X, in both groups. restore1- refuses a swept shard, as the commands do by default.
 func runSchedule(schedule string) (lastResult string, err error) {
 	c := newCluster()
 	for statement := range strings.SplitSeq(schedule, ";") {
@@ -154,7 +154,7 @@ var operationKinds = map[string]abd.Kind{
 }
 
 func (t *task) run(name string) error {
-	verb := strings.TrimRight(name, "0123456789+=")
+	verb := strings.TrimRight(name, "0123456789+=-")
 	if verb == "put" || verb == "delete" || (verb == "cycle" && !strings.HasSuffix(name, "=")) {
 		t.clock += clockStep
 	}
@@ -169,6 +169,7 @@ func (t *task) run(name string) error {
 		return t.runMove(t.groupIDs[name[len(name)-1]%2])
 	}
 	operation, index := &abd.Operation{Kind: operationKinds[verb], Name: testName, Value: []byte(name)}, len(t.history)
+	operation.AllowsReclaimed = !strings.HasSuffix(name, "-")
 	t.history = append(t.history, porcupine.Operation{Input: operation, Call: t.stepCount, Return: math.MaxInt64})
 	err := t.runOperation(operation, abd.NewWriter(2*uint64(index+1)))
 	if err == nil && operation.Err == nil {
@@ -203,12 +204,13 @@ func (c *cluster) applyOperation(state, input, output any) (isLegal bool, nextSt
 	return true, string(operation.Value)
 }
 
-// mayRestoreOver reports whether restore may replace value: only if no Put wrote it, or one that has not succeeded and
-// is below the fence of restore (R5).
+// mayRestoreOver reports whether restore may replace value: only if no Put wrote it or, with AllowsReclaimed, one that
+// has not succeeded and is below the sweep (R5).
 func (c *cluster) mayRestoreOver(restore *abd.Operation, value string) bool {
 	for _, recorded := range c.history {
 		if put, _ := recorded.Input.(*abd.Operation); put.Kind == abd.KindPut && string(put.Value) == value {
-			return recorded.Output != true && put.EncodeResult().Counter() < restore.EncodeResult().Counter()
+			return restore.AllowsReclaimed && recorded.Output != true &&
+				put.EncodeResult().Counter() < restore.EncodeResult().Counter()
 		}
 	}
 	return true

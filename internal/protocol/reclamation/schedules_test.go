@@ -56,6 +56,8 @@ var directedSchedules = map[string]string{
 
 	"restore-at-floor": "put1 ABC; cycle1 ABC ABC; restore1 ABC; put1 ABC*; get1 ABC*; restore1 ABC*; get2 ABC*",
 
+	"restore-at-fence": "put1 ABC E; cycle1 ABC ABC ABC; restore1- ABC; get1 CDE*; restore1- ABC*; get2 ABC*",
+
 	"no-fence-for-writes": "put1 ABC E; cycle1 ABC ABC ABC; put1 ABC*; cycle1 ABC*; get1 ABC*",
 
 	"log-omits-combined-record": "put1 ABC*; put2 ABC E; cycle1 ABC ABC ABC ABC ABC; repairEA; repairEB; repairEC; " +
@@ -85,8 +87,9 @@ func TestWriteOutranksAbandonedWrites(t *testing.T) {
 }
 
 // get1 returns the abandoned Put between the query and the store of the Restore. R5 documents this case.
-func TestRestoreOutranksAbandonedPutBelowTheFence(t *testing.T) {
-	actual, err := runSchedule("put1 ABC E; cycle1 ABC ABC ABC; restore1 ABC; get1 CDE*; restore1 ABC*; get2 ABC*")
+func TestRestoreOutranksAbandonedPutBelowTheSweep(t *testing.T) {
+	actual, err := runSchedule("put1 ABC E; cycle1 ABC ABC ABC; get1 CDE E; cycle1 ABC*; restore1 ABC; get1 CDE*; " +
+		"restore1 ABC*; get2 ABC*")
 	if expected := "restore1"; actual != expected || err != nil {
 		t.Fatalf("Get = %q, %v, expected %q", actual, err, expected)
 	}
@@ -110,7 +113,7 @@ func drawSchedule(random *rand.Rand) string {
 		return letters
 	}
 	candidates := strings.Fields(
-		"put2 delete1 delete2 create1 create2 restore1 get1 get2 cycle2 cycle3+ cycle4= move1 move2",
+		"put2 delete1 delete2 create1 create2 restore1 restore2- get1 get2 cycle2 cycle3+ cycle4= move1 move2",
 	)
 	names := []string{"cycle1", "cycle1", "delete1"}
 	for range 2 + random.IntN(6) {
