@@ -26,6 +26,8 @@ type recorder struct {
 	history     history.Recorder
 	startedAt   time.Time
 	lastValueID atomic.Uint64
+	// checksClocks adds the bounds of R2 to each Put and Delete, which the history must then order against each PutAt.
+	checksClocks bool
 	// The numbers of failed writes.
 	unknownOutcomeCount, unavailableCount atomic.Int64
 }
@@ -156,14 +158,14 @@ func (r *recorder) runLookup(ctx context.Context, client *quoreg.Client, name st
 // recordedCall is a call in progress, with one operation for each of its names.
 type recordedCall struct {
 	*recorder
-	ctx   context.Context
-	start time.Duration
+	ctx       context.Context
+	startTime time.Time
 	// timestamp is the version of a PutAt.
 	timestamp uint64
 }
 
 func (r *recorder) beginCall(ctx context.Context) recordedCall {
-	return recordedCall{recorder: r, ctx: ctx, start: time.Since(r.startedAt)}
+	return recordedCall{recorder: r, ctx: ctx, startTime: time.Now()}
 }
 
 func (c recordedCall) recordGet(name string, value []byte, err error) {
@@ -171,17 +173,27 @@ func (c recordedCall) recordGet(name string, value []byte, err error) {
 	clear(value) // The caller owns the buffer.
 }
 
-// record fails the test if the operation failed for any reason but the end of its context.
-func (c recordedCall) record(kind history.Kind, name string, valueID uint64, err error) {
-	isRead := kind == history.KindGet || kind == history.KindExists
+func isReadKind(kind history.Kind) bool { return kind == history.KindGet || kind == history.KindExists }
+
+func (c recordedCall) buildOperation(kind history.Kind, name string, valueID uint64, err error) history.Operation {
+	isRead := isReadKind(kind)
 	operation := history.Operation{
 		Kind: kind, Name: name, Found: isRead && err == nil, IsFoundUnreported: !isRead, Outcome: history.ClassifyError(err),
-		Start: int64(c.start), End: int64(time.Since(c.startedAt)),
+		Start: int64(c.startTime.Sub(c.startedAt)), End: int64(time.Since(c.startedAt)),
 		Timestamp: c.timestamp, IsSuperseded: kind == history.KindPutAt && errors.Is(err, quoreg.ErrSuperseded),
 	}
 	if valueID != 0 {
 		operation.Value = strconv.FormatUint(valueID, 10)
 	}
+	if c.checksClocks && (kind == history.KindPut || kind == history.KindDelete) {
+		operation.Timestamp, operation.MaxTimestamp = uint64(c.startTime.UnixMicro()), uint64(time.Now().UnixMicro())
+	}
+	return operation
+}
+
+// record fails the test if the operation failed for any reason but the end of its context.
+func (c recordedCall) record(kind history.Kind, name string, valueID uint64, err error) {
+	operation, isRead := c.buildOperation(kind, name, valueID, err), isReadKind(kind)
 	c.history.Record(operation)
 	isUnknown, isUnavailable := errors.Is(err, quoreg.ErrUnknownOutcome), errors.Is(err, quoreg.ErrUnavailable)
 	switch {

@@ -31,6 +31,8 @@ type workloadOptions struct {
 	prefix string
 	// interruptsCalls gives some calls a deadline or a cancellation that races with their completion.
 	interruptsCalls bool
+	// hasStableClock asserts that the wall clock is not set back during the test, and sets recorder.checksClocks.
+	hasStableClock bool
 }
 
 // workload calls every method of several clients concurrently and records the results. Names follow a Zipf
@@ -53,6 +55,7 @@ type workload struct {
 func startWorkload(c *testCluster, options workloadOptions) *workload {
 	options.prefix = cmp.Or(options.prefix, "load/")
 	w := &workload{recorder: newRecorder(c.t), workloadOptions: options, cluster: c, names: formatNames(options.prefix, workloadNameCount)}
+	w.checksClocks = options.hasStableClock
 	for range workloadClientCount {
 		w.clients = append(w.clients, c.dialClient())
 	}

@@ -1,0 +1,154 @@
+package faults
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// fleetGroupCount is the lowest number of groups at which coordinators use relays.
+const fleetGroupCount = 5
+
+// fleet is a cluster on five hosts. A host is one "quoreg nodes" process, with a relay and one member of each group.
+type fleet struct {
+	*testCluster
+	hosts []fleetHost
+	// relays has the relay of host I in place of node I, for its metrics.
+	relays *testCluster
+	// spareAddresses are five nodes that are in no group and on no host.
+	spareAddresses []string
+}
+
+type fleetHost struct {
+	supervisor  *localcluster.Server
+	nodeIndexes []int
+}
+
+// startFleet uses TLS. The first two gateways wait for a quorum, as the Go clients do, and the third often times out.
+func startFleet(t *testing.T) *fleet {
+	c := startCluster(t, localcluster.Options{TLS: true, SkipInit: true})
+	f := &fleet{testCluster: c, spareAddresses: c.Seeds()}
+	f.relays = &testCluster{Cluster: new(localcluster.Cluster), t: t}
+	group, err := process.NewGroup()
+	testkit.RequireNoError(t, err)
+	t.Cleanup(group.Close)
+	for range allMembers {
+		f.addHost(group)
+	}
+	f.waitForEndpoint("/livez", allMembers...)
+	f.runCommand(append([]string{"init"}, f.Seeds()[len(f.spareAddresses):]...)...)
+	f.waitForEndpoint("/readyz", allMembers...)
+	for _, flags := range [][]string{
+		{"--timeout", progressTimeout.String()},
+		{"--timeout", progressTimeout.String(), "--batch-interval=4ms"},
+		{"--timeout", shortTimeout.String()},
+	} {
+		_, err := f.AddGateway(t.Context(), flags...)
+		testkit.RequireNoError(t, err)
+	}
+	return f
+}
+
+func (f *fleet) addHost(group *process.Group) {
+	ports, err := localcluster.ReservePortRange(2*fleetGroupCount + 1)
+	testkit.RequireNoError(f.t, err)
+	f.t.Cleanup(ports.Release)
+	getAddress := func(offset int) string {
+		first := netip.MustParseAddrPort(ports.Address)
+		return netip.AddrPortFrom(first.Addr(), first.Port()+uint16(offset)).String()
+	}
+	supervisor := localcluster.NewServer(group)
+	supervisor.Name = fmt.Sprint("host-", len(f.hosts))
+	supervisor.DataDirectory = filepath.Join(f.Directory, supervisor.Name)
+	supervisor.LogPath = supervisor.DataDirectory + ".log"
+	supervisor.Environment = process.BuildEnvironment(f.GetTLSFiles("node").Environment())
+	supervisor.Arguments = []string{
+		f.Binary, "nodes", "--count", strconv.Itoa(fleetGroupCount), "--data-dir", supervisor.DataDirectory,
+		"--host", supervisor.Name, "--zone", supervisor.Name, "--restart-delay", "100ms",
+		"--listen", getAddress(0), "--http", getAddress(fleetGroupCount), "--relay-http", getAddress(2 * fleetGroupCount),
+	}
+	testkit.RequireNoError(f.t, supervisor.Start())
+	host := fleetHost{supervisor: supervisor}
+	for index := range fleetGroupCount {
+		host.nodeIndexes = append(host.nodeIndexes, len(f.Nodes))
+		f.Nodes = append(f.Nodes, &localcluster.Server{
+			Name: supervisor.Name, Address: getAddress(index), HTTPAddress: getAddress(fleetGroupCount + index),
+			DataDirectory: filepath.Join(supervisor.DataDirectory, fmt.Sprint("node-", index)),
+			LogPath:       supervisor.LogPath,
+		})
+	}
+	f.hosts = append(f.hosts, host)
+	f.relays.Nodes = append(f.relays.Nodes, &localcluster.Server{HTTPAddress: getAddress(2 * fleetGroupCount)})
+}
+
+func (f *fleet) listNodes(hostIndexes ...int) (nodeIndexes []int) {
+	for _, hostIndex := range hostIndexes {
+		nodeIndexes = append(nodeIndexes, f.hosts[hostIndex].nodeIndexes...)
+	}
+	return nodeIndexes
+}
+
+func (f *fleet) waitForEndpoint(path string, hostIndexes ...int) {
+	f.t.Helper()
+	for _, index := range f.listNodes(hostIndexes...) {
+		waitForServer(f.t, f.Nodes[index], path)
+	}
+	for _, hostIndex := range hostIndexes {
+		waitForServer(f.t, f.relays.Nodes[hostIndex], "/livez")
+	}
+}
+
+func waitForServer(t *testing.T, server *localcluster.Server, path string) {
+	t.Helper()
+	testkit.WaitUntil(t, server.HTTPAddress+path+" succeeds", func() bool {
+		_, err := server.FetchHTTP(t.Context(), path)
+		return err == nil
+	})
+}
+
+// signalChildren sends signal to the children of each host whose PID file matches pattern.
+func (f *fleet) signalChildren(signal syscall.Signal, pattern string, hostIndexes ...int) {
+	f.t.Helper()
+	for _, hostIndex := range hostIndexes {
+		paths, err := filepath.Glob(filepath.Join(f.hosts[hostIndex].supervisor.DataDirectory, pattern+".pid"))
+		if err != nil || len(paths) == 0 {
+			f.t.Fatalf("PID files of host %d that match %q = %q, %v, expected at least one", hostIndex, pattern, paths, err)
+		}
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			testkit.RequireNoError(f.t, err)
+			processID, err := strconv.Atoi(strings.TrimSpace(string(content)))
+			testkit.RequireNoError(f.t, err)
+			testkit.RequireNoError(f.t, syscall.Kill(processID, signal))
+		}
+	}
+}
+
+// killHosts kills the nodes and relays. Their supervisors stay paused, and so restart nothing, until startHosts.
+func (f *fleet) killHosts(hostIndexes ...int) {
+	for _, hostIndex := range hostIndexes {
+		testkit.RequireNoError(f.t, f.hosts[hostIndex].supervisor.Pause())
+	}
+	f.signalChildren(syscall.SIGKILL, "*", hostIndexes...)
+}
+
+func (f *fleet) startHosts(hostIndexes ...int) {
+	for _, hostIndex := range hostIndexes {
+		testkit.RequireNoError(f.t, f.hosts[hostIndex].supervisor.Resume())
+	}
+	f.waitForEndpoint("/livez", hostIndexes...)
+}
+
+func (f *fleet) recoverHosts(hostIndexes ...int) {
+	f.startHosts(hostIndexes...)
+	f.waitForEndpoint("/readyz", hostIndexes...)
+}

@@ -1,0 +1,258 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/testing/history"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+var checksPromises = flag.Bool("promise-check", false, "run TestPromises")
+
+const phaseDuration = 3 * time.Second
+
+// promiseCheck is the state of TestPromises.
+type promiseCheck struct {
+	*fleet
+	load   *workload
+	phases []promisePhase
+	// allowsGatewayErrors is set while a quorum or a gateway is missing.
+	allowsGatewayErrors atomic.Bool
+	pauseRefusalCount   atomic.Int64
+}
+
+// promisePhase is an interval on the clock of the history.
+type promisePhase struct {
+	name       string
+	start, end int64
+	hasQuorum  bool
+}
+
+// TestPromises checks one history of Go clients and gateways against P1 to P5, the write order and the errors of
+// docs/guarantees.md, while hosts fail, shards move and tombstones are reclaimed.
+func TestPromises(t *testing.T) {
+	if !*checksPromises {
+		t.Skip("enable with: go test ./test/faults -run TestPromises -v -promise-check")
+	}
+	p := &promiseCheck{fleet: startFleet(t)}
+	p.load = startWorkload(p.testCluster, workloadOptions{interruptsCalls: true, hasStableClock: true})
+	var churnListers []func() []string
+	for _, client := range p.load.clients {
+		p.load.startCaller(func() { p.load.runAsyncBurst(client) })
+		churnListers = append(churnListers, p.load.startChurn(client))
+	}
+	for _, gateway := range p.Gateways[:2] {
+		p.load.startGatewayCallers(gateway, p.checkGatewayError)
+	}
+	p.load.startGatewayCallers(p.Gateways[2], func(error) {})
+	stopReclaiming := p.startReclaiming()
+	defer stopReclaiming()
+	p.runPhase("no fault", phaseDuration)
+	p.logDataPath()
+	p.failMinorities()
+	p.moveShards()
+	p.allowsGatewayErrors.Store(true)
+	p.failMajorities()
+	p.failGateways()
+	stopReclaiming()
+	p.load.stopCallers()
+
+	// P1: any three disks hold every acknowledged write.
+	p.killHosts(allMembers...)
+	p.recoverHosts(drawHosts()[:3]...)
+	reader := p.dialClient()
+	p.load.runGetMany(t.Context(), reader, p.load.names)
+	for _, listNames := range churnListers {
+		p.load.runGetMany(t.Context(), reader, listNames())
+	}
+	operations := p.load.history.Operations()
+	for _, phase := range p.phases {
+		phase.checkOperations(t, operations)
+	}
+	t.Logf("linearizable operations=%d, writes refused by a starved gateway=%d",
+		p.load.checkHistory(), p.pauseRefusalCount.Load())
+	requireStaleReadIsRejected(t, operations, p.load.names[len(p.load.names)-1])
+}
+
+func drawHosts() []int { return rand.Perm(len(allMembers)) }
+
+// checkGatewayError applies P3. A gateway that had no CPU time for 200 ms may always refuse a write (R24).
+func (p *promiseCheck) checkGatewayError(err error) {
+	switch {
+	case p.allowsGatewayErrors.Load():
+	case strings.Contains(err.Error(), "a pause of the gateway"), strings.Contains(err.Error(), "may have given up"):
+		p.pauseRefusalCount.Add(1)
+	default:
+		p.t.Errorf("command = %v at %v, expected success with a quorum", err, time.Since(p.load.startedAt))
+	}
+}
+
+// startReclaiming repeats "quoreg reclaim", which fails while a group has no quorum.
+func (p *promiseCheck) startReclaiming() (stop func()) {
+	ctx, cancel := context.WithCancel(p.t.Context())
+	var commands sync.WaitGroup
+	commands.Go(func() {
+		var outputs []string
+		for ctx.Err() == nil {
+			result, err := p.RunCommand(ctx, "reclaim", "--min-age", "10s")
+			if err == nil && !strings.HasPrefix(result.Stdout, "Reclaimed 0 ") {
+				outputs = append(outputs, strings.TrimSpace(result.Stdout))
+			} else if err != nil && ctx.Err() == nil {
+				p.t.Log(err)
+			}
+			time.Sleep(time.Second)
+		}
+		p.t.Logf("reclaim printed %q", outputs)
+		if len(outputs) == 0 && !p.t.Failed() {
+			p.t.Error("no tombstone was reclaimed")
+		}
+	})
+	return func() {
+		cancel()
+		commands.Wait()
+	}
+}
+
+// logDataPath shows that relays are in use, and that two members of a group get fewer store frames than the others.
+func (p *promiseCheck) logDataPath() {
+	waitForRelayedTraffic(p.relays, allMembers...)
+	groups, err := p.GetGroups(p.t.Context())
+	testkit.RequireNoError(p.t, err)
+	for group, members := range groups {
+		var frameCounts []float64
+		for _, member := range members {
+			frameCounts = append(frameCounts, p.getMetric(slices.Index(p.Nodes, member), "quoreg_node_store_frames_total"))
+		}
+		p.t.Logf("store frames of the members of group %s: %v", group, frameCounts)
+	}
+}
+
+func (p *promiseCheck) recordPhase(name string, hasQuorum bool, run func()) {
+	start := time.Since(p.load.startedAt)
+	p.t.Logf("%v: %s", start.Round(time.Millisecond), name)
+	run()
+	p.phases = append(p.phases, promisePhase{name, int64(start), int64(time.Since(p.load.startedAt)), hasQuorum})
+}
+
+func (p *promiseCheck) runPhase(name string, duration time.Duration) {
+	p.recordPhase(name, true, func() {
+		time.Sleep(duration)
+		p.load.waitForProgress()
+	})
+}
+
+// runPhaseWithoutQuorum adds calls with a deadline, because the Go callers of the workload wait.
+func (p *promiseCheck) runPhaseWithoutQuorum(name string) {
+	time.Sleep(shortTimeout) // A signal takes effect asynchronously.
+	p.recordPhase(name, false, func() {
+		for index := range int(phaseDuration / shortTimeout) {
+			ctx, cancel := context.WithTimeout(p.t.Context(), shortTimeout)
+			if client := p.load.clients[index%workloadClientCount]; index%2 == 0 {
+				p.load.runGetMany(ctx, client, p.load.names)
+			} else {
+				p.load.runPutMany(ctx, client, p.load.names)
+			}
+			cancel()
+		}
+	})
+}
+
+func (p *promiseCheck) failMinorities() {
+	hosts := drawHosts()
+	p.signalChildren(syscall.SIGSTOP, "*", hosts[:2]...)
+	p.runPhase("two hosts paused", 10*time.Second)
+	p.signalChildren(syscall.SIGCONT, "*", hosts[:2]...)
+	p.killHosts(hosts[2:4]...)
+	p.runPhase("two other hosts killed", phaseDuration)
+	for _, index := range p.listNodes(hosts[2:4]...) {
+		[]diskFault{wipeFault, copyFault, corruptionFault}[rand.N(3)].prepare(p.testCluster, index)()
+	}
+	p.recordPhase("recovery of their damaged disks", true, func() { p.recoverHosts(hosts[2:4]...) })
+
+	p.signalChildren(syscall.SIGSTOP, "node-*", hosts[0], hosts[4])
+	p.runPhase("two members paused behind running relays", phaseDuration)
+	p.signalChildren(syscall.SIGSTOP, "relay", allMembers...)
+	p.runPhase("all relays paused too", phaseDuration)
+	p.signalChildren(syscall.SIGKILL, "relay", allMembers...)
+	p.signalChildren(syscall.SIGKILL, "node-*", hosts[0], hosts[4])
+	p.runPhase("those members and all relays restarted", phaseDuration)
+	p.waitForEndpoint("/readyz", allMembers...)
+}
+
+func (p *promiseCheck) moveShards() {
+	hosts := drawHosts()[:2]
+	p.killHosts(hosts...)
+	p.recordPhase("group add and group remove with two hosts killed", true, func() {
+		p.runCommand(append([]string{"group", "add"}, p.spareAddresses...)...)
+		p.runCommand("group", "remove", p.getReport(0).Group)
+	})
+	p.recoverHosts(hosts...)
+}
+
+func (p *promiseCheck) failMajorities() {
+	hosts := drawHosts()
+	p.signalChildren(syscall.SIGSTOP, "*", hosts[:3]...)
+	p.runPhaseWithoutQuorum("three hosts paused")
+	p.signalChildren(syscall.SIGCONT, "*", hosts[:3]...)
+	p.runPhase("three hosts resumed", phaseDuration)
+
+	p.killHosts(allMembers...)
+	p.recoverHosts(hosts[2:]...)
+	p.runPhase("all hosts killed and three restarted", phaseDuration)
+	p.killHosts(hosts[2:]...)
+	time.Sleep(shortTimeout)
+	for _, index := range p.listNodes(hosts[2]) {
+		wipeFault.prepare(p.testCluster, index)()
+	}
+	p.startHosts(hosts[:3]...)
+	p.runPhaseWithoutQuorum("only two stale hosts and a wiped one")
+	p.startHosts(hosts[3:]...)
+	p.waitForEndpoint("/readyz", allMembers...)
+	p.runPhase("all hosts recovered", phaseDuration)
+}
+
+func (p *promiseCheck) failGateways() {
+	for _, gateway := range p.Gateways {
+		testkit.RequireNoError(p.t, gateway.Pause())
+		time.Sleep(time.Second)
+		testkit.RequireNoError(p.t, gateway.Resume())
+		p.runPhase(gateway.Name+" resumed", time.Second)
+		testkit.RequireNoError(p.t, gateway.Restart(p.t.Context()))
+		p.runPhase(gateway.Name+" restarted", time.Second)
+	}
+}
+
+// checkOperations applies P3 to the operations that began and ended in the phase.
+func (p promisePhase) checkOperations(t *testing.T, operations []history.Operation) {
+	counts := map[history.Outcome]int{}
+	for _, operation := range operations {
+		if p.start <= operation.Start && operation.End <= p.end {
+			counts[operation.Outcome]++
+		}
+	}
+	t.Logf("%s: succeeded=%d not_applied=%d unknown=%d", p.name,
+		counts[history.OutcomeSuccess], counts[history.OutcomeNotApplied], counts[history.OutcomeUnknown])
+	if hasSuccess := counts[history.OutcomeSuccess] > 0; hasSuccess != p.hasQuorum {
+		t.Errorf("%s: some operation succeeded = %t, expected %t", p.name, hasSuccess, p.hasQuorum)
+	}
+}
+
+// requireStaleReadIsRejected shows that the check can fail: it appends a read of the first value of name.
+func requireStaleReadIsRejected(t *testing.T, operations []history.Operation, name string) {
+	operations = slices.DeleteFunc(operations, func(operation history.Operation) bool { return operation.Name != name })
+	stale := operations[len(operations)-1]
+	stale.Found, stale.Value = true, operations[0].Value
+	if err := history.Check(append(operations, stale), progressTimeout); !errors.Is(err, history.ErrNotLinearizable) {
+		t.Errorf("check of a history with a stale read = %v, expected ErrNotLinearizable", err)
+	}
+}
