@@ -18,6 +18,7 @@ import (
 	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
 
+//nolint:staticcheck // SA5008: kong takes one set tag for each variable.
 type benchCommand struct {
 	Generate   benchRunCommand        `cmd:"" name:"run" default:"withargs" set:"default_records=100000" set:"default_mode=mixed" set:"default_warmup=1s" help:"Act as drivers and dispatchers, and check every answer. This is the default; bench run --help lists its flags."`
 	Acceptance benchAcceptanceCommand `cmd:"" set:"default_records=2000000" set:"default_mode=groups" set:"default_warmup=3s" help:"Start a temporary cluster on this machine or a fleet, and run the load through a schedule of faults."`

@@ -193,7 +193,7 @@ func TestNewCallDoesNotWaitForTheBackoffOfOldBatches(t *testing.T) {
 func TestConcurrentCallsEndWhileTheLoadRisesAndFalls(t *testing.T) {
 	runScript(t, Config{MinLoopCount: 2}, func(t *testing.T, n *scriptedNetwork) {
 		n.serveFrame = func(frame sentFrame) {
-			time.Sleep(rand.N[time.Duration](4) * time.Millisecond)
+			time.Sleep(time.Duration(rand.IntN(4)) * time.Millisecond)
 			n.answerFrames([]sentFrame{frame}, nil)
 		}
 		for range 30 {
@@ -208,7 +208,7 @@ func TestConcurrentCallsEndWhileTheLoadRisesAndFalls(t *testing.T) {
 						if err := operations[0].Err; err != nil {
 							t.Errorf("Put of caller %d: %v", callerIndex, err)
 						}
-						time.Sleep(rand.N[time.Duration](3) * time.Millisecond)
+						time.Sleep(time.Duration(rand.IntN(3)) * time.Millisecond)
 					}
 				})
 			}
