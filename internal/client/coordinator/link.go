@@ -100,15 +100,10 @@ func (m *link) recordFailure(refusal error) {
 	m.health.RecordFailure()
 }
 
-// recordOverdue blames the member for a late reply to b, or its relay if that has been silent for all its nodes.
-func (m *link) recordOverdue(b *batch) {
-	route := &m.relayRoute
-	if b.relayed.Contains(m.memberIndex) && route.relay != nil && route.relay.lastReplyTime <= b.sendTime+b.retryDelay/2 {
-		route.isUsable = false
-		return
-	}
+// recordOverdue blames the member for a request from sendTime that other members have answered in its place.
+func (m *link) recordOverdue(sendTime time.Duration) {
 	m.hedgeCount++
-	m.health.RecordOverdue(m.queue.loop.now)
+	m.health.RecordOverdue(m.queue.loop.now, sendTime)
 }
 
 // getFailure returns the reason for which the member is not responsive, or nil.

@@ -94,10 +94,10 @@ func (q *groupQueue) canSend(phase abd.Phase) bool {
 }
 
 // computeSendTime returns the earliest flush that the queue takes part in, or never if it cannot send. While a query
-// is in flight, the queue waits for half of its usual duration, so a congested group gets fewer and larger batches.
+// is in flight, the queue spaces its batches so that a slow group needs only half of maxInFlightBatches.
 func (q *groupQueue) computeSendTime() (sendTime time.Duration) {
 	if len(q.batches[abd.PhaseQuery]) > 0 {
-		sendTime = q.lastSendTime + q.queryDuration/2
+		sendTime = q.lastSendTime + q.queryDuration/(maxInFlightBatches/2)
 	}
 	switch {
 	case q.canSend(abd.PhaseStore) || q.canSend(abd.PhaseWideQuery):

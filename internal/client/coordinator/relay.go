@@ -96,6 +96,12 @@ func (m *link) recordRelayedReply(status wire.Status) bool {
 	return true
 }
 
+// isRelaySilent reports whether b went to the member through a relay that has since been silent for all its nodes.
+func (m *link) isRelaySilent(b *batch) bool {
+	relay := m.relayRoute.relay
+	return b.relayed.Contains(m.memberIndex) && relay != nil && relay.lastReplyTime <= b.sendTime+b.retryDelay/2
+}
+
 func (m *link) bypassRelay() {
 	m.relayRoute.isUsable = false
 	m.queue.handleLostRequests(m.memberIndex, true)

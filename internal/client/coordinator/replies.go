@@ -90,6 +90,15 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 	}
 	clear(b.tasks[len(undecided):])
 	b.tasks = undecided
+	q.evaluateMembers(b)
+}
+
+// evaluateMembers acts on what the replies to b, or their absence, show about the members.
+func (q *groupQueue) evaluateMembers(b *batch) {
+	for memberIndex := range (b.overdue & b.outstanding).All() {
+		q.links[memberIndex].recordOverdue(b.sendTime)
+	}
+	b.overdue = 0
 	for memberIndex := range b.round.Counted().All() {
 		if b.round.Mismatched().Contains(memberIndex) {
 			q.links[memberIndex].startSync()

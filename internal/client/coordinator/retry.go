@@ -44,7 +44,11 @@ func (q *groupQueue) retryBatch(b *batch) {
 	b.retryCount++
 	if b.retryCount == 1 {
 		for memberIndex := range b.outstanding.All() {
-			q.links[memberIndex].recordOverdue(b)
+			if member := &q.links[memberIndex]; member.isRelaySilent(b) {
+				member.relayRoute.isUsable = false
+			} else {
+				b.overdue |= quorum.SetOf(memberIndex)
+			}
 		}
 	}
 	if b.round.Counted().IsQuorum() {

@@ -80,7 +80,7 @@ type MemberStats struct {
 	Address string
 	// RoundTrip is the average time to answer a query over about the last second of use, or 0 before the first reply.
 	RoundTrip time.Duration
-	// HedgeCount counts the requests that the member did not answer in time.
+	// HedgeCount counts the requests that the member did not answer in time, so that others answered in its place.
 	HedgeCount uint64
 	// ErrorCount counts connection failures, dropped frames and refusals.
 	ErrorCount uint64

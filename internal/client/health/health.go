@@ -16,11 +16,11 @@ const (
 	// selection does not change with every reply.
 	avoidedScore     = 700 * time.Millisecond
 	avoidancePenalty = time.Second
-	// overduePenalty and replyCredit tolerate one overdue request in 12, or two in a row.
-	overduePenalty = 250 * time.Millisecond
-	replyCredit    = 20 * time.Millisecond
-	// stalePenalty applies to a reply whose tags are all old. With replyCredit, it tolerates one old tag in 16.
-	stalePenalty = 16 * replyCredit
+	// penaltyFactor converts the time for which a member was late or stale into score. It tolerates such a member for an
+	// eighth of the time, and avoids one after 100 ms without a break.
+	penaltyFactor = 8
+	// maxPenalty bounds the effect of one event, so that a single stall changes no selection.
+	maxPenalty = 250 * time.Millisecond
 	// outageScore applies to a member that has missed stores. It is stale until those are repaired or overwritten.
 	outageScore = 5 * time.Second
 	maxScore    = 2 * outageScore
@@ -37,13 +37,15 @@ type Member struct {
 	lastSendTime time.Duration
 	// silenceStartTime is the time of the first request since the last reply, or 0.
 	silenceStartTime time.Duration
-	isOverdue        bool // A request has become overdue since the last reply.
-	isDown           bool // The last event was a connection failure, a dropped frame or a refusal.
+	// The score covers the member's lateness up to lateTime, and its answers up to answerTime.
+	lateTime, answerTime time.Duration
+	isOverdue            bool // Other members have answered an overdue request since the last reply.
+	isDown               bool // The last event was a connection failure, a dropped frame or a refusal.
 }
 
-func (m *Member) addScore(now, change time.Duration) {
+func (m *Member) addPenalty(now, penalty time.Duration) {
 	previous := max(m.recoveryTime-now, 0)
-	score := previous + change
+	score := previous + min(penalty, maxPenalty)
 	if previous < avoidedScore && score >= avoidedScore {
 		score += avoidancePenalty
 	}
@@ -64,19 +66,30 @@ func (m *Member) RecordReply(now, expectedDelay time.Duration) {
 		m.recoveryTime = max(m.recoveryTime, now+outageScore)
 	case m.getSilence(now) > expectedDelay && m.IsAvoided(now):
 		m.recoveryTime = max(m.recoveryTime, now+avoidedScore+avoidancePenalty)
+	case m.isOverdue:
+		m.addPenalty(now, penaltyFactor*(now-m.lateTime))
 	}
 	m.silenceStartTime, m.isOverdue, m.isDown = 0, false, false
 }
 
 // RecordAnswers records a query reply in which staleCount of answerCount tags were below the selected ones.
 func (m *Member) RecordAnswers(now time.Duration, answerCount, staleCount int) {
-	m.addScore(now, stalePenalty*time.Duration(staleCount)/time.Duration(answerCount)-replyCredit)
+	if staleCount > 0 {
+		penalty := min(penaltyFactor*(now-m.answerTime), maxPenalty)
+		m.addPenalty(now, penalty*time.Duration(staleCount)/time.Duration(answerCount))
+	}
+	m.answerTime = now
 }
 
-// RecordOverdue records that a request had to be sent to other members.
-func (m *Member) RecordOverdue(now time.Duration) {
-	m.isOverdue = true
-	m.addScore(now, overduePenalty)
+// RecordOverdue records that a request from sendTime was overdue, and has got its quorum from other members. A stall
+// of the coordinator, or of a disk that all members share, therefore blames nobody.
+func (m *Member) RecordOverdue(now, sendTime time.Duration) {
+	penalty := penaltyFactor * (now - max(sendTime, m.lateTime))
+	if m.IsAvoided(now) {
+		penalty = maxPenalty // It was selected because most members are avoided, and has to fall behind those.
+	}
+	m.addPenalty(now, penalty)
+	m.lateTime, m.isOverdue = now, true
 }
 
 // RecordFailure records a connection failure, a dropped frame or a refusal.
