@@ -140,7 +140,7 @@ func (c *Client) recordReplies(group directory.GroupID, preferred, counted quoru
 		groupHealth[memberIndex].RecordReply(now, pollInterval)
 	}
 	for memberIndex := range (preferred &^ counted).All() {
-		groupHealth[memberIndex].RecordOverdue(now)
+		groupHealth[memberIndex].RecordOverdue(now, now-pollInterval)
 	}
 	c.health[group] = groupHealth
 }

@@ -23,17 +23,17 @@ func checkRank(t *testing.T, group *Group, now time.Duration, expected [quorum.M
 }
 
 func TestMemberWithAFaultRanksLastUntilItsScoreDecays(t *testing.T) {
-	for name, recordFault := range map[string]func(*Member){
-		"failure": (*Member).RecordFailure,
-		"silence": func(m *Member) { m.RecordRequest(startTime - SilenceTimeout - expectedDelay) },
-		"overdue": func(m *Member) { m.RecordOverdue(startTime) },
-		"stale":   func(m *Member) { m.RecordAnswers(startTime, 10, 10) },
+	for name, recordFault := range map[string]func(m *Member, now time.Duration){
+		"failure": func(m *Member, _ time.Duration) { m.RecordFailure() },
+		"silence": (*Member).RecordRequest,
+		"overdue": func(m *Member, now time.Duration) { m.RecordOverdue(now, now-expectedDelay) },
+		"stale":   func(m *Member, now time.Duration) { m.RecordAnswers(now, 10, 10) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			var group Group
 			checkRank(t, &group, startTime, healthyOrder)
-			for range 1000 {
-				recordFault(&group[4])
+			for now := startTime - time.Second; now <= startTime; now += time.Millisecond {
+				recordFault(&group[4], now)
 			}
 			checkRank(t, &group, startTime, degradedOrder)
 			group[4].RecordReply(startTime, expectedDelay)
@@ -45,22 +45,22 @@ func TestMemberWithAFaultRanksLastUntilItsScoreDecays(t *testing.T) {
 
 func TestOneLateReplyAndRareOldTagsAreTolerated(t *testing.T) {
 	var group Group
-	group[4].RecordOverdue(startTime)
+	group[4].RecordOverdue(startTime, startTime-expectedDelay)
 	checkRank(t, &group, startTime, degradedOrder)
 	group[4].RecordReply(startTime, expectedDelay)
 	checkRank(t, &group, startTime, healthyOrder)
-	for range 10_000 {
-		group[4].RecordAnswers(startTime, 1000, 1)
+	for now := startTime; now <= startTime+maxScore; now += time.Millisecond {
+		group[4].RecordAnswers(now, 1000, 1)
 	}
-	checkRank(t, &group, startTime, healthyOrder)
+	checkRank(t, &group, startTime+maxScore, healthyOrder)
 }
 
 func TestRankPrefersStaleToOverdueToFailedMembers(t *testing.T) {
 	var group Group
 	group[3].RecordFailure()
-	group[4].RecordOverdue(startTime)
-	for range 1000 {
-		group[0].RecordAnswers(startTime, 1, 1)
+	group[4].RecordOverdue(startTime, startTime-expectedDelay)
+	for now := startTime - time.Second; now <= startTime; now += time.Millisecond {
+		group[0].RecordAnswers(now, 1, 1)
 	}
 	checkRank(t, &group, startTime, [...]int{1, 2, 0, 4, 3})
 }
