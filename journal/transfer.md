@@ -49,8 +49,11 @@ Seconds run from the restart of 2 of 5 members until all serve, replay included.
 | 77f514e | 20, 2M | 8 | 8.1 | | | | overloaded |
 | 77f514e | 20, 1M | 0.3 | 2.4 | | | 5.7 | 18/30; 16/33 |
 | 77f514e | 200, 1M | 1 to 5 | 2.4 | | | | 26/58; 1,280/2,050 |
+| 5cc4fde, instrumented | 20, 2M | 0.4 | 4.6 | | | | 14/30; 42/67 |
+| 5cc4fde, instrumented | 20, 2M | 0.6 | 4.3 | | | | 12/27; 27/46 |
 
-A member received 0.9 to 1.0 times its live data in each run that reported this. The runs above 4 s did not report it.
+A member received at most 1.0 times its live data in each run that reported this. In the last two it received 33 to 50 MiB
+of its 69, because live stores replaced the other records first.
 
 ## Pacing
 
@@ -65,6 +68,10 @@ Nodes now refuse only the stores of the shards that changed.
 
 ## What remains
 
+- A restart with disks at 2 million operations/s is limited at the receiver. In the instrumented runs, the
+  two tasks of a stream together spent 0.4 to 0.9 s in calls and under 0.3 s in pauses. Yet the streams of half the nodes
+  took 1.9 s, and those of the others 3.5 s. The remainder is listings and commits, not timed separately. The cause
+  of that split is unknown. Compaction is a candidate, because empty disks show none.
 - Growth raised p99 from 18/30 to 46/63 ms at 1 million operations/s. An operation on a moving shard visits two groups in
   turn, and a fifth of the reads of 20 names include one. Visiting both groups at once is the next thing to try.
 - When 80 processes start on one machine, p99 rises to seconds. It is not known how much of that is the transfer, and
