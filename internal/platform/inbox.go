@@ -37,8 +37,10 @@ func (i *Inbox[Item]) Take(timeout time.Duration) (items []Item) {
 	return items
 }
 
-// Await starts an operation that reports its result to a callback, and waits for that result.
-func Await(runtime Runtime, start func(done func(error)) error) (result error) {
+// Await starts an operation that reports its result to a callback, and waits for that result. If start returns an
+// error, Await returns that error at once, and ignores any call of done.
+func Await(runtime Runtime, start func(done func(error)) error) error {
+	var result error // As a named result, a concurrent call of done could overwrite the error of start.
 	signal := runtime.NewSignal()
 	err := start(func(err error) {
 		result = err
