@@ -1,9 +1,12 @@
 package security
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
+
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 // ErrUnprotectedListener is matched by the error of Listen for an address that needs authentication.
@@ -20,5 +23,6 @@ func Listen(address string, allowNonLoopback bool) (net.Listener, error) {
 		return nil, fmt.Errorf("listen address %q: %w; set --tls-cert, --tls-key and --tls-ca, or pass --insecure",
 			address, ErrUnprotectedListener)
 	}
-	return net.Listen("tcp", resolved.String())
+	config := net.ListenConfig{Control: rawsocket.DisablePacing}
+	return config.Listen(context.Background(), "tcp", resolved.String())
 }
