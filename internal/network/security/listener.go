@@ -1,12 +1,9 @@
 package security
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
-
-	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 // ErrUnprotectedListener is matched by the error of Listen for an address that needs authentication.
@@ -23,6 +20,5 @@ func Listen(address string, allowNonLoopback bool) (net.Listener, error) {
 		return nil, fmt.Errorf("listen address %q: %w; set --tls-cert, --tls-key and --tls-ca, or pass --insecure",
 			address, ErrUnprotectedListener)
 	}
-	config := net.ListenConfig{Control: rawsocket.DisablePacing}
-	return config.Listen(context.Background(), "tcp", resolved.String())
+	return net.Listen("tcp", resolved.String())
 }

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-
-	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 const (
@@ -47,7 +45,7 @@ var systemDialer = hostDialer{dialNameServer: new(net.Dialer).DialContext, dialC
 
 // dial connects to address. Successive dials of a host name begin with successive addresses of that host.
 func (d *hostDialer) dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: rawsocket.DisablePacing}
+	dialer := net.Dialer{Timeout: dialTimeout}
 	host, port, err := net.SplitHostPort(address)
 	if _, parseErr := netip.ParseAddr(host); err != nil || parseErr == nil {
 		return dialer.DialContext(ctx, "tcp", address)
