@@ -122,3 +122,8 @@ and does not explain everything: runs 2 and 3 used 24 and 18 cores for the same 
 
 P99 under 20 ms on 200 nodes needs separate disks and a network with a round trip of about 1 ms under load. No machines that I
 had offer both.
+
+## 10,000 simulated nodes
+
+In `TestLargeCluster` with `-simulation.exhaustive`, every node had an unannounced change of one member after 18 s of
+virtual time, at 2.1 frames per node and second.

@@ -71,3 +71,23 @@ needs a crash just after a rename and then a power loss just after the next open
 
 Keeping two recyclable files was too few: the committer can fill three segments during one manifest update, and 43 of
 about 430 rotations created a new file. The bound is now three.
+
+## Measurements of 0.2.0
+
+One store on a 2-core AMD EPYC virtual machine with ext4 and Go 1.26, while other programs used the machine. Records
+have 15-byte names and 100-byte values, and names are chosen uniformly. The figures are from one run, and CPU time
+includes generating the input.
+
+```sh
+go test ./internal/storage/table ./internal/storage -p 1 -run '^$' -bench . -benchtime 1s
+```
+
+| Measure | 1 million records | Fewer records |
+|---|---|---|
+| Lookup in a batch of 256, CPU | 120 ns | 118 ns (100,000) |
+| Merge in a batch of 256, CPU | 307 ns | 127 ns (100,000) |
+| Durable write at 250,000 per second, CPU | 0.76 µs | 0.70 µs (50,000) |
+| Its p50 and p99 from the scheduled send time | 4.5 and 14.3 ms | 3.1 and 8.9 ms (50,000) |
+| Peak size of the segment files | 446 MB | 28 MB (50,000) |
+| Table memory | 194 MB | 9.8 MB (50,000) |
+| Replay | 1.9 s | |

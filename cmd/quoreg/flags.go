@@ -57,7 +57,7 @@ type clusterFlags struct {
 type clientFlags struct {
 	clusterFlags
 	Timeout time.Duration `default:"2s" help:"Timeout of each operation."`
-	Zone    string        `help:"Zone of this process; reads prefer replicas in it."`
+	Zone    string        `help:"Zone of this process. Of the 3 replicas that a read asks, one in it returns the value."`
 }
 
 // bulkFlags is embedded by the backup, restore and import commands.

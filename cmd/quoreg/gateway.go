@@ -38,7 +38,7 @@ type gatewayCommand struct {
 	userFlags
 	RequireClientCert bool          `help:"Require a client certificate in addition to the password. With TLS and no password or users file, one is always required."`
 	Insecure          bool          `help:"Allow a non-loopback address without TLS."`
-	BatchInterval     time.Duration `placeholder:"DURATION" help:"Time between two batches of commands for a group (default: up to 4ms, by load). A longer one saves CPU time and packets, and adds latency."`
+	BatchInterval     time.Duration `placeholder:"DURATION" help:"Least time between two batches of commands (default: automatic, by load). A longer one saves CPU time and packets, and adds latency."`
 	MaxConnections    int           `default:"50000" help:"Number of open connections at which new ones are refused."`
 	MaxOutputBytes    byteCount     `default:"64MiB" help:"Size of unread replies above which a connection is closed."`
 	Advertise         dialAddress   `placeholder:"ADDR" help:"Address that cluster-mode clients are told to use, such as that of a load balancer (default: the one that they connected to)."`
