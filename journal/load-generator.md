@@ -56,6 +56,12 @@ gateways, tmpfs, under 1 core stolen) measure these changes together:
 The goal is missed. The 85,000 requests per second need 170,000 socket calls of about 8 us, which is 1.4 cores before any
 encryption or check.
 
+## Waking fewer goroutines for single calls
+
+A blocking call parks twice: in the client, and in the generator until its next request. With `Shape.WakeDelay` of 2 ms,
+a goroutine that has just finished takes most requests itself. The peer comparison tries it as one of four
+configurations. Its gain at p99 under 20 ms was not measured alone.
+
 ## Checking concurrent writes in constant memory
 
 "A read returns at least the last acknowledged version" is wrong when two writes of a record overlap, because either
