@@ -61,9 +61,9 @@ func (c *Client) repairAbandonedGroups(
 	return nil
 }
 
-// removeUnusedGroup is R12 for a group without a quorum, whose state draining it stores at the groups of all placements.
-// Each concurrent move to the group has either left its target at one of them, or finds that state there and stops. In
-// the first case the group stays draining.
+// removeUnusedGroup is R12 for a group without a quorum, whose state draining it stores at the groups of all
+// placements. Each concurrent move to the group has either left its target at one of them, or finds that state there
+// and stops. In the first case the group stays draining.
 func removeUnusedGroup(connection *cluster.Client, id directory.GroupID, syncPlacements func() error) error {
 	storeState := func(state directory.GroupState) error {
 		if err := connection.MergeDirectory([]directory.Register{directory.NewGroupRegister(id, state)}); err != nil {

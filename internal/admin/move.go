@@ -96,14 +96,17 @@ func (m *mover) finishMove(
 	if err := m.copyRecords(ctx, placement, run, usesReserve); err != nil {
 		return err
 	}
-	if err := m.storeRegisters(ctx, newShardRegisters(run, directory.NewOwnerRegister, owner), owner.Group); err != nil {
+	ownerRegisters := newShardRegisters(run, directory.NewOwnerRegister, owner)
+	if err := m.storeRegisters(ctx, ownerRegisters, owner.Group); err != nil {
 		return err
 	}
 	return m.syncGroups(ctx, sources) // They drop the records when they learn the new owner.
 }
 
 func (m *mover) syncGroups(ctx context.Context, groups []directory.GroupID) error {
-	return m.runConcurrently(len(groups), func(index int) error { return m.syncGroup(ctx, m.connection, groups[index]) })
+	return m.runConcurrently(len(groups), func(index int) error {
+		return m.syncGroup(ctx, m.connection, groups[index])
+	})
 }
 
 func newShardRegisters(
@@ -122,10 +125,10 @@ func (m *mover) storeRegisters(ctx context.Context, registers []directory.Regist
 	return m.syncGroup(ctx, m.connection, group)
 }
 
-// sleepUntil returns at resumeAt, or when ctx ends.
-func (m *mover) sleepUntil(ctx context.Context, resumeAt time.Duration) {
-	for runtime := m.config.Runtime; ctx.Err() == nil && runtime.Now() < resumeAt; {
-		platform.Sleep(runtime, min(resumeAt-runtime.Now(), cancellationInterval))
+// sleepUntil returns at resumeTime, or when ctx ends.
+func (m *mover) sleepUntil(ctx context.Context, resumeTime time.Duration) {
+	for runtime := m.config.Runtime; ctx.Err() == nil && runtime.Now() < resumeTime; {
+		platform.Sleep(runtime, min(resumeTime-runtime.Now(), cancellationInterval))
 	}
 }
 

@@ -72,7 +72,7 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 		value, isFound := b.values[name]
 		switch operation.Found, operation.Err = isFound, injectedErrors[name]; {
 		case operation.Err != nil:
-		case isPlainWriteKind(operation.Kind) && call.IsAbandoned(false):
+		case operation.Kind.IsPlainWrite() && call.IsAbandoned(false):
 			operation.Err = register.ErrUnavailable
 		case operation.Kind == coordinator.KindPut:
 			b.values[name], b.timestamps[name] = string(operation.Value), 0

@@ -58,7 +58,7 @@ func (c *connection) updateHeldBackInput(byteCount int, isDrained bool) {
 func (c *connection) refuseHeldBackWrites(accesses []access) {
 	c.heldBack.includesNextCommand = false
 	for index := range accesses {
-		if current := &accesses[index]; isPlainWriteKind(current.kind) {
+		if current := &accesses[index]; current.kind.IsPlainWrite() {
 			current.isDone, current.err = true, errHeldBack
 		}
 	}

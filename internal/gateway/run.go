@@ -62,7 +62,7 @@ func planPutRun(first *access) (planned run, kind coordinator.Kind, value []byte
 	for next := first.next; next != nil && lastWrite.determinesResult(next); next = next.next {
 		planned.last = next
 		state.applyAccess(next)
-		if isPlainWriteKind(next.kind) {
+		if next.kind.IsPlainWrite() {
 			lastWrite = next
 		}
 	}
@@ -104,11 +104,4 @@ func (r run) setResults(operation *coordinator.Operation) {
 	}
 }
 
-// isPlainWriteKind reports whether kind takes its version from the time at which it runs, so that R24 applies to it.
-func isPlainWriteKind(kind coordinator.Kind) bool {
-	return kind == coordinator.KindPut || kind == coordinator.KindDelete
-}
-
-func isWriteKind(kind coordinator.Kind) bool {
-	return isPlainWriteKind(kind) || kind == coordinator.KindPutAt || kind == coordinator.KindCreate
-}
+func isWriteKind(kind coordinator.Kind) bool { return !kind.IsRead() }

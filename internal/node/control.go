@@ -93,9 +93,11 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	n.peers[memberIndex].recordContact()
 	summary := n.summarizeReplica(call.snapshot)
 	reply := wire.ProbeReply{
-		ExchangeReply: wire.ExchangeReply{StartID: n.startID, State: call.snapshot.State},
-		IsTrusted:     call.snapshot.IsTrusted,
-		Progress:      summary.progress, DirectoryDigest: call.snapshot.Directory.Digest(), TableDigest: summary.tableDigest,
+		ExchangeReply:   wire.ExchangeReply{StartID: n.startID, State: call.snapshot.State},
+		IsTrusted:       call.snapshot.IsTrusted,
+		Progress:        summary.progress,
+		DirectoryDigest: call.snapshot.Directory.Digest(),
+		TableDigest:     summary.tableDigest,
 	}
 	var agreed *replicaSummary
 	if call.message.Progress == (wire.Progress{}) {

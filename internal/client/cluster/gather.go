@@ -158,7 +158,8 @@ func (c *Client) SyncQuorum(ctx context.Context, group directory.GroupID, timeou
 	request.CallMember = func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
 		reply, err := rpc.SyncDirectory(endpoint, c)
 		if err == nil && reply.Message.State != wire.StateServing {
-			err = fmt.Errorf("member %d is %s: %w", endpoint.Target.MemberIndex, reply.Message.State, wire.StatusNotServing)
+			err = fmt.Errorf("member %d is %s: %w",
+				endpoint.Target.MemberIndex, reply.Message.State, wire.StatusNotServing)
 		}
 		return wire.Empty{}, reply.Stamp, err
 	}

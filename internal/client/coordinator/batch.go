@@ -98,7 +98,7 @@ func (q *groupQueue) fillBatch(b *batch) {
 		t.call.firstSendTime = cmp.Or(t.call.firstSendTime, l.now)
 		b.tasks, b.entryCount = append(b.tasks, t), l.builder.EntryCount()
 		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
-		if kind := t.operation.Kind; kind == KindPut || kind == KindPutAt || kind == KindRestore {
+		if t.operation.Kind.HasInputValue() {
 			b.writeBytes += register.RecordHeaderBytes + len(t.operation.Name) + len(t.operation.Value)
 		}
 	}

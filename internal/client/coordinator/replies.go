@@ -20,7 +20,8 @@ func (l *loop) handleReply(frame []byte) {
 	header := &l.replyHeader
 	body, err := header.Parse(frame)
 	id := decodeRequestID(header.ID)
-	if err != nil || id.queueIndex >= len(l.queues) || l.queues[id.queueIndex] == nil || id.memberIndex >= quorum.MemberCount {
+	if err != nil || id.queueIndex >= len(l.queues) || l.queues[id.queueIndex] == nil ||
+		id.memberIndex >= quorum.MemberCount {
 		return
 	}
 	q := l.queues[id.queueIndex]
@@ -145,6 +146,6 @@ func (t *task) isTooLate() bool {
 	if t.call.loop.now >= t.call.deadline {
 		return true
 	}
-	isAbandoned, kind := t.call.call.IsAbandoned, t.operation.Kind
-	return isAbandoned != nil && (kind == KindPut || kind == KindDelete) && isAbandoned(t.operation.HasLaterWrite())
+	isAbandoned := t.call.call.IsAbandoned
+	return isAbandoned != nil && t.operation.Kind.IsPlainWrite() && isAbandoned(t.operation.HasLaterWrite())
 }

@@ -18,13 +18,15 @@ const (
 
 // LatencyHistogram counts successful operations by their time from submission to completion.
 type LatencyHistogram struct {
-	// Counts[i] counts the latencies below GetUpperBound(i) that are in no earlier bucket. The last bucket is unbounded.
+	// Counts[i] counts the latencies below GetUpperBound(i) that are in no earlier bucket. The last bucket is
+	// unbounded.
 	Counts [latencyBucketCount]uint64
 	// SumSeconds is the sum of all latencies.
 	SumSeconds float64
 }
 
-// GetUpperBound returns the limit of a bucket: about 66 us for the first, and twice that of the previous one for the others.
+// GetUpperBound returns the limit of a bucket: about 66 us for the first, and twice that of the previous one for the
+// others.
 func (*LatencyHistogram) GetUpperBound(bucketIndex int) time.Duration {
 	return 1 << (firstBucketBits + bucketIndex)
 }
@@ -143,10 +145,14 @@ func (l *loop) addStats(total *Stats) {
 	defer l.mutex.Unlock()
 	total.Add(&l.stats)
 	for _, queue := range l.openQueues {
-		group := GroupStats{Group: queue.group.ID.String(), ReadLatency: queue.readLatency, WriteLatency: queue.writeLatency}
+		group := GroupStats{
+			Group: queue.group.ID.String(), ReadLatency: queue.readLatency, WriteLatency: queue.writeLatency,
+		}
 		for memberIndex := range queue.links {
 			member, stats := &queue.links[memberIndex], &group.Members[memberIndex]
-			*stats = MemberStats{Address: member.getAddress(), HedgeCount: member.hedgeCount, ErrorCount: member.errorCount}
+			*stats = MemberStats{
+				Address: member.getAddress(), HedgeCount: member.hedgeCount, ErrorCount: member.errorCount,
+			}
 			if l.index == 0 && !queue.isBulk { // The other loops are not always active.
 				stats.RoundTrip, stats.IsSlow = member.roundTrip.average, member.isSlow
 			}

@@ -16,8 +16,8 @@ const (
 	// selection does not change with every reply.
 	avoidedScore     = 700 * time.Millisecond
 	avoidancePenalty = time.Second
-	// penaltyFactor converts the time for which a member was late or stale into score. It tolerates such a member for an
-	// eighth of the time, and avoids one after 100 ms without a break.
+	// penaltyFactor converts the time for which a member was late or stale into score. It tolerates such a member for
+	// an eighth of the time, and avoids one after 100 ms without a break.
 	penaltyFactor = 8
 	// maxPenalty bounds the effect of one event, so that a single stall changes no selection.
 	maxPenalty = 250 * time.Millisecond

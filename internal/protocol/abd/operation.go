@@ -34,7 +34,11 @@ const (
 // IsRead reports whether operations of this kind never change the state of a name.
 func (k Kind) IsRead() bool { return k < KindPut }
 
-func (k Kind) hasInputValue() bool { return k == KindPut || k == KindRestore || k == KindPutAt }
+// IsPlainWrite reports whether operations of this kind take their version from the time at which they run (R2, R24).
+func (k Kind) IsPlainWrite() bool { return k == KindPut || k == KindDelete }
+
+// HasInputValue reports whether Operation.Value is an argument of operations of this kind.
+func (k Kind) HasInputValue() bool { return k == KindPut || k == KindRestore || k == KindPutAt }
 
 // Phase is the type of request that an operation needs next.
 type Phase uint8
@@ -122,7 +126,7 @@ func (o *Operation) Start(wallClock uint64) Action {
 	switch {
 	case o.Kind == KindGet:
 		o.Value = o.Value[:0]
-	case !o.Kind.hasInputValue():
+	case !o.Kind.HasInputValue():
 		o.Value = nil
 	}
 	o.Err = o.validate()

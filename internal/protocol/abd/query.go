@@ -88,7 +88,7 @@ func (o *Operation) needsValue(result *QueryResult) bool {
 
 // addsData reports whether the operation's own version would enlarge a replica that holds answer.
 func (o *Operation) addsData(answer wire.Answer) bool {
-	return answer.Tag().IsZero() || (o.Kind.hasInputValue() && len(o.Value) > answer.ValueLength())
+	return answer.Tag().IsZero() || (o.Kind.HasInputValue() && len(o.Value) > answer.ValueLength())
 }
 
 // mergeResult combines the result of one group with those of the earlier groups of the placement (R10).
@@ -104,7 +104,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 	o.exists = result.answer.Has(wire.AnswerExists)
 	o.lacksSpace = o.lacksSpace || (!result.round.hasSpace() && o.addsData(result.answer))
 	switch {
-	case !o.Kind.hasInputValue() && (needsValue || !o.exists):
+	case !o.Kind.HasInputValue() && (needsValue || !o.exists):
 		o.Value = append(o.Value[:0], result.answer.Value()...)
 	case needsValue:
 		o.selectedValue = new(bytes.Clone(result.answer.Value()))

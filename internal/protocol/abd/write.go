@@ -78,7 +78,7 @@ func (o *Operation) getStoredValue() []byte {
 	switch {
 	case !o.exists:
 		return nil
-	case o.Kind.hasInputValue() && !o.isWrite:
+	case o.Kind.HasInputValue() && !o.isWrite:
 		return *o.selectedValue
 	}
 	return o.Value
