@@ -7,14 +7,6 @@ import "time"
 // lookupBatchLength is the number of names looked up under one acquisition of the table's lock.
 const lookupBatchLength = 256
 
-// Delayed replies to stores.
-const (
-	// maxReplyDelay exceeds the 2 ms between two flushes of a coordinator or relay under load.
-	maxReplyDelay = 3 * time.Millisecond
-	// maxDelayedRecordCount is the size of a commit above which one socket write of about 10 µs is negligible.
-	maxDelayedRecordCount = 160
-)
-
 // The latency of stores, by which transfers are paced.
 const (
 	// latencySampleCount is the approximate number of stores in the recent mean: eight commits with four coordinators.

@@ -58,7 +58,8 @@ type Node struct {
 	repair      repairState
 	reclamation reclamationState
 	hotNames    hotNameSampler
-	replies     replyFlusher
+	// finishedStores holds the stores of the current commit. It belongs to the commit task.
+	finishedStores []*pendingStore
 
 	discovery             discoveryState
 	storeLatency          latencyMeter
@@ -86,7 +87,6 @@ func Open(config Config) (*Node, error) {
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout = peerIdleTimeout
 	n.link = n.newRelayLink()
-	n.replies.signal = runtime.NewSignal()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
 	var err error
 	n.replica, err = replica.Open(replica.Config{
@@ -98,7 +98,6 @@ func Open(config Config) (*Node, error) {
 	}
 	n.hotNames.countdown.Store(meanSampleGap)
 	n.hotNames.rotate(runtime.Now())
-	runtime.Go(n.runReplyFlusher)
 	runtime.Go(n.runLifecycle)
 	runtime.Go(n.runMaintenance)
 	if config.Relay.Address != "" {
@@ -119,7 +118,6 @@ func (n *Node) Drain() {
 	// These empty commits follow the bulk and the other requests. If they fail, nothing is left to answer.
 	_ = n.replica.CommitFromPeer(nil)
 	_ = n.replica.Commit(nil, n.flushStoreReplies)
-	n.replies.flushDelayed()
 }
 
 // Close stops the node and releases its data directory.
@@ -130,7 +128,6 @@ func (n *Node) Close() error {
 	n.isDraining.Store(true)
 	n.replica.Store.StopRetries()
 	n.closeSignal.Notify()
-	n.replies.signal.Notify()
 	n.joins.Wake()
 	n.pool.Close()
 	n.reclamation.stop()

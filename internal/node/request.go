@@ -31,7 +31,6 @@ func (n *Node) HandleFrame(conn platform.Conn, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	n.replies.recordRequest()
 	r := request{node: n, conn: conn, header: header}
 	if err = n.checkTarget(header); err == nil {
 		err = n.handleRequest(r, body)

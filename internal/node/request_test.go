@@ -78,7 +78,7 @@ func (n *testNode) failOperations(failedKind vfstest.OperationKind, getError fun
 
 // R1.
 func TestStoresAreInvisibleUntilSyncedAndShareOneSocketWrite(t *testing.T) {
-	for _, flags := range []wire.Flags{0, wire.FlagDeferred, wire.FlagBulk} {
+	for _, flags := range []wire.Flags{0, wire.FlagBulk} {
 		runWithNode(t, storage.Options{}, func(t *testing.T, n *testNode) {
 			syncResult := make(chan error)
 			n.failOperations(vfstest.OperationSync, func() error { return <-syncResult })
@@ -102,33 +102,6 @@ func TestStoresAreInvisibleUntilSyncedAndShareOneSocketWrite(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestPacedAcknowledgementWaitsForTheNextRequestOrItsTimeout(t *testing.T) {
-	runWithNode(t, storage.Options{}, func(t *testing.T, n *testNode) {
-		for index, endDelay := range []func(){
-			func() { time.Sleep(maxReplyDelay) },
-			func() { testkit.RequireNoError(t, n.HandleFrame(new(recordingConn), n.encodeQuery(0, "name"))) },
-		} {
-			testkit.RequireNoError(
-				t,
-				n.HandleFrame(n.conn, n.encodeStore(wire.FlagPaced, uint64(1+index), nil, "name")),
-			)
-			synctest.Wait()
-			queuedCount := n.conn.countQueued()
-			endDelay()
-			synctest.Wait()
-			if remainingCount := n.conn.countQueued(); queuedCount != 1 || remainingCount != 0 {
-				t.Errorf(
-					"case %d: queued replies = %d and then %d, expected 1 and 0",
-					index,
-					queuedCount,
-					remainingCount,
-				)
-			}
-			n.exchangeFrames()
-		}
-	})
 }
 
 // R9 and R28.
@@ -188,7 +161,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 
 func TestDrainAnswersAcceptedStoresAndRefusesLaterRequests(t *testing.T) {
 	runWithNode(t, storage.Options{}, func(t *testing.T, n *testNode) {
-		for index, flags := range []wire.Flags{0, wire.FlagDeferred, wire.FlagBulk} {
+		for index, flags := range []wire.Flags{0, wire.FlagBulk} {
 			frame := n.encodeStore(flags, uint64(1+index), make([]byte, 200_000), "a", "b", "c")
 			testkit.RequireNoError(t, n.HandleFrame(n.conn, frame))
 		}

@@ -51,13 +51,8 @@ func (n *Node) handleStore(r request, body []byte) error {
 	pending := acquirePendingStore()
 	pending.request, pending.snapshot, pending.arrivalTime = r, snapshot, n.config.Runtime.Now()
 	records := pending.selectMatchingRecords(store)
-	switch {
-	case r.header.Flags&wire.FlagBulk != 0:
+	if r.header.Flags&wire.FlagBulk != 0 {
 		return n.replica.Store.CommitBulk(records, pending.callback)
-	case r.header.Flags&wire.FlagDeferred != 0:
-		return n.replica.Store.CommitDeferred(records, pending.callback)
-	case r.header.Flags&wire.FlagPaced != 0:
-		return n.replica.Store.CommitPaced(records, pending.callback)
 	}
 	return n.replica.Store.Commit(records, pending.callback)
 }
@@ -99,7 +94,7 @@ func (p *pendingStore) addLateMismatches(current *directory.Directory) {
 // finish queues the reply. It runs on the commit task, which then calls flushStoreReplies.
 func (p *pendingStore) finish(err error) {
 	n := p.node
-	n.replies.finished = append(n.replies.finished, p)
+	n.finishedStores = append(n.finishedStores, p)
 	if err != nil {
 		p.refuse(err)
 		return
@@ -110,4 +105,18 @@ func (p *pendingStore) finish(err error) {
 		n.replica.DropForeignShards()
 	}
 	p.reply(p.snapshot, wire.StatusOK, p.mismatches)
+}
+
+// flushStoreReplies transmits the replies of one commit, with one write per socket.
+func (n *Node) flushStoreReplies() {
+	now := n.config.Runtime.Now()
+	for _, finished := range n.finishedStores {
+		finished.conn.Flush()
+		if finished.header.Flags&wire.FlagBulk == 0 {
+			n.storeLatency.record(finished.arrivalTime, now)
+		}
+		*finished = pendingStore{shards: finished.shards[:0], callback: finished.callback}
+		pendingStorePool.Put(finished)
+	}
+	n.finishedStores = n.finishedStores[:0]
 }

@@ -120,12 +120,12 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	if written.isBulk {
 		c.nextBulkTime = written.endTime + computeBulkPause(written.syncDuration, len(written.buffer))
 	} else {
-		pause = c.pacer.computePause(written.syncDuration, len(written.buffer), written.isPaced)
+		pause = c.pacer.computePause(written.syncDuration, len(written.buffer))
 	}
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	queue := &c.store.queue
-	if pause > 0 && (written.isPaced || len(written.callbacks) > 1 || len(queue.batches) > 0) {
+	if pause > 0 && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
 		queue.earliestStartTime = written.endTime + pause
 		queue.latestStartTime = queue.earliestStartTime + pause/2
 	}

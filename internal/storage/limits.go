@@ -36,10 +36,6 @@ const (
 	// so maxCommitPause and two syncs of 1 ms stay within 10 ms, which is half of the latency target of a write.
 	minCommitPause = time.Millisecond
 	maxCommitPause = 5 * time.Millisecond
-	// pacedCommitPause is the least pause after a batch of paced requests, if that has at most pacedBatchBytes. Such a
-	// batch costs less CPU time than the wakeups and system calls of its commit. The pause falls for larger batches.
-	pacedCommitPause = 3500 * time.Microsecond
-	pacedBatchBytes  = 24 << 10
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond
 

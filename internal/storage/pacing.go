@@ -17,17 +17,13 @@ type commitPacer struct {
 }
 
 // computePause records the write of a batch and returns the least time from its end to the start of the next.
-func (p *commitPacer) computePause(duration time.Duration, byteCount int, isPaced bool) time.Duration {
+func (p *commitPacer) computePause(duration time.Duration, byteCount int) time.Duration {
 	if p.override > 0 {
 		return max(0, p.override-duration)
 	}
 	pause := min(pausesPerSync*subtractTransferTime(duration, byteCount), maxCommitPause)
 	p.meanPause += (pause - p.meanPause) / pauseSampleCount
-	var pacedPause time.Duration
-	if isPaced {
-		pacedPause = pacedCommitPause * pacedBatchBytes / time.Duration(max(byteCount, pacedBatchBytes))
-	}
-	return max(p.meanPause, pacedPause, minCommitPause)
+	return max(p.meanPause, minCommitPause)
 }
 
 // computeBulkPause returns the time from the end of a bulk write to the start of the next.

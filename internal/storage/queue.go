@@ -15,7 +15,6 @@ type priority int
 
 const (
 	priorityNormal priority = iota
-	priorityPaced
 	priorityDeferred
 	priorityBulk
 )
@@ -30,8 +29,6 @@ type commitBatch struct {
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
 	dueTime time.Duration
 	isBulk  bool
-	// isPaced is set if a request of the batch has priorityPaced.
-	isPaced bool
 }
 
 func (b *commitBatch) records() []byte { return b.buffer[batchHeaderBytes:] }
@@ -132,12 +129,6 @@ func (s *Store) Commit(records []byte, done func(error)) error {
 	return s.enqueueRequest(records, priorityNormal, done)
 }
 
-// CommitPaced is Commit for a sender that is under load and sends at regular intervals. Small batches of such requests
-// are committed less often.
-func (s *Store) CommitPaced(records []byte, done func(error)) error {
-	return s.enqueueRequest(records, priorityPaced, done)
-}
-
 // CommitDeferred is Commit for a request that no operation waits for. It joins the next batch of Commit, or waits up
 // to deferredCommitDelay for other deferred requests.
 func (s *Store) CommitDeferred(records []byte, done func(error)) error {
@@ -166,7 +157,6 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	} else {
 		last = queue.appendRecords(&queue.batches, records, int(min(s.usage.segmentBytes, maxBatchBytes)))
 	}
-	last.isPaced = last.isPaced || class == priorityPaced
 	if class != priorityDeferred {
 		last.dueTime = 0
 	} else if len(last.callbacks) == 0 {

@@ -58,22 +58,16 @@ func (q *groupQueue) sendBatch(phase abd.Phase, members memberSelection) {
 	q.inFlightBytes[phase] += b.size
 	l.stats.BatchCount++
 	l.stats.BatchedOperationCount += uint64(len(b.tasks))
-	switch {
-	case phase == abd.PhaseQuery:
+	switch phase {
+	case abd.PhaseQuery:
 		l.inFlightQueryCount++
 		// The reply to a probe may be one of the first three, so it carries values too.
 		q.transmit(b, members.valueSource|q.getProbedMembers()&^members.preferred, wire.FlagValues)
 		q.transmit(b, members.preferred&^members.valueSource, 0)
-	case phase == abd.PhaseWideQuery:
+	case abd.PhaseWideQuery:
 		q.transmit(b, q.getBroadcastMembers(), wire.FlagValues)
-	case l.isLoaded() && !q.isBulk:
-		var flags wire.Flags
-		if l.pacer.Interval() >= wire.MinPacedInterval {
-			flags = wire.FlagPaced
-		}
-		q.transmit(b, members.preferred, flags)
-		q.addToBacklog(b.body, members.preferred)
 	default:
+		// The first three of five syncs end much sooner than the last of three (journal/three-member-stores.md).
 		q.transmit(b, q.getBroadcastMembers(), 0)
 	}
 	q.hedgeIfShort(b)

@@ -108,7 +108,7 @@ func TestFullQueueRefusesOperationsUntilItsCallsEnd(t *testing.T) {
 	})
 }
 
-func TestStoreBacklogReachesTheOtherTwoMembersWithoutFurtherCalls(t *testing.T) {
+func TestStoreUnderLoadReachesAllMembersAndEndsWithThree(t *testing.T) {
 	const batchInterval = 100 * time.Microsecond
 	runScript(t, Config{BatchInterval: batchInterval}, func(t *testing.T, n *scriptedNetwork) {
 		// A second call, whose query gets no reply, makes the loop count as loaded.
@@ -119,23 +119,17 @@ func TestStoreBacklogReachesTheOtherTwoMembersWithoutFurtherCalls(t *testing.T) 
 		n.answerAll(wire.KindQuery)
 
 		var receivers quorum.Set
-		for _, expectedCount := range []int{quorum.Size, quorum.MemberCount - quorum.Size} {
-			frames := n.takeFrames(wire.KindStore, quorum.AllMembers&^receivers)
-			if len(frames) != expectedCount {
-				t.Fatalf("%d stores followed those to members %05b, expected %d", len(frames), receivers, expectedCount)
+		frames := n.takeFrames(wire.KindStore, quorum.AllMembers)
+		for _, frame := range frames {
+			store, err := wire.ParseStore(frame.body)
+			testkit.RequireNoError(t, err)
+			if value := register.FirstRecord(store.Records).Value(); string(value) != "position" {
+				t.Errorf("member %d received value %q, expected \"position\"", frame.Target.MemberIndex, value)
 			}
-			for _, frame := range frames {
-				store, err := wire.ParseStore(frame.body)
-				testkit.RequireNoError(t, err)
-				if value := register.FirstRecord(store.Records).Value(); string(value) != "position" {
-					t.Errorf("member %d received value %q, expected \"position\"", frame.Target.MemberIndex, value)
-				}
-				receivers |= quorum.SetOf(frame.Target.MemberIndex)
-			}
-			n.answerFrames(frames, nil)
-			call.checkOutcome(t)
-			time.Sleep(2 * backlogInterval)
+			receivers |= quorum.SetOf(frame.Target.MemberIndex)
 		}
+		n.answerFrames(frames[:quorum.Size], nil)
+		call.checkOutcome(t)
 		if receivers != quorum.AllMembers {
 			t.Errorf("members %05b received the store, expected all", receivers)
 		}

@@ -26,11 +26,6 @@ type flushState struct {
 	unflushed []*connection
 }
 
-// isLoaded reports whether operations wait for flushes, and therefore whether fewer frames are worth some latency.
-func (l *loop) isLoaded() bool {
-	return len(l.calls) > 1 && (l.pacer.IsLoaded() || l.config.BatchInterval > 0)
-}
-
 // flushQueues sends what is due, and returns the time of the next flush, or never if nothing waits for one.
 func (l *loop) flushQueues() (flushTime time.Duration) {
 	// The only call has nothing to be batched with. Without load, the round trip of a query is a sufficient interval.

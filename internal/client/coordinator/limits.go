@@ -45,9 +45,6 @@ const (
 	defaultMinRelayedGroupCount = 5
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
 	maxRelayedBytes = 32 << 10
-	// backlogInterval is the time between two bulk stores to the members outside the preferred quorum. With a rewrite
-	// every 4 s, those members lack about 1% of the latest versions.
-	backlogInterval = 50 * time.Millisecond
 )
 
 // Timers.

@@ -57,7 +57,6 @@ type loop struct {
 	builder     abd.RequestBuilder
 	spareInput  input
 	spareFrames []byte
-	backlogBody []byte
 }
 
 func newLoop(c *Coordinator, index int) *loop {

@@ -10,15 +10,15 @@ import (
 
 // memberSelection is the destination of the batches of one flush.
 type memberSelection struct {
-	// preferred is the quorum that gets the queries, and under load also the stores.
+	// preferred is the quorum that gets the queries.
 	preferred quorum.Set
 	// valueSource is the one of those that returns values.
 	valueSource quorum.Set
 }
 
 // selectMembers returns the three healthiest members. While all are healthy, every coordinator selects the same three,
-// so their queries find each other's stores. Different groups start at different members, which spreads the load
-// over the zones.
+// so only those wake up for queries. Different groups start at different members, which spreads the load over the
+// zones.
 func (q *groupQueue) selectMembers() (selection memberSelection) {
 	order := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
 	selection.valueSource = quorum.SetOf(order[0])

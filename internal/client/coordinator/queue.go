@@ -37,7 +37,6 @@ type groupQueue struct {
 	queryDuration, storeDuration time.Duration
 	health                       health.Group
 	links                        [quorum.MemberCount]link
-	backlog                      storeBacklog
 	timeout                      timeoutErrors
 	readLatency, writeLatency    LatencyHistogram
 }
@@ -112,7 +111,6 @@ func (q *groupQueue) computeSendTime() (sendTime time.Duration) {
 func (q *groupQueue) sendBatches(firstPhase abd.Phase) {
 	q.lastSendTime = q.loop.now
 	members := q.selectMembers()
-	q.sendBacklogIfDue(members.preferred)
 	for phase := firstPhase; phase < abd.PhaseCount; phase++ {
 		for q.canSend(phase) {
 			q.sendBatch(phase, members)

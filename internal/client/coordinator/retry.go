@@ -27,10 +27,6 @@ func (q *groupQueue) runTimers() {
 		}
 		q.releaseFinishedBatches(phase)
 	}
-	if l.now >= q.backlog.getTimeout() {
-		q.sendBacklog(wire.FlagDeferred)
-	}
-	l.retryTime = min(l.retryTime, q.backlog.getTimeout())
 	if l.now >= q.resumeTime {
 		q.resumeDeferredTasks()
 	} else if len(q.deferred) > 0 {

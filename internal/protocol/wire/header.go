@@ -55,11 +55,6 @@ const (
 	FlagNearLimit
 	// FlagExpectedStamp, in a reply, replaces a stamp whose hash is RequestHeader.StampHash.
 	FlagExpectedStamp
-	// FlagDeferred marks a store that no operation waits for, so that its commit may wait for further stores.
-	FlagDeferred
-	// FlagPaced marks a store whose sender flushes at regular intervals. The node then commits less often, and sends
-	// the reply with that to the next request.
-	FlagPaced
 )
 
 // Target is the member that a request is for. A zero Group matches any node of Cluster, and the zero Target any node.

@@ -3,14 +3,9 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
-
-// MinPacedInterval is the shortest flush interval at which a sender sets FlagPaced. Below it, the sender has CPU time
-// to spare, and latency matters more.
-const MinPacedInterval = 1500 * time.Microsecond
 
 // Store is the body of a store request:
 //
