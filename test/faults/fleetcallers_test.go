@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -107,6 +108,14 @@ func (w *workload) startGatewayCallers(gateway *localcluster.Server, onError fun
 		w.startCaller(g.runPipeline)
 	}
 	w.startCaller(g.runScan)
+}
+
+// detachScanner stops waitForProgress from waiting for the caller that was started last, and returns its step count.
+// After cycles that skip shards, one scan takes hundreds of round trips.
+func (w *workload) detachScanner() *atomic.Int64 {
+	scanCount := w.stepCounts[len(w.stepCounts)-1]
+	w.stepCounts = w.stepCounts[:len(w.stepCounts)-1]
+	return scanCount
 }
 
 // runPipeline repeats names, so that commands share operations (R7).

@@ -46,15 +46,18 @@ func TestPromises(t *testing.T) {
 	}
 	p := &promiseCheck{fleet: startFleet(t)}
 	p.load = startWorkload(p.testCluster, workloadOptions{interruptsCalls: true, hasStableClock: true})
+	scanCounts := []*atomic.Int64{p.load.detachScanner()}
 	var churnListers []func() []string
 	for _, client := range p.load.clients {
 		p.load.startCaller(func() { p.load.runAsyncBurst(client) })
-		churnListers = append(churnListers, p.load.startChurn(client))
+		churnListers = append(churnListers, p.load.startChurn(client), p.load.startChurn(client))
 	}
 	for _, gateway := range p.Gateways[:2] {
 		p.load.startGatewayCallers(gateway, p.checkGatewayError)
+		scanCounts = append(scanCounts, p.load.detachScanner())
 	}
 	p.load.startGatewayCallers(p.Gateways[2], func(error) {})
+	p.load.detachScanner()
 	stopReclaiming := p.startReclaiming()
 	defer stopReclaiming()
 	p.runPhase("no fault", phaseDuration)
@@ -66,6 +69,7 @@ func TestPromises(t *testing.T) {
 	p.failGateways()
 	stopReclaiming()
 	p.load.stopCallers()
+	t.Logf("Go scans=%d, SCAN iterations=%d", scanCounts[0].Load(), scanCounts[1].Load()+scanCounts[2].Load())
 
 	// P1: any three disks hold every acknowledged write.
 	p.killHosts(allMembers...)
@@ -106,13 +110,13 @@ func (p *promiseCheck) startReclaiming() (stop func()) {
 		for ctx.Err() == nil {
 			result, err := p.RunCommand(ctx, "reclaim", "--min-age", "10s")
 			if err == nil && !strings.HasPrefix(result.Stdout, "Reclaimed 0 ") {
-				outputs = append(outputs, strings.TrimSpace(result.Stdout))
+				outputs = append(outputs, strings.Fields(result.Stdout)[1])
 			} else if err != nil && ctx.Err() == nil {
-				p.t.Log(err)
+				p.t.Logf("%.150v", err)
 			}
 			time.Sleep(time.Second)
 		}
-		p.t.Logf("reclaim printed %q", outputs)
+		p.t.Logf("tombstones reclaimed by each command: %s", outputs)
 		if len(outputs) == 0 && !p.t.Failed() {
 			p.t.Error("no tombstone was reclaimed")
 		}
@@ -123,7 +127,7 @@ func (p *promiseCheck) startReclaiming() (stop func()) {
 	}
 }
 
-// logDataPath shows that relays are in use, and that two members of a group get fewer store frames than the others.
+// logDataPath requires the use of relays, and logs how the store frames are divided among the members.
 func (p *promiseCheck) logDataPath() {
 	waitForRelayedTraffic(p.relays, allMembers...)
 	groups, err := p.GetGroups(p.t.Context())
