@@ -195,10 +195,10 @@ func (g gatewayCaller) runScan() {
 	defer time.Sleep(10 * scanInterval)
 	call, counts := g.beginCall(g.t.Context()), map[string]int{}
 	names := g.connection.Scan(call.ctx, 0, g.prefix+"*", namesPerBurst).Iterator()
-	for names.Next(call.ctx) {
-		counts[names.Val()]++
-		if counts[names.Val()] > 1 || !slices.Contains(g.names, names.Val()) {
-			g.t.Errorf("SCAN returned %q, which is repeated or unknown", names.Val())
+	for name := range names.Vals(call.ctx) {
+		counts[name]++
+		if counts[name] > 1 || !slices.Contains(g.names, name) {
+			g.t.Errorf("SCAN returned %q, which is repeated or unknown", name)
 		}
 	}
 	if g.convertError(names.Err()) != nil {
