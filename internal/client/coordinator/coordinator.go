@@ -94,19 +94,12 @@ func (c *Coordinator) Submit(call *Call) {
 
 // startCall returns false, with the error of each operation set, if no operation could start.
 func (c *Coordinator) startCall(call *Call) bool {
-	wallClock := platform.ReadUnixMicroseconds(c.config.Runtime)
 	call.submitTime, call.loop, call.Trace = c.config.Runtime.Now(), nil, Trace{}
 	call.isCanceled.Store(false)
-	validCount := 0
-	for index := range call.Operations {
-		if call.Operations[index].Start(wallClock) == abd.ActionSend {
-			validCount++
-		}
-	}
-	if validCount == 0 {
+	if !c.startOperations(call.Operations) {
 		return false
 	}
-	call.loop = c.loops[uint32(call.Operations[0].Hash())%c.activeLoopCount.Load()]
+	call.loop = c.selectLoop(&call.Operations[0])
 	err := call.loop.submit(call)
 	if err == nil {
 		return true
@@ -117,6 +110,25 @@ func (c *Coordinator) startCall(call *Call) bool {
 		}
 	}
 	return false
+}
+
+// startOperations reports whether any of operations is valid.
+func (c *Coordinator) startOperations(operations []Operation) (hasValidOperation bool) {
+	var wallClock uint64
+	for index := range operations {
+		operation := &operations[index]
+		if wallClock == 0 && !operation.Kind.IsRead() { // Only a write uses its time of invocation.
+			wallClock = platform.ReadUnixMicroseconds(c.config.Runtime)
+		}
+		if operation.Start(wallClock) == abd.ActionSend {
+			hasValidOperation = true
+		}
+	}
+	return hasValidOperation
+}
+
+func (c *Coordinator) selectLoop(operation *Operation) *loop {
+	return c.loops[uint32(operation.Hash())%c.activeLoopCount.Load()]
 }
 
 // Cancel ends the remaining operations of call at once, as if its deadline had passed. The caller must not submit call
