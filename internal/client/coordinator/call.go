@@ -54,6 +54,22 @@ type Call struct {
 	loop       *loop
 	pending    atomic.Pointer[pendingCall]
 	isCanceled atomic.Bool
+	// shared is set if the operations have callbacks, which replace Done.
+	shared *sharedCall
+}
+
+// completion is a Call that has ended, or one operation of a sharedCall.
+type completion struct {
+	call           *Call
+	operationIndex int
+}
+
+func (c completion) notifyCaller() {
+	if shared := c.call.shared; shared != nil {
+		shared.completeOperation(c.operationIndex)
+	} else {
+		c.call.Done()
+	}
 }
 
 // Trace divides the duration of a Call among its phases.

@@ -19,6 +19,8 @@ type input struct {
 type inbox struct {
 	mutex sync.Mutex
 	input
+	// openCalls holds, for each group index, the element of input.calls that SubmitAsync last used, or nil.
+	openCalls []*sharedCall
 	// isFlushScheduled reports that the loop has a timer for its next flush, so a new call need not wake it.
 	isFlushScheduled    bool
 	isStarted, isClosed bool
@@ -32,6 +34,16 @@ type replyInbox struct {
 
 // submit hands call to the loop, or returns the reason for which all its operations must fail.
 func (l *loop) submit(call *Call) error {
+	if err := l.beginSubmission(len(call.Operations)); err != nil {
+		return err
+	}
+	l.inbox.calls = append(l.inbox.calls, call)
+	l.endSubmission(len(call.Operations))
+	return nil
+}
+
+// beginSubmission returns with inbox.mutex held, or with the reason for refusing operationCount operations.
+func (l *loop) beginSubmission(operationCount int) error {
 	in := &l.inbox
 	in.mutex.Lock()
 	switch {
@@ -40,12 +52,19 @@ func (l *loop) submit(call *Call) error {
 		return register.ErrClosed
 	case in.operationCount >= maxInboxOperationCount:
 		in.mutex.Unlock()
-		l.coordinator.refusedCount.Add(uint64(len(call.Operations)))
+		l.coordinator.refusedCount.Add(uint64(operationCount))
 		return errQueueFull
 	}
+	return nil
+}
+
+// endSubmission expects one completion for operationCount new operations, releases inbox.mutex, and wakes the loop if
+// necessary.
+func (l *loop) endSubmission(operationCount int) {
+	in := &l.inbox
 	previousCount, wasStarted, isOnlyCall := in.operationCount, in.isStarted, l.callCount.Add(1) == 1
-	in.calls, in.isStarted = append(in.calls, call), true
-	in.operationCount += len(call.Operations)
+	in.isStarted = true
+	in.operationCount += operationCount
 	needsWakeup := (previousCount == 0 && !in.isFlushScheduled) ||
 		(previousCount < fullQueueLength && in.operationCount >= fullQueueLength)
 	in.mutex.Unlock()
@@ -58,7 +77,6 @@ func (l *loop) submit(call *Call) error {
 	case needsWakeup:
 		l.signal.Notify()
 	}
-	return nil
 }
 
 // post runs event in the loop's next turn, after it has admitted the calls that were submitted earlier.
@@ -90,6 +108,7 @@ func (l *loop) processInput() {
 	l.inbox.mutex.Lock()
 	taken := l.inbox.input
 	l.inbox.input = l.spareInput
+	clear(l.inbox.openCalls)
 	l.inbox.mutex.Unlock()
 	l.replyInbox.mutex.Lock()
 	frames := l.replyInbox.frames

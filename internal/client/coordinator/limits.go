@@ -29,6 +29,16 @@ const (
 	maxFreeTaskCount = 1 << 16
 )
 
+// Limits on a sharedCall.
+const (
+	// With maxSharedOperationCount operations, the fixed cost of a call is about 1% of its total.
+	maxSharedOperationCount = 32
+	// sharingWindow is the time for which operations may join. It bounds the error of their timeouts and latencies.
+	sharingWindow = 100 * time.Microsecond
+	// maxReusedBufferBytes bounds the value buffer that each operation leaves for the next one.
+	maxReusedBufferBytes = 4 << 10
+)
+
 // Limits on batches.
 const (
 	maxBatchBytes = 256 << 10

@@ -20,7 +20,7 @@ type loop struct {
 	signal      platform.Signal
 	inbox       inbox
 	replyInbox  replyInbox
-	callCount   atomic.Int64 // Calls that were submitted and have not ended.
+	callCount   atomic.Int64 // Calls of Submit and SubmitAsync that have not ended.
 	isFull      atomic.Bool
 
 	// mutex is held for a turn, and guards the remaining fields. The data path never waits for it.
@@ -36,7 +36,7 @@ type loop struct {
 	calls, freeCalls []*pendingCall
 	freeTaskCount    int
 	queuedBytes      int
-	completedCalls   []*Call
+	completions      []completion
 
 	// queues is indexed by groupQueue.index, and openQueues holds its elements that are not nil.
 	queues, openQueues []*groupQueue
@@ -68,7 +68,7 @@ func newLoop(c *Coordinator, index int) *loop {
 
 // run is the loop's task. It starts with the first call.
 func (l *loop) run() {
-	var completed []*Call
+	var completed []completion
 	var busyTime time.Duration
 	for windowStartTime := l.config.Runtime.Now(); ; {
 		l.mutex.Lock()
@@ -78,7 +78,7 @@ func (l *loop) run() {
 		}
 		l.wakeTime = l.runTurn()
 		startTime, wakeTime := l.now, l.wakeTime
-		completed, l.completedCalls = l.completedCalls, completed[:0]
+		completed, l.completions = l.completions, completed[:0]
 		l.mutex.Unlock()
 		l.completeCalls(completed)
 		if isClosed {
@@ -107,12 +107,12 @@ func (l *loop) tryTurn(mayComplete bool) {
 		return
 	}
 	needsWakeup := l.runTurn() < l.wakeTime
-	completed := make([]*Call, 0, 1)
-	if mayComplete && len(l.completedCalls) == 1 {
-		completed = append(completed, l.completedCalls[0])
-		l.completedCalls = l.completedCalls[:0]
+	completed := make([]completion, 0, 1)
+	if mayComplete && len(l.completions) == 1 {
+		completed = append(completed, l.completions[0])
+		l.completions = l.completions[:0]
 	}
-	if needsWakeup || len(l.completedCalls) > 0 {
+	if needsWakeup || len(l.completions) > 0 {
 		l.signal.Notify()
 	}
 	l.mutex.Unlock()
@@ -139,10 +139,10 @@ func (l *loop) runTurn() (wakeTime time.Duration) {
 	return min(flushTime, l.retryTime, max(l.expiryTime, l.minExpiryTime))
 }
 
-func (l *loop) completeCalls(completed []*Call) {
+func (l *loop) completeCalls(completed []completion) {
 	l.callCount.Add(-int64(len(completed)))
-	for _, call := range completed {
-		call.Done()
+	for _, ended := range completed {
+		ended.notifyCaller()
 	}
 	clear(completed)
 }

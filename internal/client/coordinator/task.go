@@ -27,6 +27,8 @@ type pendingCall struct {
 	index int
 	// isAborted prevents reuse, because queues and batches still point to the tasks.
 	isAborted bool
+	// isShared reports that the call is a sharedCall.
+	isShared bool
 }
 
 // task is a loop's state of an Operation. It is in one list of one groupQueue.
@@ -35,6 +37,8 @@ type task struct {
 	operation *Operation
 	call      *pendingCall
 	queue     *groupQueue
+	// operationIndex is the index of operation in Call.Operations.
+	operationIndex int32
 	// queuedBytes is the task's share of groupQueue.queuedBytes.
 	queuedBytes int32
 	// valueLength is the length of the value that the last query selected.
@@ -51,7 +55,7 @@ func (l *loop) admitCall(call *Call) {
 	pending := l.allocateCall()
 	count := len(call.Operations)
 	pending.call, pending.tasks = call, slices.Grow(pending.tasks[:0], count)[:count]
-	pending.index, pending.remainingCount = len(l.calls), count
+	pending.index, pending.remainingCount, pending.isShared = len(l.calls), count, call.shared != nil
 	pending.submitTime, pending.firstSendTime, pending.queryEndTime = call.submitTime, 0, 0
 	pending.deadline = cmp.Or(call.Deadline, call.submitTime+l.config.Timeout)
 	call.pending.Store(pending)
@@ -59,7 +63,7 @@ func (l *loop) admitCall(call *Call) {
 	l.expiryTime = min(l.expiryTime, pending.deadline)
 	for index := range call.Operations {
 		operation, admitted := &call.Operations[index], &pending.tasks[index]
-		*admitted = task{operation: operation, call: pending}
+		*admitted = task{operation: operation, call: pending, operationIndex: int32(index)}
 		if operation.Err != nil {
 			l.releaseTask(admitted)
 			continue
@@ -110,6 +114,9 @@ func (l *loop) releaseTask(t *task) {
 		l.queuedBytes -= int(t.queuedBytes)
 	}
 	t.operation = nil
+	if t.call.isShared {
+		l.completions = append(l.completions, completion{t.call.call, int(t.operationIndex)})
+	}
 	t.call.remainingCount--
 	if t.call.remainingCount == 0 {
 		l.finishCall(t.call)
@@ -125,7 +132,9 @@ func (l *loop) finishCall(finished *pendingCall) {
 	if trace := &finished.call.Trace; finished.queryEndTime != 0 && trace.Query > trace.Store {
 		trace.SlowestMember = finished.queryEndAddress
 	}
-	l.completedCalls = append(l.completedCalls, finished.call)
+	if !finished.isShared {
+		l.completions = append(l.completions, completion{call: finished.call})
+	}
 	finished.call = nil
 
 	last := l.calls[len(l.calls)-1]

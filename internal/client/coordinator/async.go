@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Callback receives the result of an operation of SubmitAsync, under the rules of Call.Done.
+type Callback interface {
+	// HandleResult must not use operation or its Value after it returns.
+	HandleResult(operation *Operation)
+}
+
+// sharedCall is a Call for operations of SubmitAsync that arrive together. They share its bookkeeping and its memory,
+// but each one completes by itself (journal/speed-per-core.md). They belong to one group, so that a slow group does
+// not retain the memory of the others' operations.
+type sharedCall struct {
+	Call
+	callbacks []Callback
+	// returnedCount is the number of callbacks that have returned.
+	returnedCount atomic.Int32
+}
+
+var sharedCallPool = sync.Pool{New: func() any {
+	call := new(sharedCall)
+	call.shared = call
+	return call
+}}
+
+// SubmitAsync starts one operation with a copy of value, and with Config.Timeout. It never waits for the network.
+func (c *Coordinator) SubmitAsync(kind Kind, name string, value []byte, callback Callback) {
+	operations := [1]Operation{{Kind: kind, Name: name, Value: value}}
+	operation := &operations[0]
+	if c.startOperations(operations[:]) {
+		err := c.selectLoop(operation).submitAsync(operation, callback)
+		if err == nil {
+			return
+		}
+		operation.Fail(err)
+	}
+	failed := *operation // The copy keeps operations on the stack.
+	callback.HandleResult(&failed)
+}
+
+// submitAsync hands a copy of operation to the loop, or returns the reason for which it must fail.
+func (l *loop) submitAsync(operation *Operation, callback Callback) error {
+	value, reusesBuffer := operation.Value, len(operation.Value) <= maxReusedBufferBytes
+	if !reusesBuffer {
+		value = bytes.Clone(value) // A long copy under the mutex would delay the loop.
+	}
+	now := l.config.Runtime.Now()
+	if err := l.beginSubmission(1); err != nil {
+		return err
+	}
+	call := l.getOpenCall(operation, now)
+	index := len(call.Operations)
+	call.Operations = slices.Grow(call.Operations, 1)[:index+1]
+	if reusesBuffer {
+		value = append(call.Operations[index].Value[:0], value...)
+	}
+	call.Operations[index] = *operation
+	call.Operations[index].Value = value
+	call.callbacks = append(call.callbacks, callback)
+	l.endSubmission(1)
+	return nil
+}
+
+// getOpenCall returns a call in the inbox that operation can join at the time now. It requires inbox.mutex.
+func (l *loop) getOpenCall(operation *Operation, now time.Duration) *sharedCall {
+	in, groupIndex := &l.inbox, l.coordinator.routes.Load().getRoute(operation).groupIndexes[0]
+	for groupIndex >= len(in.openCalls) {
+		in.openCalls = append(in.openCalls, nil)
+	}
+	call := in.openCalls[groupIndex]
+	if call == nil || len(call.Operations) == maxSharedOperationCount || now-call.submitTime > sharingWindow {
+		call, _ = sharedCallPool.Get().(*sharedCall)
+		call.submitTime, call.Deadline = now, now+sharingWindow+l.config.Timeout
+		in.openCalls[groupIndex], in.calls = call, append(in.calls, &call.Call)
+	}
+	return call
+}
+
+// completeOperation runs the callback of one operation. The last callback to return releases c.
+func (c *sharedCall) completeOperation(index int) {
+	operation, operationCount := &c.Operations[index], len(c.Operations)
+	c.callbacks[index].HandleResult(operation)
+	buffer := operation.Value
+	*operation, c.callbacks[index] = Operation{}, nil
+	if cap(buffer) <= maxReusedBufferBytes {
+		operation.Value = buffer
+	}
+	if int(c.returnedCount.Add(1)) == operationCount {
+		c.returnedCount.Store(0)
+		c.Operations, c.callbacks = c.Operations[:0], c.callbacks[:0]
+		sharedCallPool.Put(c)
+	}
+}
