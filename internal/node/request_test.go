@@ -161,7 +161,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 
 func TestDrainAnswersAcceptedStoresAndRefusesLaterRequests(t *testing.T) {
 	runWithNode(t, storage.Options{}, func(t *testing.T, n *testNode) {
-		for index, flags := range []wire.Flags{0, wire.FlagBulk} {
+		for index, flags := range []wire.Flags{0, 0, wire.FlagBulk} {
 			frame := n.encodeStore(flags, uint64(1+index), make([]byte, 200_000), "a", "b", "c")
 			testkit.RequireNoError(t, n.HandleFrame(n.conn, frame))
 		}

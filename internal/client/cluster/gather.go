@@ -118,8 +118,8 @@ func fetchReply[Result any](client *Client, request Request[Result], memberIndex
 	return reply
 }
 
-// selectQuorum returns the three healthiest members of group. While all are healthy, those are the members that get
-// the stores of coordinators first, so their listings rarely differ.
+// selectQuorum returns the three healthiest members of group. While all are healthy, those are the members that the
+// queries of coordinators wake anyway.
 func (c *Client) selectQuorum(group directory.GroupID) (members quorum.Set) {
 	c.mutex.Lock()
 	groupHealth := c.health[group]

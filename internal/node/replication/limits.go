@@ -21,8 +21,7 @@ const (
 	// A sample covers 1/samplesPerTable of a table, and at least minSampleBytes of its records.
 	samplesPerTable = 32
 	minSampleBytes  = 64 << 10
-	// storeDeliveryTimeout exceeds the time by which one member commits a store later than another. Coordinators
-	// delay the stores to two members by up to 60 ms, and those members delay their commit by up to 40 ms.
+	// storeDeliveryTimeout exceeds the time by which one member commits a store later than another.
 	storeDeliveryTimeout = 400 * time.Millisecond
 	// A member is behind if it has missed more than 1/maxMissedFraction of the bytes of a sample.
 	maxMissedFraction = 256
