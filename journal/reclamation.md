@@ -33,7 +33,8 @@ and accepted new ones 11.6 s later (one run on a busy 2-core machine).
   and the Restore then replaces it. No other counter avoids that: at 0, a delayed Create replaces the Restore
   (`restore-at-counter-zero`), and such a Create can have a higher tag than the Put. A Put that succeeded is never
   replaced, because it was at a quorum before the fence rose. The rule stays, R5 now states the exception, and the model
-  of the schedules allows exactly that case (`TestRestoreOutranksAbandonedPutBelowTheFence`).
+  of the schedules allows exactly that case (`TestRestoreOutranksAbandonedPutBelowTheSweep`). The
+  [second promise check](second-promise-check.md#restore) later lowered the counter to the sweep.
 - One simulator seed in 850 reported a PutAt that succeeded with a timestamp below an earlier Delete. The group was full
   and the name's tombstone had been reclaimed, so the Delete had completed as a Get, as R5 prescribes. The simulator now
   checks such a Delete as a read, but only in a run that has changed space limits.

@@ -27,7 +27,9 @@ func TestF43DelayedRepairRemovesNoOwner(t *testing.T) {
 	for index := range nodes {
 		nodes[index].Group = groups[0].Group
 	}
-	rebalanceOnce := sync.OnceValue(func() error { return getError(c.newClient().Rebalance(t.Context(), MoveOptions{})) })
+	rebalanceOnce := sync.OnceValue(func() error {
+		return getError(c.newClient().Rebalance(t.Context(), MoveOptions{}))
+	})
 	var repairConnection atomic.Pointer[cluster.Client]
 	network := filteredNetwork{c.network, func([]byte) bool {
 		connection := repairConnection.Load()
@@ -64,7 +66,8 @@ func TestF43MoveStopsIfOnlyItsSourceKnowsOfTheDraining(t *testing.T) {
 	c.requireSuccess(client.syncGroup(t.Context(), repairConnection, groups[0].Group))
 
 	// The source learns the target from a third party, so that it never reports a placement mismatch to the move.
-	m, run := client.newMover(moveConnection, MoveOptions{}), directory.Move{Source: groups[0].Group, Destination: added}
+	m := client.newMover(moveConnection, MoveOptions{})
+	run := directory.Move{Source: groups[0].Group, Destination: added}
 	_, err = m.addTarget(t.Context(), moveConnection.Directory(), run)
 	c.requireSuccess(err)
 	c.requireSuccess(repairConnection.MergeDirectory(moveConnection.Directory().Registers()))

@@ -74,7 +74,8 @@ func (f *fleet) addHost(group *process.Group) {
 	supervisor.Arguments = []string{
 		f.Binary, "nodes", "--count", strconv.Itoa(fleetGroupCount), "--data-dir", supervisor.DataDirectory,
 		"--host", supervisor.Name, "--zone", supervisor.Name, "--restart-delay", "100ms",
-		"--listen", getAddress(0), "--http", getAddress(fleetGroupCount), "--relay-http", getAddress(2 * fleetGroupCount),
+		"--listen", getAddress(0), "--http", getAddress(fleetGroupCount),
+		"--relay-http", getAddress(2 * fleetGroupCount),
 	}
 	testkit.RequireNoError(f.t, supervisor.Start())
 	host := fleetHost{supervisor: supervisor}
@@ -121,7 +122,8 @@ func (f *fleet) signalChildren(signal syscall.Signal, pattern string, hostIndexe
 	for _, hostIndex := range hostIndexes {
 		paths, err := filepath.Glob(filepath.Join(f.hosts[hostIndex].supervisor.DataDirectory, pattern+".pid"))
 		if err != nil || len(paths) == 0 {
-			f.t.Fatalf("PID files of host %d that match %q = %q, %v, expected at least one", hostIndex, pattern, paths, err)
+			f.t.Fatalf("PID files of host %d that match %q = %q, %v, expected at least one",
+				hostIndex, pattern, paths, err)
 		}
 		for _, path := range paths {
 			content, err := os.ReadFile(path)

@@ -61,7 +61,7 @@ func TestPromises(t *testing.T) {
 	stopReclaiming := p.startReclaiming()
 	defer stopReclaiming()
 	p.runPhase("no fault", phaseDuration)
-	p.logDataPath()
+	waitForRelayedTraffic(p.relays, allMembers...)
 	p.failMinorities()
 	p.moveShards()
 	p.allowsGatewayErrors.Store(true)
@@ -124,20 +124,6 @@ func (p *promiseCheck) startReclaiming() (stop func()) {
 	return func() {
 		cancel()
 		commands.Wait()
-	}
-}
-
-// logDataPath requires the use of relays, and logs how the store frames are divided among the members.
-func (p *promiseCheck) logDataPath() {
-	waitForRelayedTraffic(p.relays, allMembers...)
-	groups, err := p.GetGroups(p.t.Context())
-	testkit.RequireNoError(p.t, err)
-	for group, members := range groups {
-		var frameCounts []float64
-		for _, member := range members {
-			frameCounts = append(frameCounts, p.getMetric(slices.Index(p.Nodes, member), "quoreg_node_store_frames_total"))
-		}
-		p.t.Logf("store frames of the members of group %s: %v", group, frameCounts)
 	}
 }
 
