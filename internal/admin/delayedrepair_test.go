@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -57,22 +58,30 @@ func TestF43MoveStopsIfOnlyItsSourceKnowsOfTheDraining(t *testing.T) {
 	c, groups := startTestCluster(t, 1)
 	added, _ := c.addProbedGroup()
 	client := c.newClient()
-	moveConnection, err := client.connectToAllGroups(t.Context())
+	initial, err := client.connectToAllGroups(t.Context())
 	c.requireSuccess(err)
-	repairConnection, err := client.connectToAllGroups(t.Context())
+	run := directory.Move{Source: groups[0].Group, Destination: added}
+	_, err = client.newMover(initial, MoveOptions{}).addTarget(t.Context(), initial.Directory(), run)
 	c.requireSuccess(err)
+	registers := initial.Directory().Registers()
+	// A new connection has no exchange in progress that could spread the state draining.
+	connectWithTarget := func() *cluster.Client {
+		connection, err := cluster.Connect(t.Context(), client.pool, c.seeds[:1])
+		c.requireSuccess(err)
+		c.requireSuccess(connection.MergeDirectory(registers))
+		return connection
+	}
+	moveConnection, repairConnection := connectWithTarget(), connectWithTarget()
 	draining := []directory.Register{directory.NewGroupRegister(added, directory.GroupDraining)}
 	c.requireSuccess(repairConnection.MergeDirectory(draining))
-	c.requireSuccess(client.syncGroup(t.Context(), repairConnection, groups[0].Group))
 
 	// The source learns the target from a third party, so that it never reports a placement mismatch to the move.
+	for memberIndex, address := range getAddresses(groups[0]) {
+		endpoint := client.getEndpoint(address)
+		endpoint.Target = getMemberTarget(repairConnection.Directory(), groups[0].Group, memberIndex)
+		c.requireSuccess(getError(rpc.SyncDirectory(endpoint, repairConnection)))
+	}
 	m := client.newMover(moveConnection, MoveOptions{})
-	run := directory.Move{Source: groups[0].Group, Destination: added}
-	_, err = m.addTarget(t.Context(), moveConnection.Directory(), run)
-	c.requireSuccess(err)
-	c.requireSuccess(repairConnection.MergeDirectory(moveConnection.Directory().Registers()))
-	c.stopNodes(getAddresses(groups[0])[:2]...)
-	c.requireSuccess(client.syncGroup(t.Context(), repairConnection, groups[0].Group))
 	if err := m.moveRun(t.Context(), moveConnection.Directory(), run); !errors.Is(err, cluster.ErrObsolete) {
 		t.Fatalf("move to a draining group = %v, expected ErrObsolete", err)
 	}
