@@ -54,7 +54,14 @@ func TestF43DelayedRepairRemovesNoOwner(t *testing.T) {
 	c.checkRecords()
 }
 
+// In about one run of ten, a background exchange stops the move anyway. Every repetition must pass.
 func TestF43MoveStopsIfOnlyItsSourceKnowsOfTheDraining(t *testing.T) {
+	for range 4 {
+		t.Run("repetition", checkMoveToDrainingGroup)
+	}
+}
+
+func checkMoveToDrainingGroup(t *testing.T) {
 	c, groups := startTestCluster(t, 1)
 	added, _ := c.addProbedGroup()
 	client := c.newClient()
