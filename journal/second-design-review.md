@@ -20,7 +20,8 @@ because it runs one task at a time. The result is now a local variable.
 `TestAwaitKeepsErrorOfStartDespiteConcurrentCallback` fails under `-race` without the fix.
 
 The race detector reported nothing else in the tests of the client, gateway, network, node, platform and storage layers,
-or in an acceptance run with 25 nodes, a pause and a kill.
+or in an acceptance run with 25 nodes, a pause and a kill. That run had no wrong answer, but 17% of its operations failed
+on two cores with a load average of about 30. Without the race detector, none failed.
 
 ## Changes without an effect on behavior
 
@@ -49,3 +50,19 @@ lines, and only reading found them. No Go file has 500 lines.
 | `platform/metrics` imports the gateway, the coordinator and the relay. | It is above them despite its path. The architecture page says so, and its test exempts it. |
 | `protocol/wire` imports `platform`. | It needs only the type `Role`, and performs no I/O. |
 | `node` imports the coordinator. | A reclamation cycle must read by R27, and a second implementation of that rule would be a larger risk. |
+
+## Late changes
+
+The first full test run after stores went to all five members had three failures.
+
+| Test | Cause | Result |
+|---|---|---|
+| `TestDrainAnswersAcceptedStoresAndRefusesLaterRequests` | It lost one of its three stores together with a flag. | It sends three again. |
+| `TestRecoveryStopsYieldingWhenGroupLosesQuorum` | Its first small stores were already slow, so members took that latency as usual and rarely paused a transfer. Recovery with a quorum took 68 to 328 ms of virtual time, against 42 to 88 ms without one. | The load now starts 500 ms before the disks become slow: 509 to 528 ms against 40 to 60 ms. The assertion and the seeds are unchanged. A recovery that always pauses fails on all eight seeds. |
+| `TestEventLoopsTimeOutAndMoveToTheNextGateway` | It timed out at a load average of about 28. CPU starvation is the probable cause, which was not confirmed. | It is unchanged, and passed four of four runs at a load average of 11 to 18. |
+
+The second row also describes the product: a member whose first stores are slow does not slow transfers down.
+
+The review also read the four fixes of `second-promise-check.md` with their directed tests, and found no fault. It did
+not read the recorded check. Of the tests that changed with five-member stores, one was removed with the delayed
+acknowledgements that it covered. Another now requires five stores and completion after three replies.
