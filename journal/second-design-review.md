@@ -53,13 +53,14 @@ lines, and only reading found them. No Go file has 500 lines.
 
 ## Late changes
 
-The first full test run after stores went to all five members had three failures.
+The first full test run after stores went to all five members had four failures.
 
 | Test | Cause | Result |
 |---|---|---|
 | `TestDrainAnswersAcceptedStoresAndRefusesLaterRequests` | It lost one of its three stores together with a flag. | It sends three again. |
 | `TestRecoveryStopsYieldingWhenGroupLosesQuorum` | Its first small stores were already slow, so members took that latency as usual and rarely paused a transfer. Recovery with a quorum took 68 to 328 ms of virtual time, against 42 to 88 ms without one. | The load now starts 500 ms before the disks become slow: 509 to 528 ms against 40 to 60 ms. The assertion and the seeds are unchanged. A recovery that always pauses fails on all eight seeds. |
 | `TestEventLoopsTimeOutAndMoveToTheNextGateway` | It timed out at a load average of about 28. CPU starvation is the probable cause, which was not confirmed. | It is unchanged, and passed four of four runs at a load average of 11 to 18. |
+| `TestF38SlowReadersOfLargeValuesCostBoundedMemory` | Each reader stopped after 10 MB, yet all had to be connected when the last one finished. The gateway closes a reader that has stopped for 1 s, as documented. | Readers continue until the assertion, which is unchanged. |
 
 The second row also describes the product: a member whose first stores are slow does not slow transfers down.
 

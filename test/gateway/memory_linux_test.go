@@ -13,15 +13,16 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// readSlowly reads 10 MB in at least 4 s, unless the connection closes first.
-func readSlowly(client *resptest.Client) {
+// readSlowly reads 10 MB in at least 4 s. It returns false if the connection closes first.
+func readSlowly(client *resptest.Client) (isOpen bool) {
 	buffer := make([]byte, 250_000)
 	for range 40 {
 		if _, err := io.ReadFull(client.Conn, buffer); err != nil {
-			return
+			return false
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+	return true
 }
 
 func TestF38SlowReadersOfLargeValuesCostBoundedMemory(t *testing.T) {
@@ -42,8 +43,11 @@ func TestF38SlowReadersOfLargeValuesCostBoundedMemory(t *testing.T) {
 		readers[index] = resptest.Dial(t, gateway.Address)
 		readers[index].SendBytes(resptest.EncodeCommand(request...))
 		go func() {
-			readSlowly(readers[index])
+			isOpen := readSlowly(readers[index])
 			finishedCount.Add(1)
+			for isOpen { // The gateway may close a connection whose client has not read for 1 s.
+				isOpen = readSlowly(readers[index])
+			}
 		}()
 	}
 	peakBytes := 0
