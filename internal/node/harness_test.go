@@ -51,12 +51,6 @@ func (c *recordingConn) Flush() {
 	c.flushed, c.queued = append(c.flushed, c.queued...), nil
 }
 
-func (c *recordingConn) countQueued() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.queued)
-}
-
 func (*recordingConn) Close() {}
 
 func (c *recordingConn) Role() platform.Role { return c.role }
