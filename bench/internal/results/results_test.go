@@ -27,7 +27,7 @@ func TestSummaryShowsMediansRangesRatiosAndFailures(t *testing.T) {
 	}
 	var summary strings.Builder
 	WriteSummary(&summary, decoded, true)
-	for _, expected := range []string{"900k[800k-1.2M] failed", "valkey-pipelined 3x, target 4x", `FAILED throughput quoreg-batch 1k: "stale read"`} {
+	for _, expected := range []string{"900k[800k-1.2M] failed", "valkey-pipelined 3x, target 6x", `FAILED throughput quoreg-batch 1k: "stale read"`} {
 		if !strings.Contains(summary.String(), expected) {
 			t.Errorf("summary lacks %q:\n%s", expected, &summary)
 		}
