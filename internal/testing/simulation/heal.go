@@ -107,14 +107,27 @@ func (r *run) restoreGroups() {
 	}
 	current = r.mergeRunningDirectories()
 	for _, group := range current.ListLiveGroups() {
-		for _, member := range r.listMembers(current, group) {
+		for memberIndex, member := range r.listMembers(current, group) {
 			if member.isDecommissioned {
-				_, replace := r.newReplace(member)
-				r.requireCommand(replace)
+				r.requireReplacement(group, memberIndex, member)
 			}
 		}
 	}
 	r.awaitProgress("every member to serve", r.hasRecovered)
+}
+
+// requireReplacement replaces old. The command must succeed, unless the node of an interrupted replace was still
+// joining and has become the member first.
+func (r *run) requireReplacement(group directory.GroupID, memberIndex int, old *machine) {
+	replacement, replace := r.newReplace(old)
+	started := r.startCommand(replace)
+	if !r.awaitProgress(replace.description, started.IsTerminated) {
+		return
+	}
+	member := r.listMembers(r.mergeRunningDirectories(), group)[memberIndex]
+	if member.isDecommissioned || member == replacement {
+		r.awaitSuccess(started)
+	}
 }
 
 // restoreQuorum runs group recover if group has no quorum, which only three untrusted disks may cause (R19).
