@@ -13,3 +13,40 @@ decide the latency there, so it cannot say:
 
 The smallest cluster for the first two has five zones of two 8-core machines for nodes, since 20 nodes and their relay
 need about 2 cores in bursts, and eight machines with one gateway and one generator each.
+
+The later runs used ten worker machines, so that each tunnel carried fewer bytes. `docs/performance.md` has the final
+figures.
+
+## Answers
+
+1. **No.** The best steady p99 was 30 / 46 ms. Opening a TCP connection between the machines had a p99 of 7 to 16 ms
+   during the final runs, and the hosts stole 4 to 13 cores. A quarter of the load had nearly the same read latency
+   (p99 33 ms), so the cause is not throughput.
+2. **No write was lost** through a power loss of two zones and then of all five.
+3. **Not on ten machines.** 1,000 nodes completed 1.88 million operations per second, and asked each disk for 10,000
+   syncs per second.
+
+## What was tried
+
+| Change | Read / write p99, ms |
+|---|---|
+| Three-member stores, BBR | 43 / 870 |
+| Reno on every socket (committed, and removed by aed0852) | 46 / 2,050 |
+| A gateway interval of 3 ms, with Reno | 36 / 650 |
+| Five-member stores, with Reno (kept, without it) | 32 / 50 |
+| Five-member stores, queries to four, and relay flushes four times as often (other machines) | 38 / 57, against 30 / 46, and 7 more cores |
+
+I expected BBR to spread each flush over the interval. It made no difference.
+
+## The errors of the final runs
+
+Every failed operation was one that a generator dropped after waiting 2 s for a connection. A worker's 50 ingest
+connections keep up only below 50 ms per pipeline, and the median was 32 to 39 ms. One to three of the ten workers fell
+behind, also without a fault, so the merged ratios to the steady p99 say little. A run with more connections would
+separate the faults from the machines, and was not made.
+
+One worker that kept up had a steady p99 of 30 / 45 ms per second. It had 160 / 210 in the first second of the pause and
+25 to 29 / 48 to 53 in the next three, and 57 / 122 in the second after the restart. The start of a pause costs more than
+one hedge delay, and I did not find why.
+
+Three early runs were lost because they reused the ports of the previous run, whose nodes were still stopping.
