@@ -57,11 +57,12 @@ func TestF43DelayedRepairRemovesNoOwner(t *testing.T) {
 // In about one run of ten, a background exchange stops the move anyway. Every repetition must pass.
 func TestF43MoveStopsIfOnlyItsSourceKnowsOfTheDraining(t *testing.T) {
 	for range 4 {
-		t.Run("repetition", checkMoveToDrainingGroup)
+		t.Run("repetition", func(t *testing.T) { checkMoveToDrainingGroup(t, 0) })
 	}
+	t.Run("two members of the source are down", func(t *testing.T) { checkMoveToDrainingGroup(t, 2) })
 }
 
-func checkMoveToDrainingGroup(t *testing.T) {
+func checkMoveToDrainingGroup(t *testing.T, stoppedCount int) {
 	c, groups := startTestCluster(t, 1)
 	added, _ := c.addProbedGroup()
 	client := c.newClient()
@@ -81,9 +82,13 @@ func checkMoveToDrainingGroup(t *testing.T) {
 	moveConnection, repairConnection := connectWithTarget(), connectWithTarget()
 	draining := []directory.Register{directory.NewGroupRegister(added, directory.GroupDraining)}
 	c.requireSuccess(repairConnection.MergeDirectory(draining))
+	c.stopNodes(getAddresses(groups[0])[:stoppedCount]...)
 
 	// The source learns the target from a third party, so that it never reports a placement mismatch to the move.
 	for memberIndex, address := range getAddresses(groups[0]) {
+		if memberIndex < stoppedCount {
+			continue
+		}
 		endpoint := client.getEndpoint(address)
 		endpoint.Target = getMemberTarget(repairConnection.Directory(), groups[0].Group, memberIndex)
 		c.requireSuccess(getError(rpc.SyncDirectory(endpoint, repairConnection)))

@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
@@ -125,7 +128,10 @@ func (r *run) requireReplacement(group directory.GroupID, memberIndex int, old *
 		return
 	}
 	member := r.listMembers(r.mergeRunningDirectories(), group)[memberIndex]
-	if member.isDecommissioned || member == replacement {
+	isEarlierReplacement := member != replacement && !member.isDecommissioned && member.target == old.target
+	isRefused := errors.Is(started.err, register.ErrNotFound) ||
+		strings.HasSuffix(fmt.Sprint(started.err), "has already been replaced by "+member.address)
+	if !isEarlierReplacement || !isRefused {
 		r.awaitSuccess(started)
 	}
 }
