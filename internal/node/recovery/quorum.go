@@ -17,7 +17,11 @@ func (r *round) checkQuorum(own *replica.Snapshot, now time.Duration) (isComplet
 		return true
 	}
 	if r.ForcedSources != nil {
-		return !slices.ContainsFunc(r.sources, func(peer *source) bool { return peer.answer == nil })
+		// R17 applies too, so that a lost node does not block three trusted disks. It cannot cover retired nodes.
+		hasAllAnswers := !slices.ContainsFunc(r.sources, func(peer *source) bool { return peer.answer == nil })
+		if hasAllAnswers || len(r.ForcedSources) > quorum.MemberCount {
+			return hasAllAnswers
+		}
 	}
 	if !trusted.IsQuorum() {
 		r.trustedQuorumTime = 0

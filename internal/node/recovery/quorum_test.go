@@ -70,9 +70,13 @@ func TestCheckQuorum(t *testing.T) {
 		"superseded incarnation": {
 			"USSSR", func(r *round, _ time.Duration) { r.sources[0].answer.Stamp.View[3] = register.Tag{Counter: 2} }, never,
 		},
-		"rolled-back peer":        {"TTTRR", func(r *round, _ time.Duration) { r.observed[2].CommitSequence = 1 }, never},
-		"forced with every node":  {"UUUUU", forceRecovery, 0},
-		"forced without one node": {"TTTTR", forceRecovery, never},
+		"rolled-back peer":                {"TTTRR", func(r *round, _ time.Duration) { r.observed[2].CommitSequence = 1 }, never},
+		"forced with every node":          {"UUUUU", forceRecovery, 0},
+		"forced without one node":         {"TTUUR", forceRecovery, never},
+		"forced with three trusted disks": {"TTTUR", forceRecovery, 0},
+		"forced with a retired node": {
+			"TTTTR", func(r *round, _ time.Duration) { r.ForcedSources = make([]string, quorum.MemberCount+1) }, never,
+		},
 	} {
 		r, delay := newTestRound(testCase.members), time.Duration(0)
 		for ; delay < never; delay += checkInterval {

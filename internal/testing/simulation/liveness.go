@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -109,6 +110,15 @@ func (c *cluster) listNamesOfShard(shard, nameCount int) (names []string) {
 func (c *cluster) requireSuccess(caller *client, operations []*operation) {
 	caller.submit(operations...)
 	c.awaitProgress("a call of "+caller.Address, caller.isIdle)
+	// Nodes with a shortened fence delay can overtake a write, whose outcome is then unknown (R26). One repetition of
+	// such a write must succeed.
+	for index, ended := range operations {
+		if c.config.reclamation.FenceDelay > 0 && strings.Contains(fmt.Sprint(ended.err), "raised the fence") {
+			operations[index] = &operation{kind: ended.kind, name: ended.name, paddingBytes: ended.paddingBytes}
+			caller.submit(operations[index])
+			c.awaitProgress("a repeated write of "+caller.Address, caller.isIdle)
+		}
+	}
 	if index := slices.IndexFunc(operations, func(o *operation) bool { return !o.hasSucceeded() }); index >= 0 {
 		c.Fail(fmt.Errorf("%w: %v; nodes:%s", errNoProgress, operations[index], c.describeMachines()))
 	}
