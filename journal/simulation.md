@@ -87,3 +87,16 @@ that passes therefore does not exclude failures at a few per 100,000 seeds. None
 
 Each product fix has a directed test that fails without it. Seeds 0 to 99,999 pass at c9b6a15. A wipe of the only node that has
 joined can still leave an empty group without a quorum (`final-promise-check.md`). The manual gives the repair.
+
+## 100,000 seeds of the second release
+
+At d7d4865, six seeds failed, all in the liveness phase. None had a wrong answer.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 45452, 80956 | In the first, a node was lost for good during a forced recovery, which then blocked three trusted disks. The second had the same symptom. | R19: R17 also ends a forced recovery that names no retired node. |
+| 43072, 45972, 90715 | A cycle with a fence delay below the operation timeout overtook a write, whose outcome R26 makes unknown. | The check repeats such a write once, if the fence really rose. |
+| 3941 | The check's own `replace` lost against an interrupted one, and was rightly refused. | The check accepts exactly that refusal. |
+
+Independent reviews found my first versions of both changed checks too permissive. The change of R19 extends the
+undecidable case to a forced recovery that was not needed, if two members stall for the grace period.

@@ -47,6 +47,13 @@ func TestCheckQuorum(t *testing.T) {
 	const never = 10 * DefaultGracePeriod
 	longSilence := wire.Silence{Duration: DefaultGracePeriod, HasContact: true}
 	forceRecovery := func(r *round, _ time.Duration) { r.ForcedSources = make([]string, quorum.MemberCount) }
+	addRetiredNode := func(answer *probeReply) func(*round, time.Duration) {
+		return func(r *round, _ time.Duration) {
+			r.ForcedSources = make([]string, quorum.MemberCount+1)
+			retired := &source{contact: new(contact), round: r, index: quorum.MemberCount, answer: answer}
+			r.sources = append(r.sources[:quorum.MemberCount-1], retired)
+		}
+	}
 	for name, testCase := range map[string]struct {
 		members string
 		// update runs before each check.
@@ -74,9 +81,13 @@ func TestCheckQuorum(t *testing.T) {
 		"forced with every node":          {"UUUUU", forceRecovery, 0},
 		"forced without one node":         {"TTUUR", forceRecovery, never},
 		"forced with three trusted disks": {"TTTUR", forceRecovery, 0},
-		"forced with a retired node": {
-			"TTTTR", func(r *round, _ time.Duration) { r.ForcedSources = make([]string, quorum.MemberCount+1) }, never,
-		},
+		"forced with a silent peer":       {"TTTUN", forceRecovery, DefaultGracePeriod},
+		"forced with a rolled-back peer": {"TTTUR", func(r *round, delay time.Duration) {
+			forceRecovery(r, delay)
+			r.observed[2].CommitSequence = 1
+		}, never},
+		"forced with an answer of a retired node": {"UUUUU", addRetiredNode(new(probeReply)), 0},
+		"forced with a silent retired node":       {"TTTTT", addRetiredNode(nil), never},
 	} {
 		r, delay := newTestRound(testCase.members), time.Duration(0)
 		for ; delay < never; delay += checkInterval {

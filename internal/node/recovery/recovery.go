@@ -26,7 +26,7 @@ type Config struct {
 	Pool    *rpc.Pool
 	// GracePeriod is the time for which a quorum of trusted disks waits for a silent or slow peer (R17).
 	GracePeriod time.Duration
-	// ForcedSources is wire.JoinRequest.Force. If set, recovery needs all of these nodes, and no trusted disk (R19).
+	// ForcedSources is wire.JoinRequest.Force. Answers from all of these nodes suffice, without trusted disks (R19).
 	ForcedSources []string
 	// IsInterrupted is polled while recovery waits for peers.
 	IsInterrupted func() bool

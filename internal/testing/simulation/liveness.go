@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // checkNoWriteIsLost requires every client, whatever directory it has cached, to read every name.
@@ -108,12 +110,17 @@ func (c *cluster) listNamesOfShard(shard, nameCount int) (names []string) {
 }
 
 func (c *cluster) requireSuccess(caller *client, operations []*operation) {
+	initial := caller.coordinator.Cluster().Directory()
 	caller.submit(operations...)
 	c.awaitProgress("a call of "+caller.Address, caller.isIdle)
 	// Nodes with a shortened fence delay can overtake a write, whose outcome is then unknown (R26). One repetition of
 	// such a write must succeed.
 	for index, ended := range operations {
-		if c.config.reclamation.FenceDelay > 0 && strings.Contains(fmt.Sprint(ended.err), "raised the fence") {
+		shard := c.getShard(ended.name)
+		isOvertaken := errors.Is(ended.err, register.ErrUnknownOutcome) &&
+			strings.Contains(ended.err.Error(), "raised the fence") &&
+			initial.GetPlacement(shard).Fence < caller.coordinator.Cluster().Directory().GetPlacement(shard).Fence
+		if isOvertaken && c.config.reclamation.FenceDelay > 0 && ended.kind != coordinator.KindPutAt {
 			operations[index] = &operation{kind: ended.kind, name: ended.name, paddingBytes: ended.paddingBytes}
 			caller.submit(operations[index])
 			c.awaitProgress("a repeated write of "+caller.Address, caller.isIdle)
