@@ -54,3 +54,9 @@ disk, so a mutant builds and runs in about 1 s of CPU time. Five mutations survi
 table, and the logged combined record repaired the result; they now change `Version.Merge`. Two new schedules did not
 reach their state. `no-fence-for-write-backs` survived because the code decides on the second query with the current
 fence, and not that of the first query; its patch now removes both checks.
+
+## Cost for the data path
+
+On two cores with the data in memory, batches completed a median of 1,126,000 operations per second (967,000 to 1,229,000)
+before marks (0716ff6), and 1,179,000 (1,085,000 to 1,208,000) with marks and fences (2f15bb6), in six alternating runs each.
+No cost is visible, but the noise exceeds 3%, and other changes lie between the two commits.

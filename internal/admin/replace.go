@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -104,13 +103,17 @@ func (c *Client) joinReplacement(
 // checkCapacity refuses a node whose limits are too low for the records of peers. A group may exceed its limits, so
 // limits as high as those of one of peers are always enough.
 func checkCapacity(node wire.NodeStatus, peers []wire.NodeStatus) error {
-	var memoryBytes, diskBytes int64 = math.MaxInt64, math.MaxInt64
+	var memoryBytes int64
 	for _, peer := range peers {
-		memoryBytes = min(memoryBytes, peer.MemoryBytes)
+		memoryBytes = max(memoryBytes, peer.MemoryBytes) // The smaller tables may lack recent stores.
+	}
+	diskBytes := memoryBytes * diskPercentOfMemory / 100
+	for _, peer := range peers {
+		memoryBytes = min(memoryBytes, peer.MemoryBytes+peer.FreeMemoryBytes)
 		if peer.FreeMemoryBytes == 0 {
 			memoryBytes = 0 // The status does not show by how much the peer exceeds its limit.
 		}
-		diskBytes = min(diskBytes, peer.MemoryBytes*diskPercentOfMemory/100, peer.DiskBytes+peer.FreeDiskBytes)
+		diskBytes = min(diskBytes, peer.DiskBytes+peer.FreeDiskBytes)
 	}
 	if limitBytes := node.MemoryBytes + node.FreeMemoryBytes; limitBytes < memoryBytes {
 		return fmt.Errorf("%w: the group's records need %d bytes of memory, but %s has %d; "+
