@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -21,30 +19,10 @@ type batch struct {
 	round abd.Round
 }
 
-// delivery is the part of a batch that holds no reusable memory.
-type delivery struct {
-	sequence   uint64
-	phase      abd.Phase
-	group      *groupDescription
-	entryCount int
-	// size is the bytes of the request, and of the values known to be in its reply.
-	size int
-	// writeBytes is the size of the records of the operations that have an input value.
-	writeBytes int
-	// outstanding members were sent the request and have not answered it. relayed ones got it only through a relay.
-	outstanding, relayed quorum.Set
-	// overdue members were outstanding at the first retry, and have not been blamed for it yet.
-	overdue             quorum.Set
-	isHedged, hasQuorum bool
-	retryCount          int
-
-	sendTime, resendTime, retryTime, retryDelay time.Duration
-}
-
 var batchPool = sync.Pool{New: func() any { return new(batch) }}
 
 // sendBatch sends the first waiting tasks of one phase.
-func (q *groupQueue) sendBatch(phase abd.Phase, members memberSelection) {
+func (q *groupQueue) sendBatch(phase abd.Phase) {
 	l := q.loop
 	b, _ := batchPool.Get().(*batch)
 	q.lastSequence = q.lastSequence%maxSequence + 1
@@ -58,22 +36,7 @@ func (q *groupQueue) sendBatch(phase abd.Phase, members memberSelection) {
 	q.inFlightBytes[phase] += b.size
 	l.stats.BatchCount++
 	l.stats.BatchedOperationCount += uint64(len(b.tasks))
-	switch phase {
-	case abd.PhaseQuery:
-		l.inFlightQueryCount++
-		// The reply to a probe may be one of the first three, so it carries values too.
-		q.transmit(b, members.valueSource|q.getProbedMembers()&^members.preferred, wire.FlagValues)
-		q.transmit(b, members.preferred&^members.valueSource, 0)
-	case abd.PhaseWideQuery:
-		q.transmit(b, q.getBroadcastMembers(), wire.FlagValues)
-	default:
-		// The first three of five syncs end much sooner than the last of three (journal/three-member-stores.md).
-		q.transmit(b, q.getBroadcastMembers(), 0)
-	}
-	q.hedgeIfShort(b)
-	b.retryDelay = q.getHedgeDelay(phase)
-	b.retryTime = l.now + b.retryDelay
-	l.retryTime = min(l.retryTime, b.retryTime)
+	q.startDelivery(b)
 }
 
 // fillBatch moves waiting tasks into b and encodes its request.
@@ -99,33 +62,6 @@ func (q *groupQueue) fillBatch(b *batch) {
 	q.waiting[b.phase] = slices.Delete(waiting, 0, takenCount)
 	b.body = l.builder.AppendBody(b.body[:0])
 	b.round.Reset(b.phase, b.entryCount, &b.group.View, l.wallClock)
-}
-
-// transmit queues b for members, and returns whether any of them accepted it.
-func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (isQueued bool) {
-	request := request{kind: wire.KindQuery, flags: flags, sequence: b.sequence, body: b.body, group: b.group}
-	request.writeBytes = b.writeBytes
-	if b.phase == abd.PhaseStore {
-		request.kind = wire.KindStore
-	}
-	if q.isBulk {
-		request.flags |= wire.FlagBulk
-	}
-	for memberIndex := range members.All() {
-		member := quorum.SetOf(memberIndex)
-		// A relay gets one attempt per member, and none once a hedge has failed too.
-		isRelayed := b.relayed&member == 0 && b.retryCount <= 1 && q.links[memberIndex].selectRelay(len(b.body))
-		b.relayed &^= member
-		if !q.links[memberIndex].send(request, isRelayed) {
-			continue
-		}
-		if isRelayed {
-			b.relayed |= member
-		}
-		b.outstanding |= member
-		isQueued = true
-	}
-	return isQueued
 }
 
 func (q *groupQueue) findBatch(sequence uint64) *batch {

@@ -110,10 +110,9 @@ func (q *groupQueue) computeSendTime() (sendTime time.Duration) {
 // sendBatches sends the waiting tasks of firstPhase and of the later phases.
 func (q *groupQueue) sendBatches(firstPhase abd.Phase) {
 	q.lastSendTime = q.loop.now
-	members := q.selectMembers()
 	for phase := firstPhase; phase < abd.PhaseCount; phase++ {
 		for q.canSend(phase) {
-			q.sendBatch(phase, members)
+			q.sendBatch(phase)
 		}
 	}
 }

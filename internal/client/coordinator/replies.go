@@ -1,19 +1,13 @@
 package coordinator
 
 import (
-	"fmt"
-
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // durationSmoothingFactor is the number of recent batches that dominate the average duration of a phase.
 const durationSmoothingFactor = 16
-
-var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline passed or its caller may have given up",
-	register.ErrUnavailable)
 
 // handleReply applies a frame whose header rpc.Peer has validated.
 func (l *loop) handleReply(frame []byte) {
@@ -66,34 +60,6 @@ func (q *groupQueue) recordDuration(b *batch) {
 	b.hasQuorum = true
 }
 
-// decideBatch advances the tasks of b, which has replies from a quorum. A task that those do not decide waits for
-// further replies or, if isFinal, repeats its phase.
-func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
-	undecided := b.tasks[:0]
-	for index, t := range b.tasks {
-		if index%prefetchLength == 0 {
-			prefetchTasks(b.tasks[index:], prefetchResultBuffer)
-		}
-		if t.hasEnded() {
-			continue
-		}
-		var action abd.Action
-		if b.phase == abd.PhaseStore {
-			action = t.operation.HandleStoreResult(b.round.IsAcknowledged(int(t.entryIndex)), isFinal)
-		} else {
-			action = q.decideQuery(b, t, isFinal)
-		}
-		if action == abd.ActionNone {
-			undecided = append(undecided, t)
-		} else {
-			q.loop.executeAction(t, action)
-		}
-	}
-	clear(b.tasks[len(undecided):])
-	b.tasks = undecided
-	q.evaluateMembers(b)
-}
-
 // evaluateMembers acts on what the replies to b, or their absence, show about the members.
 func (q *groupQueue) evaluateMembers(b *batch) {
 	for memberIndex := range (b.overdue & b.outstanding).All() {
@@ -108,44 +74,4 @@ func (q *groupQueue) evaluateMembers(b *batch) {
 			q.health[memberIndex].RecordAnswers(q.loop.now, b.entryCount, b.round.CountStaleAnswers(memberIndex))
 		}
 	}
-}
-
-// decideQuery passes the answers of b to the operation of t.
-func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
-	l, operation := q.loop, t.operation
-	var result abd.QueryResult
-	b.round.Select(int(t.entryIndex), operation, &result)
-	if !t.reserveResult(result.ValueLength()) {
-		return operation.Fail(ErrResultLimit)
-	}
-	if operation.Kind == KindLookup && operation.GroupIndex() == 0 {
-		shard := l.routes.directory.GetShard(operation.Hash())
-		operation.Location = &Location{Shard: shard, Group: b.group.ID.String(), Replicas: b.group.Addresses()}
-	}
-	t.valueLength = int32(result.ValueLength())
-	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
-	action := operation.HandleQueryResult(&result, isFinal)
-	switch {
-	case action == abd.ActionAdmitWrite && t.isTooLate():
-		return operation.Fail(errAbandoned)
-	case action == abd.ActionAdmitWrite:
-		t.valueLength = int32(len(operation.Value))
-		return operation.StartWrite(&l.writer, &b.round)
-	case operation.IsWriteBack():
-		t.valueLength = int32(operation.StoredValueLength()) // An earlier group may have returned the value (R10).
-		l.stats.WriteBackCount++
-	case action == abd.ActionReturn && operation.Kind.IsRead() && b.phase == abd.PhaseQuery &&
-		operation.GroupIndex() == 0 && !q.isBulk:
-		l.stats.OneRoundReadCount++
-	}
-	return action
-}
-
-// isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24).
-func (t *task) isTooLate() bool {
-	if t.call.loop.now >= t.call.deadline {
-		return true
-	}
-	isAbandoned := t.call.call.IsAbandoned
-	return isAbandoned != nil && t.operation.Kind.IsPlainWrite() && isAbandoned(t.operation.HasLaterWrite())
 }

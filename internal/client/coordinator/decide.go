@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline passed or its caller may have given up",
+	register.ErrUnavailable)
+
+// decideBatch advances the tasks of b, which has replies from a quorum. A task that those do not decide waits for
+// further replies or, if isFinal, repeats its phase.
+func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
+	undecided := b.tasks[:0]
+	for index, t := range b.tasks {
+		if index%prefetchLength == 0 {
+			prefetchTasks(b.tasks[index:], prefetchResultBuffer)
+		}
+		if t.hasEnded() {
+			continue
+		}
+		var action abd.Action
+		if b.phase == abd.PhaseStore {
+			action = t.operation.HandleStoreResult(b.round.IsAcknowledged(int(t.entryIndex)), isFinal)
+		} else {
+			action = q.decideQuery(b, t, isFinal)
+		}
+		if action == abd.ActionNone {
+			undecided = append(undecided, t)
+		} else {
+			q.loop.executeAction(t, action)
+		}
+	}
+	clear(b.tasks[len(undecided):])
+	b.tasks = undecided
+	q.evaluateMembers(b)
+}
+
+// decideQuery passes the answers of b to the operation of t.
+func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
+	l, operation := q.loop, t.operation
+	var result abd.QueryResult
+	b.round.Select(int(t.entryIndex), operation, &result)
+	if !t.reserveResult(result.ValueLength()) {
+		return operation.Fail(ErrResultLimit)
+	}
+	if operation.Kind == KindLookup && operation.GroupIndex() == 0 {
+		shard := l.routes.directory.GetShard(operation.Hash())
+		operation.Location = &Location{Shard: shard, Group: b.group.ID.String(), Replicas: b.group.Addresses()}
+	}
+	t.valueLength = int32(result.ValueLength())
+	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
+	action := operation.HandleQueryResult(&result, isFinal)
+	switch {
+	case action == abd.ActionAdmitWrite && t.isTooLate():
+		return operation.Fail(errAbandoned)
+	case action == abd.ActionAdmitWrite:
+		t.valueLength = int32(len(operation.Value))
+		return operation.StartWrite(&l.writer, &b.round)
+	case operation.IsWriteBack():
+		t.valueLength = int32(operation.StoredValueLength()) // An earlier group may have returned the value (R10).
+		l.stats.WriteBackCount++
+	case action == abd.ActionReturn && operation.Kind.IsRead() && b.phase == abd.PhaseQuery &&
+		operation.GroupIndex() == 0 && !q.isBulk:
+		l.stats.OneRoundReadCount++
+	}
+	return action
+}
+
+// isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24).
+func (t *task) isTooLate() bool {
+	if t.call.loop.now >= t.call.deadline {
+		return true
+	}
+	isAbandoned := t.call.call.IsAbandoned
+	return isAbandoned != nil && t.operation.Kind.IsPlainWrite() && isAbandoned(t.operation.HasLaterWrite())
+}
