@@ -10,6 +10,11 @@ const maxBytes = 256
 // Value prefetches the value at pointer, which may be nil.
 func Value[Item any](pointer *Item) { Range(unsafe.Pointer(pointer), int(unsafe.Sizeof(*pointer))) }
 
+// Slice prefetches all of items.
+func Slice[Item any](items []Item) {
+	Range(unsafe.Pointer(unsafe.SliceData(items)), len(items)*int(unsafe.Sizeof(items[0])))
+}
+
 // Bytes prefetches the start of data.
 func Bytes(data []byte) { Range(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), maxBytes)) }
 

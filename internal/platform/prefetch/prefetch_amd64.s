@@ -5,11 +5,11 @@ TEXT ·Range(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ byteCount+8(FP), BX
 	ADDQ AX, BX
-	ANDQ $-64, AX
 
 loop:
 	PREFETCHT0 (AX)
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JB         loop
+	PREFETCHT0 -1(BX)
 	RET

@@ -17,6 +17,8 @@ type Directory struct {
 	placements   []*Placement
 	fingerprints []uint64
 	highestSweep uint64
+	// fingerprintsByHash is a compact copy of fingerprints, for the check of each entry of a request.
+	fingerprintsByHash *ShardMap[uint64]
 }
 
 // Group is the state and the members of one group.
@@ -38,7 +40,10 @@ func (g Group) Addresses() []string {
 
 // New returns the directory that manifest implies.
 func New(manifest *Manifest) *Directory {
-	return &Directory{Manifest: manifest, placements: manifest.placements, fingerprints: manifest.fingerprints}
+	return &Directory{
+		Manifest: manifest, placements: manifest.placements, fingerprints: manifest.fingerprints,
+		fingerprintsByHash: NewShardMap(manifest.fingerprints),
+	}
 }
 
 // GetRegister returns the register for key, which has the zero tag if it is absent.
@@ -136,9 +141,10 @@ func (d *Directory) Merge(registers []Register) *Directory {
 			merged.digests[bucketIndex] = merged.computeDigest(bucketIndex)
 		}
 	}
-	if len(changedShards)+len(thresholds) > 0 {
-		merged.placements, merged.fingerprints = slices.Clone(d.placements), slices.Clone(d.fingerprints)
+	if len(changedShards)+len(thresholds) == 0 {
+		return &merged
 	}
+	merged.placements, merged.fingerprints = slices.Clone(d.placements), slices.Clone(d.fingerprints)
 	for _, shard := range changedShards {
 		merged.placements[shard] = merged.computePlacement(shard)
 		merged.fingerprints[shard] = merged.placements[shard].Fingerprint
@@ -146,6 +152,7 @@ func (d *Directory) Merge(registers []Register) *Directory {
 	for _, entry := range thresholds {
 		merged.raiseThresholds(entry)
 	}
+	merged.fingerprintsByHash = NewShardMap(merged.fingerprints)
 	return &merged
 }
 

@@ -74,13 +74,16 @@ func (d *Directory) GetShard(hash uint64) int {
 
 // GetHashRange returns the name hashes of the shards from firstShard to lastShard inclusive.
 func (d *Directory) GetHashRange(firstShard, lastShard int) register.HashRange {
-	shardCount := uint64(d.Manifest.ShardCount)
+	return computeHashRange(firstShard, lastShard, d.Manifest.ShardCount)
+}
+
+func computeHashRange(firstShard, lastShard, shardCount int) register.HashRange {
 	getFirstHash := func(shard int) uint64 {
-		quotient, _ := bits.Div64(uint64(shard), shardCount-1, shardCount)
+		quotient, _ := bits.Div64(uint64(shard), uint64(shardCount-1), uint64(shardCount))
 		return quotient
 	}
 	hashes := register.HashRange{First: getFirstHash(firstShard), Last: math.MaxUint64}
-	if lastShard+1 < d.Manifest.ShardCount {
+	if lastShard+1 < shardCount {
 		hashes.Last = getFirstHash(lastShard+1) - 1
 	}
 	return hashes
@@ -90,7 +93,7 @@ func (d *Directory) GetHashRange(firstShard, lastShard int) register.HashRange {
 func (d *Directory) GetPlacement(shard int) *Placement { return d.placements[shard] }
 
 // GetFingerprint returns the placement fingerprint of the shard of a name hash.
-func (d *Directory) GetFingerprint(hash uint64) uint64 { return d.fingerprints[d.GetShard(hash)] }
+func (d *Directory) GetFingerprint(hash uint64) uint64 { return d.fingerprintsByHash.Get(hash) }
 
 // HasFingerprint reports whether every shard that overlaps hashes has this placement fingerprint.
 func (d *Directory) HasFingerprint(hashes register.HashRange, fingerprint uint64) bool {

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -65,6 +66,12 @@ func (r Record) Name() []byte { return r[RecordHeaderBytes : RecordHeaderBytes+r
 // Value returns the value. It aliases r.
 func (r Record) Value() []byte { return r[RecordHeaderBytes+r.nameLength()+r.markLength():] }
 
+// HasNameAndLayoutOf reports whether other begins with a record that has the name, the flags and the value length of r.
+func (r Record) HasNameAndLayoutOf(other []byte) bool {
+	end := RecordHeaderBytes + r.nameLength()
+	return end <= len(other) && bytes.Equal(r[TagBytes:end], other[TagBytes:end])
+}
+
 func (r Record) markLength() int { return int(r.Flags()&FlagMarked) * (MarkBytes / int(FlagMarked)) }
 
 func (r Record) nameLength() int { return int(binary.LittleEndian.Uint16(r[TagBytes:])) }
@@ -94,6 +101,11 @@ func Records(records []byte) iter.Seq[Record] {
 
 // ValidateRecords checks that records is a concatenation of complete records within the limits, and counts them.
 func ValidateRecords(records []byte) (recordCount int, err error) {
+	return ValidateRecordsWithFlags(records, FlagTombstone|FlagSystem|FlagMarked)
+}
+
+// ValidateRecordsWithFlags is ValidateRecords for records that may have only allowedFlags.
+func ValidateRecordsWithFlags(records []byte, allowedFlags Flags) (recordCount int, err error) {
 	for ; len(records) > 0; recordCount++ {
 		if len(records) < RecordHeaderBytes {
 			return 0, fmt.Errorf("record %d: header has %d of %d bytes", recordCount, len(records), RecordHeaderBytes)
@@ -102,7 +114,7 @@ func ValidateRecords(records []byte) (recordCount int, err error) {
 		nameLength, valueLength := header.nameLength(), header.valueLength()
 		size := RecordHeaderBytes + nameLength + valueLength + header.markLength()
 		if nameLength == 0 || nameLength > MaxNameBytes || valueLength > MaxValueBytes || size > len(records) ||
-			header.Flags() > FlagTombstone|FlagSystem|FlagMarked || (header.IsTombstone() && valueLength > 0) {
+			header.Flags()&^allowedFlags != 0 || (header.IsTombstone() && valueLength > 0) {
 			return 0, fmt.Errorf(
 				"record %d: invalid header: name length=%d, value length=%d, flags=%#x, remaining bytes=%d",
 				recordCount,

@@ -49,13 +49,9 @@ func (s Store) GetFingerprint(recordIndex int) uint64 {
 
 // ValidateUserRecords checks that records are well formed and outside the system namespace, and counts them.
 func ValidateUserRecords(records []byte) (recordCount int, err error) {
-	if recordCount, err = register.ValidateRecords(records); err != nil {
+	recordCount, err = register.ValidateRecordsWithFlags(records, register.FlagTombstone|register.FlagMarked)
+	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrMalformed, err)
-	}
-	for record := range register.Records(records) {
-		if record.IsSystem() {
-			return 0, fmt.Errorf("%w: record with tag %v is in the system namespace", ErrMalformed, record.Tag())
-		}
 	}
 	return recordCount, nil
 }

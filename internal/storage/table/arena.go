@@ -3,7 +3,6 @@ package table
 import (
 	"math/bits"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -64,13 +63,8 @@ func (a *arena) getCell(location *slot) []byte {
 
 // prefetchCell is getCell that also starts loading the cell into the cache.
 func (a *arena) prefetchCell(location *slot) []byte {
-	return a.prefetchPrefix(location, maxPrefetchBytes)
-}
-
-// prefetchPrefix is prefetchCell for the first byteCount bytes.
-func (a *arena) prefetchPrefix(location *slot, byteCount int) []byte {
 	cell := a.getCell(location)
-	prefetch.Range(unsafe.Pointer(unsafe.SliceData(cell)), min(len(cell), byteCount))
+	prefetch.Bytes(cell)
 	return cell
 }
 

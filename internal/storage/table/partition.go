@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"math/bits"
-	"sync"
 	"unsafe"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -35,8 +34,6 @@ type partition struct {
 	recordCount int
 	// oldestGeneration is at or before the generation of every record. It lets compaction skip the partition.
 	oldestGeneration Generation
-	// cellMutex excludes a Reader from the content of the cells while one of them is overwritten in place.
-	cellMutex sync.Mutex
 }
 
 // getSlot returns the slot at position modulo the slot count.

@@ -45,9 +45,10 @@ type Stats struct {
 // to hold RLock unless it says otherwise, and the records are valid until RUnlock.
 type Table struct {
 	mutex sync.RWMutex
-	// layoutMutex is acquired after mutex by every change but an overwrite in place. A Reader holds only layoutMutex,
-	// so queries and overwrites run in parallel. hasLayoutLock is guarded by mutex.
-	layoutMutex   sync.RWMutex
+	// After mutex, tryOverwrite requires cellMutex and every other change layoutMutex. A Reader holds layoutMutex, and
+	// cellMutex only once the cells are in the cache, so the cache misses of queries and overwrites run in parallel.
+	layoutMutex, cellMutex sync.RWMutex
+	// hasLayoutLock is guarded by mutex.
 	hasLayoutLock bool
 
 	digest uint64
@@ -174,20 +175,18 @@ func (t *Table) hasGroup(partitionIndex uint64) bool {
 	return &t.groups[partitionIndex/partitionsPerGroup][0] != &emptyGroup[0]
 }
 
-// mergeRecord applies R25 and R28 to one record. The caller holds the write lock.
+// mergeRecord applies R25 and R28 to one record. The caller holds the write lock, and has called lockLayout.
 func (t *Table) mergeRecord(record register.Record, hash uint64, generation Generation) {
 	if t.isVoid(record, hash) {
 		return
 	}
 	partitionIndex := selectPartition(record, hash)
 	if !t.hasGroup(partitionIndex) {
-		t.lockLayout()
 		t.groups[partitionIndex/partitionsPerGroup] = make([]partition, partitionsPerGroup)
 	}
 	owner := t.getPartition(partitionIndex)
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
 	if found == nil {
-		t.lockLayout()
 		if owner.recordCount == 0 {
 			owner.oldestGeneration = generation
 		}
@@ -201,15 +200,12 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 		}
 		t.countRecord(owner, hash, stored, -1)
 		if len(stored) != len(record) && !fitsCell(len(record), len(t.arena.getCell(found))) {
-			t.lockLayout()
 			t.freeCell(found)
 			t.arena.allocateCell(found, len(record))
 		}
 	}
 	found.generation = generation
-	owner.cellMutex.Lock()
 	copy(t.arena.getCell(found), record)
-	owner.cellMutex.Unlock()
 	t.countRecord(owner, hash, record, 1)
 }
 
@@ -253,12 +249,17 @@ func (t *Table) countRecord(owner *partition, hash uint64, record register.Recor
 	default:
 		t.stats.RecordCount += sign
 	}
-	tag := record.Tag()
-	digest := uint64(sign) * mixBits(
-		mixBits(mixBits(hash^tag.Counter)^tag.Sequence)^tag.WriterID^mixBits(record.Mark()),
-	)
+	t.addDigest(owner, uint64(sign)*computeDigest(hash, record))
+}
+
+func (t *Table) addDigest(owner *partition, digest uint64) {
 	owner.digest += digest
 	t.digest += digest
+}
+
+func computeDigest(hash uint64, record register.Record) uint64 {
+	tag := record.Tag()
+	return mixBits(mixBits(mixBits(hash^tag.Counter)^tag.Sequence) ^ tag.WriterID ^ mixBits(record.Mark()))
 }
 
 // mixBits is the folded multiplication of wyhash. Nodes compare digests, so it is part of the protocol.
