@@ -43,6 +43,8 @@ type attempt struct {
 	// startProgress is the pair that the disk held when the attempt began.
 	startProgress wire.Progress
 	changed       platform.Signal
+	// transferStartTime is the end of step 2.
+	startTime, transferStartTime time.Duration
 
 	// mutex guards contacts and the state of both rounds.
 	mutex sync.Mutex
@@ -55,9 +57,10 @@ func newAttempt(config Config) *attempt {
 	a := &attempt{
 		Config: config, start: config.Replica.Snapshot(), startProgress: config.Replica.GetProgress(),
 		changed: runtime.NewSignal(), contacts: make([]contact, max(quorum.MemberCount, len(config.ForcedSources))),
+		startTime: runtime.Now(),
 	}
 	for index := range a.contacts {
-		a.contacts[index].lastReplyTime = runtime.Now()
+		a.contacts[index].lastReplyTime = a.startTime
 	}
 	return a
 }
@@ -88,6 +91,10 @@ func Run(config Config) error {
 			return err
 		}
 	}
+	a.Replica.Logger.Info("recovery finished",
+		"directory_duration", (a.transferStartTime - a.startTime).Round(time.Millisecond),
+		"transfer_duration", (a.Pool.Runtime.Now() - a.transferStartTime).Round(time.Millisecond),
+		"received_bytes", a.ReceivedBytes.Load())
 	return nil
 }
 
@@ -118,6 +125,7 @@ func (a *attempt) persistIncarnation() error {
 	if err != nil {
 		return err
 	}
+	a.transferStartTime = runtime.Now()
 	own := current.Target
 	member := directory.NewMemberRegister(own.Group, own.MemberIndex, incarnation, a.Replica.Member)
 	return a.Replica.MergeDirectory([]directory.Register{member})

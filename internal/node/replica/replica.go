@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -43,10 +44,13 @@ type Replica struct {
 
 // Open replays the data directory and persists the untrusted mark if it shows evidence of damage (R18).
 func Open(config Config) (*Replica, error) {
+	startTime := config.Runtime.Now()
 	store, err := storage.Open(config.Runtime, config.Storage)
 	if err != nil {
 		return nil, err
 	}
+	config.Logger.Info("replay finished", "duration", (config.Runtime.Now() - startTime).Round(time.Millisecond),
+		"record_count", store.Table().Stats().RecordCount)
 	r := &Replica{Config: config, Store: store}
 	r.snapshot.Store(&Snapshot{})
 	r.dataSequence.Store(store.CommitSequence())
