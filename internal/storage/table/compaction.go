@@ -87,18 +87,21 @@ func (t *Table) prefetchSlots(partitionIndex uint64) {
 }
 
 // EstimatePassBytes estimates the size of the records that a pass with this Through would visit. It examines the
-// first partitions, until they have held sampleLength records. It takes the lock.
+// first partitions, until they have held sampleLength records. It extrapolates by bytes and not by partitions, because
+// the partitions of other groups' shards are empty. It takes the lock.
 func (t *Table) EstimatePassBytes(through Generation, sampleLength int) int64 {
 	t.RLock()
 	defer t.RUnlock()
-	var sampledBytes, partitionCount int64
-	for ; partitionCount < PartitionCount && sampleLength > 0; partitionCount++ {
-		for sampled := range t.getPartition(uint64(partitionCount)).occupiedSlots {
+	var sampledBytes, visitedBytes int
+	for index := uint64(0); index <= systemPartitionIndex && sampleLength > 0; index++ {
+		for sampled := range t.getPartition(index).occupiedSlots {
+			cellBytes := len(t.arena.getCell(sampled))
 			sampleLength--
+			sampledBytes += cellBytes
 			if sampled.generation.countAfter(through) >= generationWindow {
-				sampledBytes += int64(len(t.arena.getCell(sampled)))
+				visitedBytes += cellBytes
 			}
 		}
 	}
-	return sampledBytes * PartitionCount / partitionCount
+	return int64(float64(t.stats.RecordBytes) * float64(visitedBytes) / float64(max(sampledBytes, 1)))
 }

@@ -1,0 +1,43 @@
+package storage
+
+import "github.com/korimo/quoreg/internal/storage/vfs"
+
+// Limits of segments and compaction.
+const (
+	defaultMinSegmentBytes = 1 << 20
+	defaultMaxSegmentBytes = 16 << 20
+	smallestSegmentBytes   = 4 * vfs.BlockBytes
+	// minSegmentCount is the least number of segments that fit in the disk limit.
+	minSegmentCount = 64
+	// The live data fills targetLiveSegmentCount segments, and at most maxLiveSegmentCount whatever MaxSegmentBytes is.
+	// The latter keeps the segment count far below the range of table.Generation.
+	targetLiveSegmentCount = 4
+	maxLiveSegmentCount    = 256
+	// maxUnusedFraction bounds the unused end of a full segment to 1/8 of it. A batch that does not fit in a larger
+	// remainder extends the file instead.
+	maxUnusedFraction = 8
+	// preparedSegmentCount is the number of empty segments kept ahead of the committer.
+	preparedSegmentCount = 2
+	// maxRecyclableCount bounds the compacted files kept for reuse. The committer can fill, and so compact, this many
+	// segments during one update of the manifest.
+	maxRecyclableCount = preparedSegmentCount + 1
+
+	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction
+	// starts.
+	spaceAmplificationPercent = 250
+	// Compaction starts earlier if a sample of compactionSampleLength records shows that at most nearlyDeadPercent of
+	// the oldest segment is live. That share is about 25 of the sampled records.
+	nearlyDeadPercent      = 5
+	compactionSampleLength = 2048
+	// Each byte of requests pays for compacting compactionSpeedFactor bytes of segments, or stallSpeedFactor bytes
+	// above stallPercent. At the latter, the files grow by 3% of the live data while compaction copies all of it.
+	compactionSpeedFactor = 4
+	stallSpeedFactor      = 32
+	// maxLagSegmentCount is the number of segments by which compaction may fall behind. Beyond it, compaction runs
+	// without requests, and requests wait for the work that they owe.
+	maxLagSegmentCount = 4
+	// maxPassFraction bounds a pass of several segments to 1/16 of the full segments, and so the space for its copies.
+	maxPassFraction = 16
+	// oversizeFactor is the ratio to the size of a new segment above which a segment is closed before it is full.
+	oversizeFactor = 3
+)
