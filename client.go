@@ -128,7 +128,7 @@ func (c *Client) GetMany(ctx context.Context, names []string) []Result {
 	if err := c.checkNameCount(len(names)); err != nil {
 		return slices.Repeat([]Result{{Err: err}}, len(names))
 	}
-	request := acquireRequest()
+	request := acquireRequest(len(names))
 	defer request.release()
 	var block []byte
 	valueBytes := int(c.usualValueBytes.Load())
@@ -165,7 +165,7 @@ func (c *Client) Put(ctx context.Context, name string, value []byte) error {
 // timestamp counts in microseconds. It must be after the year 2000 and at most a minute in the future. A timestamp from
 // before the last reclamation of tombstones gives ErrExpired.
 func (c *Client) PutAt(ctx context.Context, name string, timestamp time.Time, value []byte) error {
-	request := acquireRequest()
+	request := acquireRequest(1)
 	defer request.release()
 	request.add(coordinator.KindPutAt, name, value).Timestamp = convertTimestamp(timestamp)
 	c.run(ctx, request)

@@ -3,6 +3,8 @@ package quoreg
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -11,12 +13,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-const (
-	// putWindowBytes bounds the values that one PutMany has in flight, so that it cannot fill the queue by itself.
-	putWindowBytes = 4 << 20
-	// postponedIndex marks a name whose remaining entries belong to a later request.
-	postponedIndex = -1
-)
+// putWindowBytes bounds the values that one PutMany has in flight, so that it cannot fill the queue by itself.
+const putWindowBytes = 4 << 20
 
 var errEntryNotSent = fmt.Errorf("%w: PutMany timed out or was canceled before the entry was sent", ErrUnavailable)
 
@@ -25,13 +23,23 @@ type putPlan struct {
 	// pending holds the indexes of the entries that no request has covered yet, in ascending order.
 	pending []int
 	// covered lists the entries of the current request.
-	covered          []coveredEntry
-	operationIndexes map[string]int
+	covered []coveredEntry
+	// names is an open-addressing table of the names of the current request. A Go map took four times as long.
+	names []plannedName
+	seed  maphash.Seed
+}
+
+type plannedName struct {
+	hash           uint32
+	operationIndex uint16
+	isUsed         bool
+	// isPostponed reports that the remaining entries of the name belong to a later request.
+	isPostponed bool
 }
 
 type coveredEntry struct{ entryIndex, operationIndex int }
 
-var putPlanPool = sync.Pool{New: func() any { return &putPlan{operationIndexes: make(map[string]int)} }}
+var putPlanPool = sync.Pool{New: func() any { return &putPlan{seed: maphash.MakeSeed()} }}
 
 // PutMany writes entries concurrently and returns their errors in order. It is not a transaction. Entries with the
 // same name take effect in order. Those that have a Timestamp need one round each, and all rounds share one timeout.
@@ -74,8 +82,8 @@ func (p *putPlan) failPendingEntries(failures []error, err error) {
 // buildRequest covers the first pending entries of each name. A Put takes effect immediately before the next Put of
 // its name, so only the later one is sent. The result of a PutAt depends on the state, so it is never combined (R7).
 func (p *putPlan) buildRequest(entries []Entry) *request {
-	request, postponed, valueBytes := acquireRequest(), p.pending[:0], 0
-	defer clear(p.operationIndexes)
+	request, postponed, valueBytes := acquireRequest(len(p.pending)), p.pending[:0], 0
+	p.names = append(p.names[:0], make([]plannedName, 2<<bits.Len(uint(len(p.pending))))...)
 	p.covered = p.covered[:0]
 	for position, entryIndex := range p.pending {
 		if valueBytes >= putWindowBytes {
@@ -83,24 +91,35 @@ func (p *putPlan) buildRequest(entries []Entry) *request {
 			break
 		}
 		entry := &entries[entryIndex]
-		index, isRepeated := p.operationIndexes[entry.Name]
+		planned := p.findName(entry.Name, request)
 		switch {
-		case !isRepeated:
-			index = len(request.Operations)
-			p.operationIndexes[entry.Name] = index
+		case !planned.isUsed:
+			planned.isUsed, planned.operationIndex = true, uint16(len(request.Operations))
 			if operation := request.add(coordinator.KindPut, entry.Name, entry.Value); !entry.Timestamp.IsZero() {
 				operation.Kind, operation.Timestamp = coordinator.KindPutAt, convertTimestamp(entry.Timestamp)
 			}
-		case index != postponedIndex && entry.Timestamp.IsZero() &&
-			request.Operations[index].Kind == coordinator.KindPut:
-			request.Operations[index].Value = entry.Value
+		case !planned.isPostponed && entry.Timestamp.IsZero() &&
+			request.Operations[planned.operationIndex].Kind == coordinator.KindPut:
+			request.Operations[planned.operationIndex].Value = entry.Value
 		default:
-			p.operationIndexes[entry.Name], postponed = postponedIndex, append(postponed, entryIndex)
+			planned.isPostponed, postponed = true, append(postponed, entryIndex)
 			continue
 		}
-		p.covered = append(p.covered, coveredEntry{entryIndex, index})
+		p.covered = append(p.covered, coveredEntry{entryIndex, int(planned.operationIndex)})
 		valueBytes += len(entry.Value)
 	}
 	p.pending = postponed
 	return request
+}
+
+// findName returns the element of p.names for name, which is unused if planned has no operation on name.
+func (p *putPlan) findName(name string, planned *request) *plannedName {
+	hash := uint32(maphash.String(p.seed, name))
+	for position := hash; ; position++ {
+		probed := &p.names[position&uint32(len(p.names)-1)]
+		if !probed.isUsed || (probed.hash == hash && planned.Operations[probed.operationIndex].Name == name) {
+			probed.hash = hash
+			return probed
+		}
+	}
 }

@@ -16,31 +16,38 @@ import (
 // maxTimeout keeps a deadline on the monotonic clock from overflowing.
 const maxTimeout = platform.NoTimeout / 2
 
-// request is a reusable coordinator.Call that a goroutine can wait for.
+// request is a reusable call that a goroutine waits for.
 type request struct {
-	coordinator.Call
-	done chan struct{}
+	coordinator.BlockingCall
+	pool *sync.Pool
 }
 
-var requestPool = sync.Pool{New: func() any {
-	r := &request{done: make(chan struct{}, 1)}
-	r.Done = func() { r.done <- struct{}{} }
-	return r
-}}
+// The requests for one name have a pool of their own, so that none of their thousands retains a long array.
+var singleRequestPool, batchRequestPool sync.Pool
 
-func acquireRequest() *request {
-	r, _ := requestPool.Get().(*request)
+// acquireRequest returns an empty request with room for operationCount operations.
+func acquireRequest(operationCount int) *request {
+	pool := &singleRequestPool
+	if operationCount > 1 {
+		pool = &batchRequestPool
+	}
+	r, isReused := pool.Get().(*request)
+	if !isReused {
+		r = &request{pool: pool}
+		r.Operations = r.Single[:0]
+	}
+	r.Operations = slices.Grow(r.Operations, operationCount)
 	return r
 }
 
 func (r *request) release() {
 	clear(r.Operations)
 	r.Operations, r.Deadline = r.Operations[:0], 0
-	requestPool.Put(r)
+	r.pool.Put(r)
 }
 
 func (r *request) add(kind coordinator.Kind, name string, value []byte) *coordinator.Operation {
-	r.Operations = slices.Grow(r.Operations, 1)[:len(r.Operations)+1]
+	r.Operations = r.Operations[:len(r.Operations)+1]
 	operation := &r.Operations[len(r.Operations)-1]
 	operation.Kind, operation.Name, operation.Value = kind, name, value
 	return operation
@@ -67,16 +74,10 @@ func (c *Client) run(ctx context.Context, r *request) {
 	if hasDeadline {
 		r.Deadline = min(time.Until(deadline), maxTimeout) + platform.System{}.Now()
 	}
-	c.coordinator.Submit(&r.Call)
-	if ctx.Done() == nil {
-		<-r.done
+	canceled := ctx.Done()
+	c.coordinator.Run(&r.BlockingCall, canceled)
+	if canceled == nil {
 		return
-	}
-	select {
-	case <-r.done:
-	case <-ctx.Done():
-		c.coordinator.Cancel(&r.Call)
-		<-r.done
 	}
 	for index := range r.Operations {
 		if operation := &r.Operations[index]; operation.Err != nil {
@@ -100,7 +101,7 @@ func attachContextError(ctx context.Context, err error) error {
 }
 
 func (c *Client) runOne(ctx context.Context, kind coordinator.Kind, name string, value []byte) *request {
-	r := acquireRequest()
+	r := acquireRequest(1)
 	r.add(kind, name, value)
 	c.run(ctx, r)
 	return r

@@ -68,6 +68,7 @@ func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err 
 		}
 	}
 	open := c.getOpenBatch()
+	prefetchCapacity(open.accesses, len(names)+prefetchedCommandCount)
 	for _, name := range names {
 		open.addAccess(spec.kind, name, value).timestamp = timestamp
 	}

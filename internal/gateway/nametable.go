@@ -1,8 +1,16 @@
 package gateway
 
-import "hash/maphash"
+import (
+	"hash/maphash"
 
-const minBucketCount = 64
+	"github.com/korimo/quoreg/internal/platform/prefetch"
+)
+
+const (
+	minBucketCount = 64
+	// bucketsPerEntry keeps collisions rare, because each one reads another access and mispredicts a branch.
+	bucketsPerEntry = 4
+)
 
 var (
 	nameHashSeed  = maphash.MakeSeed()
@@ -16,12 +24,20 @@ type nameTable struct {
 	entryCount int
 }
 
-// swapLast makes last the entry for its name, and returns the previous entry or nil.
-func (t *nameTable) swapLast(last *access) *access {
-	if 2*t.entryCount >= len(t.buckets) {
+// prepareInsertion must precede swapLast for any of accesses. It hashes their names and makes room for them.
+func (t *nameTable) prepareInsertion(accesses []access) {
+	for len(t.buckets) <= bucketsPerEntry*(t.entryCount+len(accesses)) {
 		t.growBuckets()
 	}
-	last.nameHash = uint32(maphash.String(nameHashSeed, last.name))
+	for index := range accesses {
+		current := &accesses[index]
+		current.nameHash = uint32(maphash.String(nameHashSeed, current.name))
+		prefetch.Value(t.getBucket(current))
+	}
+}
+
+// swapLast makes last the entry for its name, and returns the previous entry or nil.
+func (t *nameTable) swapLast(last *access) *access {
 	link := t.getBucket(last)
 	for ; *link != nil; link = &(*link).bucketNext {
 		if previous := *link; previous.nameHash == last.nameHash && previous.name == last.name {

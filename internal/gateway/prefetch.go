@@ -1,30 +1,47 @@
 package gateway
 
-import (
-	"unsafe"
+import "github.com/korimo/quoreg/internal/platform/prefetch"
 
-	"github.com/korimo/quoreg/internal/platform/prefetch"
+// Other requests evict the state of a request from the cache while it waits for the nodes, and again while it is in a
+// pool. Loading that state at once overlaps the misses, which its links would otherwise cause one after another.
+
+const (
+	// maxPrefetchLength covers the usual requests. In longer arrays, the processor's sequential prefetching takes over.
+	maxPrefetchLength = 64
+	// prefetchedCommandCount is the distance at which a pipeline prefetches the accesses of its later commands.
+	prefetchedCommandCount = 4
 )
 
-// Other requests evict the state of a request from the cache while it waits for the nodes. Loading that state at once
-// overlaps the misses, which the links between accesses would otherwise cause one after another.
-
-func prefetchSlice[Item any](items []Item) {
-	var item Item
-	prefetch.Range(unsafe.Pointer(unsafe.SliceData(items)), len(items)*int(unsafe.Sizeof(item)))
+func prefetchStart[Item any](items []Item) {
+	prefetch.Slice(items[:min(len(items), maxPrefetchLength)])
 }
 
-// prefetchCall loads what finishCall reads.
+// prefetchCapacity loads the memory of the next count elements that are appended to items.
+func prefetchCapacity[Item any](items []Item, count int) {
+	prefetchStart(items[len(items):min(len(items)+count, cap(items))])
+}
+
+// prefetchForCommands loads what the first commands of an empty batch write.
+func (b *batch) prefetchForCommands() {
+	prefetchCapacity(b.commands, 1)
+	prefetchCapacity(b.accesses, 1)
+	prefetch.Bytes(b.arena[:cap(b.arena)])
+}
+
+// prefetchForOperations loads what count calls of addOperation write.
+func (c *call) prefetchForOperations(count int) {
+	prefetchCapacity(c.runs, count)
+	prefetchCapacity(c.Operations, count)
+}
+
+// prefetchCall loads what finishCall and the encoding of the replies read.
 func (c *connection) prefetchCall(ended *call) {
-	prefetchSlice(ended.runs)
-	prefetchSlice(ended.Operations)
-	// The call may cover only a small part of its batch and of the table.
-	const maxItemsPerRun = 8
-	maxItemCount := maxItemsPerRun * len(ended.runs)
-	if accesses := ended.runs[0].first.batch.accesses; len(accesses) <= maxItemCount {
-		prefetchSlice(accesses)
-	}
-	if c.names != nil && len(c.names.buckets) <= maxItemCount {
-		prefetchSlice(c.names.buckets)
+	prefetch.Value(ended)
+	prefetch.Value(c.firstBatch)
+	prefetchStart(ended.runs)
+	prefetchStart(ended.Operations)
+	if c.batchCount == 1 {
+		prefetchStart(c.firstBatch.accesses[c.accessIndex:])
+		prefetchStart(c.firstBatch.commands[c.commandIndex:])
 	}
 }

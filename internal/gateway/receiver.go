@@ -200,6 +200,7 @@ func (c *connection) getOpenBatch() *batch {
 
 func (c *connection) openNewBatch() {
 	c.openBatch = batchPool.get()
+	c.openBatch.prefetchForCommands()
 	c.openBatch.readTime = c.now
 	c.openBatch.deadline = c.computeDeadline()
 	c.openBatch.pauseCount = c.heldBack.pauseCount

@@ -41,12 +41,18 @@ func (c *connection) scheduleBatch(added *batch) {
 // it in the cache. The table is rebuilt only if another batch follows before this one is answered.
 func (c *connection) linkAccesses(added *batch) {
 	isOnlyBatch := added == c.firstBatch
+	if isOnlyBatch && c.names == nil && len(added.accesses) == 1 {
+		added.accesses[0].isRunnable = !added.accesses[0].isDone
+		return
+	}
 	if c.names == nil {
 		c.names = nameTablePool.get()
 		for earlier := c.firstBatch; earlier != added; earlier = earlier.next {
+			c.names.prepareInsertion(earlier.accesses)
 			c.names.addLastAccesses(earlier.accesses)
 		}
 	}
+	c.names.prepareInsertion(added.accesses)
 	for index := range added.accesses {
 		current := &added.accesses[index]
 		if current.isDone {
@@ -167,6 +173,7 @@ func (c *connection) getOpenCall(first *access, deadline time.Duration) *call {
 		connection: c, isWrite: isWrite, fullDeadline: deadline,
 		readTime: first.batch.readTime, pauseCount: first.batch.pauseCount,
 	})
+	open.prefetchForOperations(len(first.batch.accesses))
 	c.openCalls = append(c.openCalls, open)
 	return open
 }

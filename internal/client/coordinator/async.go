@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 )
 
 // Callback receives the result of an operation of SubmitAsync, under the rules of Call.Done.
@@ -70,29 +72,37 @@ func (l *loop) submitAsync(operation *Operation, callback Callback) error {
 
 // getOpenCall returns a call in the inbox that operation can join at the time now. It requires inbox.mutex.
 func (l *loop) getOpenCall(operation *Operation, now time.Duration) *sharedCall {
-	in, groupIndex := &l.inbox, l.coordinator.routes.Load().getRoute(operation).groupIndexes[0]
+	in, groupIndex := &l.inbox, l.coordinator.routes.Load().getRoute(operation).ownerIndex
 	for groupIndex >= len(in.openCalls) {
 		in.openCalls = append(in.openCalls, nil)
 	}
 	call := in.openCalls[groupIndex]
 	if call == nil || len(call.Operations) == maxSharedOperationCount || now-call.submitTime > sharingWindow {
 		call, _ = sharedCallPool.Get().(*sharedCall)
+		prefetch.Slice(call.Operations[:cap(call.Operations)])
+		prefetch.Slice(call.callbacks[:cap(call.callbacks)])
 		call.submitTime, call.Deadline = now, now+sharingWindow+l.config.Timeout
 		in.openCalls[groupIndex], in.calls = call, append(in.calls, &call.Call)
 	}
 	return call
 }
 
-// completeOperation runs the callback of one operation. The last callback to return releases c.
-func (c *sharedCall) completeOperation(index int) {
-	operation, operationCount := &c.Operations[index], len(c.Operations)
-	c.callbacks[index].HandleResult(operation)
-	buffer := operation.Value
-	*operation, c.callbacks[index] = Operation{}, nil
-	if cap(buffer) <= maxReusedBufferBytes {
-		operation.Value = buffer
+// completeOperations runs the callbacks of completed. The last callback to return releases c.
+func (c *sharedCall) completeOperations(completed []completion) {
+	operationCount := len(c.Operations)
+	prefetch.Slice(c.callbacks)
+	for _, ended := range completed {
+		prefetchResultBuffer(&c.Operations[ended.operationIndex])
 	}
-	if int(c.returnedCount.Add(1)) == operationCount {
+	for _, ended := range completed {
+		operation := &c.Operations[ended.operationIndex]
+		c.callbacks[ended.operationIndex].HandleResult(operation)
+		operation.Name, operation.Err, c.callbacks[ended.operationIndex] = "", nil, nil
+		if cap(operation.Value) > maxReusedBufferBytes {
+			operation.Value = nil
+		}
+	}
+	if int(c.returnedCount.Add(int32(len(completed)))) == operationCount {
 		c.returnedCount.Store(0)
 		c.Operations, c.callbacks = c.Operations[:0], c.callbacks[:0]
 		sharedCallPool.Put(c)

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -14,7 +13,7 @@ import (
 type batch struct {
 	delivery
 	// tasks are those that the replies so far have not decided.
-	tasks []*task
+	tasks []task
 	body  []byte
 	round abd.Round
 }
@@ -45,23 +44,36 @@ func (q *groupQueue) fillBatch(b *batch) {
 	l.builder.Reset(b.phase, len(waiting))
 	for ; takenCount < len(waiting) && b.entryCount < wire.MaxBatchEntries && b.size < maxBatchBytes; takenCount++ {
 		if takenCount%prefetchLength == 0 {
-			prefetchTasks(waiting[takenCount:], prefetchArguments)
+			prefetchTasks(waiting, takenCount, prefetchArguments)
 		}
-		t := waiting[takenCount]
-		if t.hasEnded() {
+		if waiting[takenCount].hasEnded() {
 			continue
 		}
+		b.tasks = append(b.tasks, waiting[takenCount])
+		t := &b.tasks[len(b.tasks)-1]
 		t.entryIndex = uint16(l.builder.Add(t.operation))
-		t.call.firstSendTime = cmp.Or(t.call.firstSendTime, l.now)
-		b.tasks, b.entryCount = append(b.tasks, t), l.builder.EntryCount()
+		if t.call.firstSendTime == 0 {
+			t.call.firstSendTime = l.now
+		}
+		b.entryCount = l.builder.EntryCount()
 		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
 		if t.operation.Kind.HasInputValue() {
 			b.writeBytes += register.RecordHeaderBytes + len(t.operation.Name) + len(t.operation.Value)
 		}
 	}
-	q.waiting[b.phase] = slices.Delete(waiting, 0, takenCount)
+	q.waiting[b.phase] = removeFirstTasks(waiting, takenCount)
 	b.body = l.builder.AppendBody(b.body[:0])
 	b.round.Reset(b.phase, b.entryCount, &b.group.View, l.wallClock)
+}
+
+// removeFirstTasks takes time in proportion to count. It keeps the capacity unless the backlog is too long for that.
+func removeFirstTasks(tasks []task, count int) []task {
+	const maxMovesPerRemoval = 4
+	if len(tasks)-count <= maxMovesPerRemoval*count {
+		return slices.Delete(tasks, 0, count)
+	}
+	clear(tasks[:count])
+	return tasks[count:]
 }
 
 func (q *groupQueue) findBatch(sequence uint64) *batch {

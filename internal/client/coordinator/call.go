@@ -32,14 +32,17 @@ const (
 	KindPutAt   = abd.KindPutAt
 )
 
-// Call is a set of concurrent operations with one deadline and one completion. It can be reused after Done.
+// Call is a set of concurrent operations with one deadline and one completion. It can be reused after Done, but must
+// not be copied or overwritten as a whole.
 type Call struct {
+	callProgress
 	Operations []Operation
 	// Deadline is a time of platform.Runtime.Now. Zero means Config.Timeout after Submit.
 	Deadline time.Duration
-	// IsAbandoned, if set, is called for each Put and Delete just before it gets its tag (R24). hasLaterWrite reports
-	// that the query found a counter above Operation.Timestamp. If it returns true, the write fails as not applied.
-	// It must not block or call the Coordinator.
+	// IsAbandoned, if set, is called between the last reply to the query of a Put or Delete and the choice of its tag
+	// (R24). hasLaterWrite reports that the query found a counter above Operation.Timestamp. If it returns true, the
+	// write fails as not applied. One result of false may cover several writes without a later write. It must not
+	// block or call the Coordinator.
 	IsAbandoned func(hasLaterWrite bool) bool
 	// ReserveResult, if set, is called once for each Get of a value above 1 KiB, before the value is copied. If it
 	// returns false, the Get fails with ErrResultLimit. It must not block or call the Coordinator.
@@ -50,12 +53,16 @@ type Call struct {
 	// Trace is set before Done is called.
 	Trace Trace
 
-	submitTime time.Duration
+	// loop is the loop that Submit selected. It is the owner from the admission until the call ends.
 	loop       *loop
-	pending    atomic.Pointer[pendingCall]
+	owner      atomic.Pointer[loop]
 	isCanceled atomic.Bool
-	// shared is set if the operations have callbacks, which replace Done.
-	shared *sharedCall
+	// index is the position in loop.calls.
+	index int
+	// abandonmentCheckTime is the last turn in which IsAbandoned returned false.
+	abandonmentCheckTime time.Duration
+	// blocking is set if a goroutine waits in Run.
+	blocking *BlockingCall
 }
 
 // completion is a Call that has ended, or one operation of a sharedCall.
@@ -64,12 +71,24 @@ type completion struct {
 	operationIndex int
 }
 
-func (c completion) notifyCaller() {
-	if shared := c.call.shared; shared != nil {
-		shared.completeOperation(c.operationIndex)
-	} else {
-		c.call.Done()
+// notifyCallers passes the results of completed to their callers. No lock is held.
+func notifyCallers(completed []completion) {
+	var chain wakeChain
+	for count := 0; len(completed) > 0; completed = completed[count:] {
+		call := completed[0].call
+		for count = 1; count < len(completed) && completed[count].call == call; {
+			count++
+		}
+		switch {
+		case call.shared != nil:
+			call.shared.completeOperations(completed[:count])
+		case call.blocking != nil:
+			chain.addCall(call.blocking)
+		default:
+			call.Done()
+		}
 	}
+	chain.wakeCallers()
 }
 
 // Trace divides the duration of a Call among its phases.

@@ -15,6 +15,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 )
 
@@ -95,7 +96,9 @@ func (c *Coordinator) Submit(call *Call) {
 // startCall returns false, with the error of each operation set, if no operation could start.
 func (c *Coordinator) startCall(call *Call) bool {
 	call.submitTime, call.loop, call.Trace = c.config.Runtime.Now(), nil, Trace{}
-	call.isCanceled.Store(false)
+	if call.isCanceled.Load() {
+		call.isCanceled.Store(false)
+	}
 	if !c.startOperations(call.Operations) {
 		return false
 	}
@@ -116,6 +119,9 @@ func (c *Coordinator) startCall(call *Call) bool {
 func (c *Coordinator) startOperations(operations []Operation) (hasValidOperation bool) {
 	var wallClock uint64
 	for index := range operations {
+		if index+prefetchLength < len(operations) {
+			prefetch.String(operations[index+prefetchLength].Name)
+		}
 		operation := &operations[index]
 		if wallClock == 0 && !operation.Kind.IsRead() { // Only a write uses its time of invocation.
 			wallClock = platform.ReadUnixMicroseconds(c.config.Runtime)

@@ -21,10 +21,10 @@ func (l *loop) expireCalls() {
 	l.expiryTime = never
 	// Ending a call moves the last one to its index, which a backward pass has already visited.
 	for _, pending := range slices.Backward(l.calls) {
-		if l.now >= pending.deadline {
-			l.abortCall(pending, (*task).describeTimeout)
+		if l.now >= pending.expiryTime {
+			l.abortCall(pending, (*groupQueue).describeTimeout)
 		} else {
-			l.expiryTime = min(l.expiryTime, pending.deadline)
+			l.expiryTime = min(l.expiryTime, pending.expiryTime)
 		}
 	}
 	l.minExpiryTime = l.now + minExpirySpacing + time.Duration(len(l.calls))*expirySpacingPerCall
@@ -32,25 +32,25 @@ func (l *loop) expireCalls() {
 
 // cancelCall ends call, unless it has ended since Coordinator.Cancel.
 func (l *loop) cancelCall(call *Call) {
-	pending := call.pending.Load()
-	if pending != nil && pending.loop == l && pending.call == call && call.isCanceled.Load() {
-		l.abortCall(pending, (*task).describeTimeout)
+	if call.owner.Load() == l && call.isCanceled.Load() {
+		l.abortCall(call, (*groupQueue).describeTimeout)
 	}
 }
 
 // abortCall fails the remaining operations of a call, in a time that does not depend on the number of other calls.
-func (l *loop) abortCall(aborted *pendingCall, getCause func(*task) error) {
-	aborted.isAborted = true
-	for index := range aborted.tasks {
-		if t := &aborted.tasks[index]; !t.hasEnded() {
-			t.queue.hasEndedTasks = true
-			l.executeAction(t, t.operation.Fail(getCause(t)))
+func (l *loop) abortCall(aborted *Call, getCause func(*groupQueue, *Operation) error) {
+	aborted.abortCount.Add(1)
+	for index := range aborted.Operations {
+		if operation := &aborted.Operations[index]; operation.IsPending {
+			queue := l.getQueue(operation)
+			queue.hasEndedTasks = true
+			ended := task{operation: operation, call: aborted, operationIndex: int32(index)}
+			queue.executeAction(&ended, operation.Fail(getCause(queue, operation)))
 		}
 	}
 }
 
-func (t *task) describeTimeout() error {
-	q := t.queue
+func (q *groupQueue) describeTimeout(operation *Operation) error {
 	if q.timeout.time != q.loop.now {
 		parts := []string{fmt.Sprintf("no quorum of group %v before the deadline", q.group.ID)}
 		for memberIndex, member := range q.group.Members {
@@ -61,7 +61,7 @@ func (t *task) describeTimeout() error {
 		noQuorum := errors.New(strings.Join(parts, "; "))
 		q.timeout = timeoutErrors{q.loop.now, noQuorum, fmt.Errorf("%w: %w", register.ErrUnavailable, noQuorum)}
 	}
-	if t.operation.IsSent() {
+	if operation.IsSent() {
 		return q.timeout.noQuorum
 	}
 	return q.timeout.unavailable

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -13,11 +14,13 @@ var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline 
 // decideBatch advances the tasks of b, which has replies from a quorum. A task that those do not decide waits for
 // further replies or, if isFinal, repeats its phase.
 func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
+	b.round.PrefetchAnswers()
 	undecided := b.tasks[:0]
-	for index, t := range b.tasks {
+	for index := range b.tasks {
 		if index%prefetchLength == 0 {
-			prefetchTasks(b.tasks[index:], prefetchResultBuffer)
+			prefetchTasks(b.tasks, index, prefetchResultBuffer)
 		}
+		t := &b.tasks[index]
 		if t.hasEnded() {
 			continue
 		}
@@ -28,9 +31,9 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 			action = q.decideQuery(b, t, isFinal)
 		}
 		if action == abd.ActionNone {
-			undecided = append(undecided, t)
+			undecided = append(undecided, *t)
 		} else {
-			q.loop.executeAction(t, action)
+			q.executeAction(t, action)
 		}
 	}
 	clear(b.tasks[len(undecided):])
@@ -54,7 +57,7 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
 	action := operation.HandleQueryResult(&result, isFinal)
 	switch {
-	case action == abd.ActionAdmitWrite && t.isTooLate():
+	case action == abd.ActionAdmitWrite && t.isTooLate(l.now):
 		return operation.Fail(errAbandoned)
 	case action == abd.ActionAdmitWrite:
 		t.valueLength = int32(len(operation.Value))
@@ -69,11 +72,18 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 	return action
 }
 
-// isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24).
-func (t *task) isTooLate() bool {
-	if t.call.loop.now >= t.call.deadline {
+// isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24). All replies of the
+// turn at now arrived before it began, so one check of the call follows the queries of all writes that they decide.
+func (t *task) isTooLate(now time.Duration) bool {
+	switch call, hasLaterWrite := t.call, t.operation.HasLaterWrite(); {
+	case now >= call.expiryTime:
 		return true
+	case call.IsAbandoned == nil || !t.operation.Kind.IsPlainWrite():
+	case call.abandonmentCheckTime == now && !hasLaterWrite:
+	case call.IsAbandoned(hasLaterWrite):
+		return true
+	default:
+		call.abandonmentCheckTime = now
 	}
-	isAbandoned := t.call.call.IsAbandoned
-	return isAbandoned != nil && t.operation.Kind.IsPlainWrite() && isAbandoned(t.operation.HasLaterWrite())
+	return false
 }

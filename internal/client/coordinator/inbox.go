@@ -125,9 +125,7 @@ func (l *loop) processInput() {
 		remaining = remaining[end:]
 	}
 	l.replyAddress = ""
-	for _, call := range taken.calls {
-		l.admitCall(call)
-	}
+	l.admitCalls(taken.calls)
 	for _, event := range taken.events {
 		event()
 	}

@@ -25,8 +25,6 @@ const (
 	maxInboxOperationCount = maxQueuedBytes / operationOverheadBytes
 	// unmeteredValueBytes is the size up to which values are not passed to Call.ReserveResult.
 	unmeteredValueBytes = 1 << 10
-	// maxFreeTaskCount bounds the tasks, of 48 bytes each, that a loop keeps for reuse.
-	maxFreeTaskCount = 1 << 16
 )
 
 // Limits on a sharedCall.
@@ -38,6 +36,9 @@ const (
 	// maxReusedBufferBytes bounds the value buffer that each operation leaves for the next one.
 	maxReusedBufferBytes = 4 << 10
 )
+
+// maxWakeChainLength bounds the goroutines that wake each other in turn, so that several processors share them.
+const maxWakeChainLength = 32
 
 // Limits on batches.
 const (

@@ -33,10 +33,9 @@ type loop struct {
 	writer    abd.Writer
 	stats     Stats
 
-	calls, freeCalls []*pendingCall
-	freeTaskCount    int
-	queuedBytes      int
-	completions      []completion
+	calls       []*Call
+	queuedBytes int
+	completions []completion
 
 	// queues is indexed by groupQueue.index, and openQueues holds its elements that are not nil.
 	queues, openQueues []*groupQueue
@@ -141,9 +140,7 @@ func (l *loop) runTurn() (wakeTime time.Duration) {
 
 func (l *loop) completeCalls(completed []completion) {
 	l.callCount.Add(-int64(len(completed)))
-	for _, ended := range completed {
-		ended.notifyCaller()
-	}
+	notifyCallers(completed)
 	clear(completed)
 }
 
@@ -175,7 +172,7 @@ func (l *loop) isClosed() bool {
 func (l *loop) shutDown() {
 	l.processInput()
 	for len(l.calls) > 0 {
-		l.abortCall(l.calls[0], func(*task) error { return register.ErrClosed })
+		l.abortCall(l.calls[0], func(*groupQueue, *Operation) error { return register.ErrClosed })
 	}
 	for _, queue := range l.openQueues {
 		for memberIndex := range queue.links {

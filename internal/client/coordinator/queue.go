@@ -22,12 +22,12 @@ type groupQueue struct {
 	hasEndedTasks bool
 	queuedBytes   int
 
-	waiting [abd.PhaseCount][]*task
+	waiting [abd.PhaseCount][]task
 	// batches are in flight, oldest first.
 	batches       [abd.PhaseCount][]*batch
 	inFlightBytes [abd.PhaseCount]int
 	// deferred tasks wait for a directory sync, at most until resumeTime, before they repeat their phase.
-	deferred   []*task
+	deferred   []task
 	resumeTime time.Duration
 
 	group        *groupDescription
@@ -60,15 +60,15 @@ func (q *groupQueue) setGroup(group *groupDescription) {
 	q.group = group
 }
 
-// addTask queues a task for the next batch of its phase. A task that comes from another queue is never refused.
+func (q *groupQueue) addQueuedBytes(deltaBytes int) {
+	q.queuedBytes += deltaBytes
+	q.loop.queuedBytes += deltaBytes
+}
+
+// addTask queues a task for the next batch of its phase.
 func (q *groupQueue) addTask(t *task) {
-	if t.queue != nil {
-		t.queue.queuedBytes -= int(t.queuedBytes)
-	}
-	t.queue = q
-	q.queuedBytes += int(t.queuedBytes)
 	phase := t.operation.Phase()
-	q.waiting[phase] = append(q.waiting[phase], t)
+	q.waiting[phase] = append(q.waiting[phase], *t)
 	if !q.isReady || q.isBulk || len(q.waiting[phase]) == fullQueueLength {
 		q.markReady()
 	}
@@ -123,13 +123,13 @@ func (q *groupQueue) deferTask(t *task) {
 		q.resumeTime = q.loop.now + syncWaitTimeout
 		q.loop.retryTime = min(q.loop.retryTime, q.resumeTime)
 	}
-	q.deferred = append(q.deferred, t)
+	q.deferred = append(q.deferred, *t)
 }
 
 func (q *groupQueue) resumeDeferredTasks() {
 	for _, t := range q.deferred {
 		if !t.hasEnded() {
-			q.addTask(t)
+			q.addTask(&t)
 		}
 	}
 	q.deferred = nil
@@ -137,11 +137,16 @@ func (q *groupQueue) resumeDeferredTasks() {
 
 // removeTasks removes the tasks for which isRemoved returns true from every list of the queue.
 func (q *groupQueue) removeTasks(isRemoved func(*task) bool) {
-	q.deferred = slices.DeleteFunc(q.deferred, isRemoved)
+	var candidate task
+	isDeleted := func(t task) bool {
+		candidate = t // The address of t would cost an allocation per task.
+		return isRemoved(&candidate)
+	}
+	q.deferred = slices.DeleteFunc(q.deferred, isDeleted)
 	for phase := range abd.PhaseCount {
-		q.waiting[phase] = slices.DeleteFunc(q.waiting[phase], isRemoved)
+		q.waiting[phase] = slices.DeleteFunc(q.waiting[phase], isDeleted)
 		for _, sent := range q.batches[phase] {
-			sent.tasks = slices.DeleteFunc(sent.tasks, isRemoved)
+			sent.tasks = slices.DeleteFunc(sent.tasks, isDeleted)
 		}
 		q.releaseFinishedBatches(phase)
 	}

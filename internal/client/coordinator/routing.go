@@ -12,7 +12,7 @@ import (
 // routingTable is an immutable mapping from shards to groups.
 type routingTable struct {
 	directory *directory.Directory
-	byShard   []*route
+	byHash    *directory.ShardMap[*route]
 	// groups holds every group that a placement has named. A group keeps its index in later tables.
 	groups []*groupDescription
 	// A loop refuses new operations for a group at groupLimitBytes, and therefore all of them at totalLimitBytes.
@@ -22,8 +22,9 @@ type routingTable struct {
 // route is one placement. Shards with equal placements share it.
 type route struct {
 	placement *directory.Placement
-	// groupIndexes holds the index in routingTable.groups of each group of the placement.
+	// groupIndexes holds the index in routingTable.groups of each group of the placement. ownerIndex is the first.
 	groupIndexes []int
+	ownerIndex   int
 }
 
 // groupDescription is a group with the hashes of the stamps that its members send while they have the same view.
@@ -34,13 +35,11 @@ type groupDescription struct {
 	firstMemberIndex int
 }
 
-func (t *routingTable) getRoute(operation *Operation) *route {
-	return t.byShard[t.directory.GetShard(operation.Hash())]
-}
+func (t *routingTable) getRoute(operation *Operation) *route { return t.byHash.Get(operation.Hash()) }
 
 // update returns the table for current, which is no older than t.directory.
 func (t *routingTable) update(current *directory.Directory) *routingTable {
-	next := &routingTable{directory: current, byShard: make([]*route, current.Manifest.ShardCount)}
+	next, byShard := &routingTable{directory: current}, make([]*route, current.Manifest.ShardCount)
 	groupIndexes := make(map[directory.GroupID]int)
 	getGroupIndex := func(group directory.GroupID) int {
 		if _, exists := groupIndexes[group]; !exists {
@@ -53,7 +52,7 @@ func (t *routingTable) update(current *directory.Directory) *routingTable {
 		getGroupIndex(group.ID)
 	}
 	byFingerprint, owners := make(map[uint64]*route), make(map[directory.GroupID]bool)
-	for shard := range next.byShard {
+	for shard := range byShard {
 		placement := current.GetPlacement(shard)
 		shared := byFingerprint[placement.Fingerprint]
 		if shared == nil {
@@ -61,10 +60,12 @@ func (t *routingTable) update(current *directory.Directory) *routingTable {
 			for _, group := range placement.Groups {
 				shared.groupIndexes = append(shared.groupIndexes, getGroupIndex(group))
 			}
+			shared.ownerIndex = shared.groupIndexes[0]
 			byFingerprint[placement.Fingerprint], owners[placement.Owner.Group] = shared, true
 		}
-		next.byShard[shard] = shared
+		byShard[shard] = shared
 	}
+	next.byHash = directory.NewShardMap(byShard)
 	next.groupLimitBytes = min(max(maxQueuedBytes/len(owners), minGroupQueuedBytes), maxGroupQueuedBytes)
 	next.totalLimitBytes = len(owners) * next.groupLimitBytes
 	return next
@@ -91,8 +92,12 @@ func (c *Coordinator) updateRoutes(current *directory.Directory) {
 // Invariant: every operation of the loop has the placement that loop.routes has for its name.
 func (l *loop) setRoutes(routes *routingTable) {
 	l.routes = routes
-	var tasks []*task
-	var actions []abd.Action
+	type reroutedTask struct {
+		task
+		source *groupQueue
+		action abd.Action
+	}
+	var tasks []reroutedTask
 	for _, queue := range l.openQueues {
 		queue.setGroup(routes.groups[queue.index/queuesPerGroup])
 		queue.removeTasks(func(t *task) bool {
@@ -101,27 +106,31 @@ func (l *loop) setRoutes(routes *routingTable) {
 			}
 			action := t.operation.SetPlacement(routes.getRoute(t.operation).placement)
 			if action != abd.ActionNone {
-				tasks, actions = append(tasks, t), append(actions, action)
+				tasks = append(tasks, reroutedTask{*t, queue, action})
 			}
 			return action != abd.ActionNone
 		})
 	}
-	for index, rerouted := range tasks {
-		l.executeAction(rerouted, actions[index])
+	for _, rerouted := range tasks {
+		rerouted.source.executeAction(&rerouted.task, rerouted.action)
 	}
 }
 
 // getQueue returns the queue for the operation's next request.
 func (l *loop) getQueue(operation *Operation) *groupQueue {
-	index := queuesPerGroup * l.routes.getRoute(operation).groupIndexes[operation.GroupIndex()]
-	if operation.IsBulk() {
+	return l.getQueueOfGroup(l.routes.getRoute(operation).groupIndexes[operation.GroupIndex()], operation.IsBulk())
+}
+
+func (l *loop) getQueueOfGroup(groupIndex int, isBulk bool) *groupQueue {
+	index := queuesPerGroup * groupIndex
+	if isBulk {
 		index++
 	}
 	if index >= len(l.queues) {
 		l.queues = slices.Grow(l.queues, index+1-len(l.queues))[:index+1]
 	}
 	if l.queues[index] == nil {
-		l.queues[index] = newGroupQueue(l, index, operation.IsBulk())
+		l.queues[index] = newGroupQueue(l, index, isBulk)
 		l.openQueues = append(l.openQueues, l.queues[index])
 	}
 	return l.queues[index]

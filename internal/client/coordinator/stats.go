@@ -164,14 +164,15 @@ func (l *loop) addStats(total *Stats) {
 }
 
 // countResult counts the operation of t, which has ended.
-func (l *loop) countResult(t *task) {
+func (q *groupQueue) countResult(t *task) {
+	l := q.loop
 	switch err, latency := t.operation.Err, l.now-t.call.submitTime; {
 	case err == nil && t.operation.Kind.IsRead():
 		l.stats.ReadCount++
-		t.queue.readLatency.record(latency)
+		q.readLatency.record(latency)
 	case err == nil || errors.Is(err, register.ErrSuperseded):
 		l.stats.WriteCount++
-		t.queue.writeLatency.record(latency)
+		q.writeLatency.record(latency)
 	case !errors.Is(err, ErrResultLimit):
 		l.stats.ErrorCount++
 	}

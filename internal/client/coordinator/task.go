@@ -3,44 +3,38 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 var errQueueFull = fmt.Errorf("%w: the client's queue for the group is full", register.ErrOverloaded)
 
-// pendingCall is a loop's state of a Call.
-type pendingCall struct {
-	// Each task uses these fields, so they share a cache line.
-	remainingCount                                    int
-	submitTime, deadline, firstSendTime, queryEndTime time.Duration
-	queryEndAddress                                   string // This is the member whose reply ended the last query.
+// callProgress is the part of a Call that each of its tasks uses. It has the size of a cache line.
+type callProgress struct {
+	// abortCount invalidates the tasks of the aborted submissions, which may still be in the lists of any loop.
+	abortCount     atomic.Uint32
+	remainingCount int32
 
-	loop  *loop
-	call  *Call
-	tasks []task
-	// index is the position in loop.calls.
-	index int
-	// isAborted prevents reuse, because queues and batches still point to the tasks.
-	isAborted bool
-	// isShared reports that the call is a sharedCall.
-	isShared bool
+	submitTime, expiryTime, firstSendTime, queryEndTime time.Duration
+	// queryEndAddress is the member whose reply ended the last query.
+	queryEndAddress string
+	// shared is set if the operations have callbacks, which replace Done.
+	shared *sharedCall
 }
 
-// task is a loop's state of an Operation. It is in one list of one groupQueue.
+// task is a loop's state of an Operation. Lists hold tasks by value, so that a pass over one reads adjacent memory.
+//
+// Invariant: a pending operation has exactly one valid task, which is in a list of loop.getQueue(operation).
 type task struct {
-	// operation is nil once it has ended. Lists drop such a task when they next reach it.
 	operation *Operation
-	call      *pendingCall
-	queue     *groupQueue
+	call      *Call
+	// abortCount is that of the call when it was admitted.
+	abortCount uint32
 	// operationIndex is the index of operation in Call.Operations.
 	operationIndex int32
-	// queuedBytes is the task's share of groupQueue.queuedBytes.
-	queuedBytes int32
 	// valueLength is the length of the value that the last query selected.
 	valueLength int32
 	// entryIndex is the entry that answers the task in its batch.
@@ -48,74 +42,82 @@ type task struct {
 	isMetered  bool // The result has been passed to Call.ReserveResult.
 }
 
-func (t *task) hasEnded() bool { return t.operation == nil }
+// hasEnded reports whether the call was aborted, so that the loop must not access the operation any more. Lists drop
+// such a task when they next reach it.
+func (t *task) hasEnded() bool { return t.abortCount != t.call.abortCount.Load() }
 
-// admitCall queues the operations of call, or refuses them.
+// measureQueuedBytes returns the share of a pending operation in groupQueue.queuedBytes, which does not change.
+func measureQueuedBytes(operation *Operation) int {
+	if operation.Kind.HasInputValue() {
+		return operationOverheadBytes + len(operation.Name) + len(operation.Value)
+	}
+	return operationOverheadBytes + len(operation.Name)
+}
+
+// admitCalls queues the operations of calls, or refuses them.
+func (l *loop) admitCalls(calls []*Call) {
+	for index, call := range calls {
+		prefetchCalls(calls[index+1:])
+		l.admitCall(call)
+	}
+}
+
 func (l *loop) admitCall(call *Call) {
-	pending := l.allocateCall()
-	count := len(call.Operations)
-	pending.call, pending.tasks = call, slices.Grow(pending.tasks[:0], count)[:count]
-	pending.index, pending.remainingCount, pending.isShared = len(l.calls), count, call.shared != nil
-	pending.submitTime, pending.firstSendTime, pending.queryEndTime = call.submitTime, 0, 0
-	pending.deadline = cmp.Or(call.Deadline, call.submitTime+l.config.Timeout)
-	call.pending.Store(pending)
-	l.calls = append(l.calls, pending)
-	l.expiryTime = min(l.expiryTime, pending.deadline)
-	for index := range call.Operations {
-		operation, admitted := &call.Operations[index], &pending.tasks[index]
-		*admitted = task{operation: operation, call: pending, operationIndex: int32(index)}
+	operations, abortCount := call.Operations, call.abortCount.Load()
+	call.owner.Store(l)
+	call.index, call.remainingCount = len(l.calls), int32(len(operations))
+	call.firstSendTime, call.queryEndTime, call.abandonmentCheckTime = 0, 0, never
+	call.expiryTime = cmp.Or(call.Deadline, call.submitTime+l.config.Timeout)
+	l.calls = append(l.calls, call)
+	l.expiryTime = min(l.expiryTime, call.expiryTime)
+	for index := range operations {
+		prefetchLaterOperation(operations, index)
+		operation := &operations[index]
+		admitted := task{operation: operation, call: call, abortCount: abortCount, operationIndex: int32(index)}
 		if operation.Err != nil {
-			l.releaseTask(admitted)
+			l.releaseTask(&admitted)
 			continue
 		}
-		operation.SetPlacement(l.routes.getRoute(operation).placement)
-		queue := l.getQueue(operation)
+		current := l.routes.getRoute(operation)
+		operation.SetPlacement(current.placement)
+		queue := l.getQueueOfGroup(current.ownerIndex, operation.IsBulk())
 		if queue.queuedBytes >= l.routes.groupLimitBytes {
 			l.stats.OverloadCount++
-			l.executeAction(admitted, operation.Fail(errQueueFull))
+			l.stats.ErrorCount++
+			operation.Fail(errQueueFull)
+			l.releaseTask(&admitted)
 			continue
 		}
-		admitted.queuedBytes = int32(operationOverheadBytes + len(operation.Name) + len(operation.Value))
-		l.queuedBytes += int(admitted.queuedBytes)
-		queue.addTask(admitted)
+		operation.IsPending = true
+		queue.addQueuedBytes(measureQueuedBytes(operation))
+		queue.addTask(&admitted)
 	}
 }
 
-func (l *loop) allocateCall() *pendingCall {
-	last := len(l.freeCalls) - 1
-	if last < 0 {
-		return &pendingCall{loop: l}
-	}
-	reused := l.freeCalls[last]
-	l.freeCalls = l.freeCalls[:last]
-	l.freeTaskCount -= cap(reused.tasks)
-	return reused
-}
-
-// executeAction moves a task that is in no list to where the action of its operation needs it.
-func (l *loop) executeAction(t *task, action abd.Action) {
-	switch action {
+// executeAction moves a task, which has left its list in q, to where the action of its operation needs it.
+func (q *groupQueue) executeAction(t *task, action abd.Action) {
+	switch queuedBytes := measureQueuedBytes(t.operation); action {
 	case abd.ActionSend:
-		l.getQueue(t.operation).addTask(t)
+		next := q.loop.getQueue(t.operation)
+		q.queuedBytes -= queuedBytes
+		next.queuedBytes += queuedBytes // A task that comes from another queue is never refused.
+		next.addTask(t)
 	case abd.ActionSyncDirectory:
-		t.queue.deferTask(t)
+		q.deferTask(t)
 	case abd.ActionReturn:
-		l.countResult(t)
-		l.releaseTask(t)
+		q.addQueuedBytes(-queuedBytes)
+		q.countResult(t)
+		q.loop.releaseTask(t)
 	default:
 		panic(fmt.Sprintf("action %d would lose the operation on name %q", action, t.operation.Name))
 	}
 }
 
-// releaseTask returns the operation to its caller. The loop must not access it afterwards.
+// releaseTask returns the operation to its caller. The loop accesses only its IsPending afterwards.
 func (l *loop) releaseTask(t *task) {
-	if t.queue != nil {
-		t.queue.queuedBytes -= int(t.queuedBytes)
-		l.queuedBytes -= int(t.queuedBytes)
-	}
-	t.operation = nil
-	if t.call.isShared {
-		l.completions = append(l.completions, completion{t.call.call, int(t.operationIndex)})
+	t.operation.IsPending = false
+	if t.call.shared != nil {
+		l.completions = append(l.completions, completion{t.call, int(t.operationIndex)})
 	}
 	t.call.remainingCount--
 	if t.call.remainingCount == 0 {
@@ -123,28 +125,24 @@ func (l *loop) releaseTask(t *task) {
 	}
 }
 
-func (l *loop) finishCall(finished *pendingCall) {
+func (l *loop) finishCall(finished *Call) {
+	finished.owner.Store(nil)
 	firstSendTime, queryEndTime := cmp.Or(finished.firstSendTime, l.now), cmp.Or(finished.queryEndTime, l.now)
-	finished.call.Trace = Trace{
+	finished.Trace = Trace{
 		Queue: firstSendTime - finished.submitTime, Query: queryEndTime - firstSendTime, Store: l.now - queryEndTime,
 		SlowestMember: l.replyAddress,
 	}
-	if trace := &finished.call.Trace; finished.queryEndTime != 0 && trace.Query > trace.Store {
+	if trace := &finished.Trace; finished.queryEndTime != 0 && trace.Query > trace.Store {
 		trace.SlowestMember = finished.queryEndAddress
 	}
-	if !finished.isShared {
-		l.completions = append(l.completions, completion{call: finished.call})
+	if finished.shared == nil {
+		l.completions = append(l.completions, completion{call: finished})
 	}
-	finished.call = nil
 
 	last := l.calls[len(l.calls)-1]
 	l.calls[finished.index], last.index = last, finished.index
 	l.calls[len(l.calls)-1] = nil
 	l.calls = l.calls[:len(l.calls)-1]
-	if !finished.isAborted && l.freeTaskCount < maxFreeTaskCount {
-		l.freeCalls = append(l.freeCalls, finished)
-		l.freeTaskCount += cap(finished.tasks)
-	}
 }
 
 // reserveResult reports whether a value of valueLength bytes may become the result of t.
@@ -153,37 +151,5 @@ func (t *task) reserveResult(valueLength int) bool {
 		return true
 	}
 	t.isMetered = true
-	reserve := t.call.call.ReserveResult
-	return reserve == nil || reserve(valueLength)
-}
-
-// prefetchTasks loads the first prefetchLength tasks into the cache, with their operations and the memory that
-// prefetchBuffers selects. The tasks of one batch come from many calls, so each would otherwise stall several times.
-func prefetchTasks(tasks []*task, prefetchBuffers func(*Operation)) {
-	tasks = tasks[:min(len(tasks), prefetchLength)]
-	for _, t := range tasks {
-		prefetch.Value(t)
-	}
-	for _, t := range tasks {
-		prefetch.Value(t.operation)
-		prefetch.Value(&t.call.remainingCount)
-	}
-	for _, t := range tasks {
-		if !t.hasEnded() {
-			prefetchBuffers(t.operation)
-		}
-	}
-}
-
-func prefetchArguments(operation *Operation) {
-	prefetch.String(operation.Name)
-	if operation.Phase() == abd.PhaseStore {
-		prefetch.Bytes(operation.Value)
-	}
-}
-
-func prefetchResultBuffer(operation *Operation) {
-	if operation.Kind == KindGet {
-		prefetch.Bytes(operation.Value[:cap(operation.Value)])
-	}
+	return t.call.ReserveResult == nil || t.call.ReserveResult(valueLength)
 }

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func Range(address unsafe.Pointer, byteCount int)
-TEXT ·Range(SB), NOSPLIT, $0-16
+// func prefetchLines(address uintptr, byteCount int)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ byteCount+8(FP), BX
 	ADDQ AX, BX

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func Range(address unsafe.Pointer, byteCount int)
-TEXT ·Range(SB), NOSPLIT, $0-16
+// func prefetchLines(address uintptr, byteCount int)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
 	MOVD byteCount+8(FP), R1
 	ADD  R0, R1

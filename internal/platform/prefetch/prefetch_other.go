@@ -2,6 +2,4 @@
 
 package prefetch
 
-import "unsafe"
-
-func Range(unsafe.Pointer, int) {}
+func prefetchLines(uintptr, int) {}

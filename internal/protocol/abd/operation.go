@@ -87,6 +87,8 @@ type Operation struct {
 	Found bool
 	// AllowsReclaimed lets a Restore store in a shard that has been swept, where it otherwise fails with ErrReclaimed.
 	AllowsReclaimed bool
+	// IsPending is for the scheduler of the operation, which sets it while the operation is in one of its queues.
+	IsPending bool
 
 	state
 

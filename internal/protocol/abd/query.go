@@ -16,6 +16,9 @@ var errGroupFull = fmt.Errorf("%w: fewer than 3 replicas are below their memory 
 
 // HandleQueryResult applies what a quorum of one group has answered. isFinal reports that no further reply is expected.
 func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action {
+	if o.Kind == KindGet && len(o.placement.Groups) == 1 && result.hasReturnableValue(o.placement.Fence) {
+		return o.returnValue(result)
+	}
 	if !o.isConclusive(result, isFinal && o.phase == PhaseWideQuery) {
 		return o.repeatQuery(isFinal)
 	}
@@ -33,6 +36,13 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 		return ActionSend
 	}
 	return o.finishQuery(result.round)
+}
+
+// returnValue is a shortcut through the remaining steps of HandleQueryResult, for nearly all Gets.
+func (o *Operation) returnValue(result *QueryResult) Action {
+	o.selection.Tag, o.selection.Mark, o.exists, o.Found = result.answer.Tag(), result.Mark, true, true
+	o.Value = append(o.Value[:0], result.answer.Value()...)
+	return ActionReturn
 }
 
 // isConclusive reports whether further replies are unnecessary. isExhaustive reports that every member was asked and

@@ -25,7 +25,7 @@ type entry struct {
 
 // Reset starts a request of phase for at most maxOperationCount operations.
 func (b *RequestBuilder) Reset(phase Phase, maxOperationCount int) {
-	slotCount := 2 << bits.Len(uint(min(maxOperationCount, wire.MaxBatchEntries)))
+	slotCount := 4 << bits.Len(uint(min(maxOperationCount, wire.MaxBatchEntries)))
 	b.phase, b.entries = phase, b.entries[:0]
 	b.slots = append(b.slots[:0], make([]uint16, slotCount)...)
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -48,6 +49,12 @@ func (r *QueryResult) ValueLength() int {
 	return r.answer.ValueLength()
 }
 
+// hasReturnableValue reports whether the result holds a value that needs no write-back.
+func (r *QueryResult) hasReturnableValue(fence uint64) bool {
+	return r.answer != nil && r.answer.Has(wire.AnswerExists) && r.answer.Has(wire.AnswerHasValue) &&
+		!r.needsWriteBack(true, fence)
+}
+
 // Reset starts a round for a request with entryCount entries. view is the coordinator's view of the group, and must not
 // change. wallClock is in Unix microseconds.
 func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock uint64) {
@@ -58,6 +65,7 @@ func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock 
 // AddReply copies a reply with wire.StatusOK, which replaces any earlier one from memberIndex.
 func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte) error {
 	added, member := &r.replies[memberIndex], quorum.SetOf(memberIndex)
+	added.body = append(added.body[:0], body...) // The copy loads body into the cache faster than parsing would.
 	var err error
 	if r.phase == PhaseStore {
 		err = wire.ValidateStoreReply(body, r.entryCount)
@@ -68,7 +76,6 @@ func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte)
 		r.tally.Remove(memberIndex)
 		return fmt.Errorf("reply of member %d: %w", memberIndex, err)
 	}
-	added.body = append(added.body[:0], body...)
 	added.clock, added.staleCount, r.medianClock = header.Clock, 0, 0
 	if header.Flags&wire.FlagNearLimit != 0 {
 		r.nearLimit |= member
@@ -82,6 +89,17 @@ func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte)
 		r.tally.Add(memberIndex, header.Stamp)
 	}
 	return nil
+}
+
+// PrefetchAnswers starts loading the counted replies, which may have arrived long ago, into the CPU's cache.
+func (r *Round) PrefetchAnswers() {
+	const maxPrefetchBytes = 4 << 10
+	for memberIndex := range r.Counted().All() {
+		if source := &r.replies[memberIndex]; r.phase != PhaseStore {
+			prefetch.Value(&source.offsets[0])
+			prefetch.Slice(source.body[:min(len(source.body), maxPrefetchBytes)])
+		}
+	}
 }
 
 // Counted returns the members whose replies count (R15).
@@ -119,17 +137,19 @@ func (r *Round) getAnswer(memberIndex, entryIndex int) wire.Answer {
 	return source.body[source.offsets[entryIndex]:source.offsets[entryIndex+1]]
 }
 
-// selectUnanimous handles the usual case, in which all counted answers have the same version.
+// selectUnanimous handles the usual case, in which three answers count and have the same version.
 func (r *Round) selectUnanimous(entryIndex int, result *QueryResult) bool {
-	var selected wire.Answer
-	for remaining := r.Counted(); remaining != 0; remaining &= remaining - 1 {
-		answer := r.getAnswer(bits.TrailingZeros8(uint8(remaining)), entryIndex)
-		if selected != nil && !selected.HasSameVersion(answer) {
-			return false
-		}
-		selected = preferValue(selected, answer)
+	fromFirst := uint32(r.Counted())
+	fromSecond := fromFirst & (fromFirst - 1)
+	fromThird := fromSecond & (fromSecond - 1)
+	first := r.getAnswer(bits.TrailingZeros32(fromFirst), entryIndex)
+	second := r.getAnswer(bits.TrailingZeros32(fromSecond), entryIndex)
+	third := r.getAnswer(bits.TrailingZeros32(fromThird), entryIndex)
+	if fromThird&(fromThird-1) != 0 || !wire.HaveSameVersion(first, second, third) {
+		return false
 	}
-	result.answer, result.Tag, result.Mark = selected, selected.Tag(), selected.Mark()
+	result.answer = preferValue(preferValue(first, second), third)
+	result.Tag, result.Mark = first.Tag(), first.Mark()
 	result.HighestCounter, result.IsConfirmed = result.Tag.Counter, true
 	return true
 }

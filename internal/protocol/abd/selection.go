@@ -67,7 +67,7 @@ func (s Selection) merge(other Selection, fence uint64) Selection {
 
 // needsWriteBack reports whether a read must store the selected version before it returns (R4, R27). exists reports
 // that the version is a value.
-func (s Selection) needsWriteBack(exists bool, fence uint64) bool {
+func (s *Selection) needsWriteBack(exists bool, fence uint64) bool {
 	return !s.IsConfirmed || (exists && s.Mark < fence)
 }
 

@@ -111,10 +111,16 @@ func (a Answer) Mark() uint64 {
 // Version returns the tag and the mark.
 func (a Answer) Version() register.Version { return register.Version{Tag: a.Tag(), Mark: a.Mark()} }
 
-// HasSameVersion reports whether both answers count (R9) and have the same tag and mark.
-func (a Answer) HasSameVersion(other Answer) bool {
-	flags := AnswerFlags(a[answerHeaderBytes-1] | other[answerHeaderBytes-1])
-	return flags&AnswerMismatch == 0 && a.Tag() == other.Tag() && (flags&answerHasMark == 0 || a.Mark() == other.Mark())
+// HaveSameVersion reports whether three answers count (R9) and have the same tag and mark.
+func HaveSameVersion(first, second, third Answer) bool {
+	flags := AnswerFlags(first[answerHeaderBytes-1] | second[answerHeaderBytes-1] | third[answerHeaderBytes-1])
+	isWordEqual := func(offset int) bool {
+		word := binary.LittleEndian.Uint64(first[offset : offset+8])
+		return word == binary.LittleEndian.Uint64(second[offset:offset+8]) &&
+			word == binary.LittleEndian.Uint64(third[offset:offset+8])
+	}
+	return flags&AnswerMismatch == 0 && isWordEqual(0) && isWordEqual(8) && isWordEqual(16) &&
+		(flags&answerHasMark == 0 || (first.Mark() == second.Mark() && first.Mark() == third.Mark()))
 }
 
 // Has reports whether one of flags is set.

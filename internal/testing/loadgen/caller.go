@@ -113,6 +113,7 @@ func (c *caller) sendWrites(startTime time.Duration) (endTime time.Duration, err
 	failures := c.session.Write(c.entries)
 	endTime = readClock()
 	for index, failure := range failures {
+		c.prefetchRecords(index, true)
 		write, outcome := &c.operations[index], history.OutcomeSuccess
 		// Only a concurrent write can supersede this one, which then counts as applied immediately before that write.
 		// If the store reports ErrSuperseded without such a write, the next read is therefore stale.
