@@ -10,8 +10,9 @@ const (
 	// minSegmentCount is the least number of segments that fit in the disk limit.
 	minSegmentCount = 64
 	// The live data fills targetLiveSegmentCount segments, and at most maxLiveSegmentCount whatever MaxSegmentBytes is.
-	// The latter keeps the segment count far below the range of table.Generation.
-	targetLiveSegmentCount = 4
+	// The latter keeps the segment count far below the range of table.Generation. Each rotation costs three syncs and
+	// about 1 ms of CPU time, but replay also reads the empty segments.
+	targetLiveSegmentCount = 2
 	maxLiveSegmentCount    = 256
 	// maxUnusedFraction bounds the unused end of a full segment to 1/8 of it. A batch that does not fit in a larger
 	// remainder extends the file instead.
@@ -25,10 +26,8 @@ const (
 	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction
 	// starts.
 	spaceAmplificationPercent = 250
-	// Compaction starts earlier if a sample of compactionSampleLength records shows that at most nearlyDeadPercent of
-	// the oldest segment is live. That share is about 25 of the sampled records.
-	nearlyDeadPercent      = 5
-	compactionSampleLength = 2048
+	// Compaction starts earlier if at most nearlyDeadPercent of the oldest segment is live.
+	nearlyDeadPercent = 5
 	// Each byte of requests pays for compacting compactionSpeedFactor bytes of segments, or stallSpeedFactor bytes
 	// above stallPercent. At the latter, the files grow by 3% of the live data while compaction copies all of it.
 	compactionSpeedFactor = 4
@@ -39,5 +38,5 @@ const (
 	// maxPassFraction bounds a pass of several segments to 1/16 of the full segments, and so the space for its copies.
 	maxPassFraction = 16
 	// oversizeFactor is the ratio to the size of a new segment above which a segment is closed before it is full.
-	oversizeFactor = 3
+	oversizeFactor = 2
 )

@@ -7,22 +7,22 @@ import (
 )
 
 // compactor empties the oldest segments in passes. A pass scans the table for the records that those segments hold
-// and adds them to the batches being committed anyway. It reads no segment, does no work per overwritten record, and
-// cannot restore a dropped record. It belongs to the committer.
+// and adds them to the batches being committed anyway. It reads no segment, and cannot restore a dropped record.
+// It belongs to the committer.
 type compactor struct {
 	// full holds the segments before the active one, oldest first.
 	full      []*segment
 	fullBytes int64
-	// The current pass covers full[:passSegmentCount], of passBytes in total.
-	passSegmentCount int
-	passBytes        int64
-	pass             table.CompactionPass
+	// The current pass covers full[:passSegmentCount], of passBytes in total. Each partition accounts for partitionBytes.
+	passSegmentCount          int
+	passBytes, partitionBytes int64
+	pass                      table.CompactionPass
 	// debtBytes is the size of the segment data that should have been compacted by now.
 	debtBytes int64
 	// lastCleanupGeneration is the newest segment that existed at the last request. Cleanup stops after it, so an idle
 	// store copies each record at most once.
 	lastCleanupGeneration uint64
-	// isOldestLive is the result of the last sample since a segment was added.
+	// isOldestLive is the result of the last check since a segment was added.
 	isOldestLive bool
 }
 
@@ -33,11 +33,11 @@ func (c *compactor) addSegment(full *segment) {
 }
 
 // isOldestNearlyDead reports whether compacting the oldest segment is so cheap that it need not wait for the threshold.
-// Records that are rewritten in a cycle thus take little more space than their size. After a negative result it samples
-// the table again only when another segment is full.
+// Records that are rewritten in a cycle thus take little more space than their size. After a negative result it checks
+// again only when another segment is full. Such a segment is then usually dead, so that its pass scans nothing.
 func (c *compactor) isOldestNearlyDead(source *table.Table) bool {
 	if !c.isOldestLive {
-		liveBytes := source.EstimatePassBytes(c.full[0].tableGeneration, compactionSampleLength)
+		liveBytes := source.EstimatePassBytes(c.full[0].tableGeneration)
 		c.isOldestLive = 100*liveBytes > nearlyDeadPercent*c.full[0].fileBytes
 	}
 	return !c.isOldestLive
@@ -76,6 +76,7 @@ func (c *compactor) addDebt(source *table.Table, requestBytes int, usage *usage,
 			return
 		}
 		c.startPass(min(excessBytes, c.fullBytes/maxPassFraction))
+		c.partitionBytes = c.passBytes/int64(max(source.CountPassPartitions(), 1)) + 1
 	}
 	paddedBytes := int64(vfs.RoundUpToBlock(requestBytes))
 	if c.fullBytes > usage.computeThreshold(stallPercent) {
@@ -108,13 +109,12 @@ func (c *compactor) copyLiveRecords(
 ) {
 	// The last copy exceeds the limit of a step, so half a block is left for it.
 	maxLength := len(current.buffer) + maxBytes - vfs.BlockBytes/2
-	partitionBytes := c.passBytes/table.PartitionCount + 1
 	appendRecord := func(record register.Record) { current.appendRecords(record) }
 	for c.passSegmentCount > 0 && !c.pass.IsComplete() && c.debtBytes > 0 && len(current.buffer) < maxLength {
 		remainingBytes := maxLength - len(current.buffer)
-		partitionCount := min(c.debtBytes, int64(remainingBytes))/partitionBytes + 1
+		partitionCount := min(c.debtBytes, int64(remainingBytes))/c.partitionBytes + 1
 		source.AdvancePass(&c.pass, generation, int(partitionCount), remainingBytes, appendRecord)
-		c.debtBytes -= partitionCount * partitionBytes
+		c.debtBytes -= partitionCount * c.partitionBytes
 	}
 }
 

@@ -157,7 +157,7 @@ func (t *Table) tryOverwrite(target *lookup, record register.Record, generation 
 		return false
 	}
 	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
-	target.found.generation = generation
+	t.generations.setGeneration(target.found, len(stored), generation)
 	copy(stored, record)
 	return true
 }

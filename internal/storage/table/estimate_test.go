@@ -17,7 +17,7 @@ func TestPassEstimateIsIndependentOfHashRange(t *testing.T) {
 				records.Merge(record, Generation(1+index/20_000))
 			}
 		}
-		actual, expected := records.EstimatePassBytes(1, 2048), records.Stats().RecordBytes/2
+		actual, expected := records.EstimatePassBytes(1), records.Stats().RecordBytes/2
 		if actual < expected*9/10 || actual > expected*11/10 {
 			t.Errorf("EstimatePassBytes in hash range %d = %d, expected about %d", rangeIndex, actual, expected)
 		}

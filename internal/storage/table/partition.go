@@ -32,8 +32,6 @@ type partition struct {
 	slots       []slot
 	digest      uint64
 	recordCount int
-	// oldestGeneration is at or before the generation of every record. It lets compaction skip the partition.
-	oldestGeneration Generation
 }
 
 // getSlot returns the slot at position modulo the slot count.

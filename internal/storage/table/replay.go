@@ -15,7 +15,9 @@ import (
 // writes the log calls it for every batch, in order. It does not need the earlier batches to have been merged.
 func (t *Table) MayCombine(records []byte) bool {
 	lowestMark := uint64(math.MaxUint64)
-	for record := range register.Records(records) {
+	for len(records) > 0 {
+		var record register.Record
+		record, records = cutRecord(records)
 		if record.IsMarked() {
 			t.highestRaisedMark = max(t.highestRaisedMark, record.Mark())
 		}

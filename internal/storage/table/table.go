@@ -51,10 +51,11 @@ type Table struct {
 	// hasLayoutLock is guarded by mutex.
 	hasLayoutLock bool
 
-	digest uint64
-	stats  Stats
-	arena  arena
-	groups [PartitionCount/partitionsPerGroup + 1][]partition
+	digest      uint64
+	stats       Stats
+	arena       arena
+	generations generationUsage
+	groups      [PartitionCount/partitionsPerGroup + 1][]partition
 
 	// sweeps is nil until SetSweeps. No record whose mark is at least highestSweep is void.
 	sweeps       Sweeps
@@ -187,12 +188,9 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	owner := t.getPartition(partitionIndex)
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
 	if found == nil {
-		if owner.recordCount == 0 {
-			owner.oldestGeneration = generation
-		}
 		t.stats.MemoryBytes += owner.resizeFor(owner.recordCount + 1)
 		found = owner.insert(hash)
-		t.arena.allocateCell(found, len(record))
+		t.allocateCell(found, len(record), generation)
 	} else {
 		record = t.selectReplacement(stored, record, hash)
 		if record == nil {
@@ -201,11 +199,12 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 		t.countRecord(owner, hash, stored, -1)
 		if len(stored) != len(record) && !fitsCell(len(record), len(t.arena.getCell(found))) {
 			t.freeCell(found)
-			t.arena.allocateCell(found, len(record))
+			t.allocateCell(found, len(record), generation)
 		}
 	}
-	found.generation = generation
-	copy(t.arena.getCell(found), record)
+	cell := t.arena.getCell(found)
+	t.generations.setGeneration(found, len(cell), generation)
+	copy(cell, record)
 	t.countRecord(owner, hash, record, 1)
 }
 
@@ -224,9 +223,17 @@ func (t *Table) selectReplacement(stored, received register.Record, hash uint64)
 	return merged
 }
 
+// allocateCell gives a slot without a cell a new one of generation. It invalidates all records and cells.
+func (t *Table) allocateCell(owner *slot, recordBytes int, generation Generation) {
+	t.arena.allocateCell(owner, recordBytes)
+	owner.generation = generation
+	t.generations.addBytes(generation, len(t.arena.getCell(owner)))
+}
+
 // freeCell releases the cell of a slot by moving the last record of its size class into it. The slot keeps its stale
 // location until the caller reassigns or removes it.
 func (t *Table) freeCell(freed *slot) {
+	t.generations.addBytes(freed.generation, -len(t.arena.getCell(freed)))
 	last := t.arena.locateLastCell(freed)
 	if !freed.hasLocationOf(&last) {
 		moved := t.arena.getRecord(&last)
