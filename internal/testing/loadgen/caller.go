@@ -40,8 +40,11 @@ type caller struct {
 	values     []byte
 }
 
+// resizeSlice also prefetches the start of the result, which its caller is about to overwrite.
 func resizeSlice[Element any](elements []Element, length int) []Element {
-	return slices.Grow(elements[:0], length)[:length]
+	elements = slices.Grow(elements[:0], length)[:length]
+	prefetch.Slice(elements[:min(length, prefetchCount)])
+	return elements
 }
 
 // sendRequest runs c.operations, whose recordIndex is set. startTime is any earlier result of readClock. It returns
@@ -70,6 +73,12 @@ func (c *caller) prefetchOperations(operations []operation, isWrite bool) {
 	}
 }
 
+// prefetchAfterWait loads c and its operations, which have left the cache, without the latency of reading c first.
+func (c *caller) prefetchAfterWait(operations []operation) {
+	prefetch.Value(c)
+	prefetch.Slice(operations[:min(len(operations), 2*prefetchCount)])
+}
+
 func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err error) {
 	c.names = resizeSlice(c.names, len(c.operations))
 	for index := range c.operations {
@@ -78,7 +87,9 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 		c.names[index] = c.records.getName(read.recordIndex)
 		read.class, read.floor = c.records.getClass(read.recordIndex), c.checker.BeginRead(read.recordIndex)
 	}
+	operations := c.operations
 	results := c.session.Read(c.names)
+	c.prefetchAfterWait(operations)
 	endTime = readClock()
 	for index := range c.operations {
 		read, result := &c.operations[index], &results[index]
@@ -99,6 +110,7 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 
 func (c *caller) sendWrites(startTime time.Duration) (endTime time.Duration, err error) {
 	c.entries, c.values = resizeSlice(c.entries, len(c.operations)), c.values[:0]
+	prefetch.Bytes(c.values[:cap(c.values)])
 	for index := range c.operations {
 		c.prefetchRecords(index, true)
 		write, offset := &c.operations[index], len(c.values)
@@ -110,7 +122,9 @@ func (c *caller) sendWrites(startTime time.Duration) (endTime time.Duration, err
 	if c.records.dataset.HasTimestamps {
 		c.assignTimestamps()
 	}
+	operations := c.operations
 	failures := c.session.Write(c.entries)
+	c.prefetchAfterWait(operations)
 	endTime = readClock()
 	for index, failure := range failures {
 		c.prefetchRecords(index, true)
