@@ -22,11 +22,25 @@ const (
 
 // accessPath is one of the client, the gateway and the command line.
 type accessPath struct {
+	// name is the prefix of the metrics.
+	name string
 	// sequentialCount calls measure the latency, and concurrentCount, if positive, the rate.
 	sequentialCount, concurrentCount int
 	// runOperation runs "create", "lookup" or "delete". A lookup of an absent name is an error.
 	runOperation func(operation, name string) error
 	countNames   func() (int, error)
+}
+
+// measureOperations measures every access path and the backup on one deployment, so that the records are loaded once.
+func (e *experiment) measureOperations(ctx context.Context) error {
+	for _, measure := range []func(context.Context) error{
+		e.measureClientOperations, e.measureGatewayOperations, e.measureCommandOperations, e.measureBackup,
+	} {
+		if err := measure(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *experiment) measureClientOperations(ctx context.Context) error {
@@ -35,7 +49,8 @@ func (e *experiment) measureClientOperations(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	return e.measureOperations(accessPath{
+	return e.measureAccessPath(accessPath{
+		name:            "client",
 		sequentialCount: 300, concurrentCount: min(e.job.RecordCount/10, maxConcurrentCallCount),
 		runOperation: func(operation, name string) error {
 			switch operation {
@@ -67,7 +82,8 @@ func (e *experiment) measureGatewayOperations(ctx context.Context) error {
 	})
 	defer client.Close()
 	commands := map[string]string{"create": "QUOREG.CREATE", "lookup": "QUOREG.LOOKUP", "delete": "DEL"}
-	return e.measureOperations(accessPath{
+	return e.measureAccessPath(accessPath{
+		name:            "gateway",
 		sequentialCount: 300, concurrentCount: min(e.job.RecordCount/10, maxConcurrentCallCount),
 		runOperation: func(operation, name string) error { return client.Do(ctx, commands[operation], name).Err() },
 		countNames: func() (count int, err error) {
@@ -81,7 +97,8 @@ func (e *experiment) measureGatewayOperations(ctx context.Context) error {
 }
 
 func (e *experiment) measureCommandOperations(ctx context.Context) error {
-	return e.measureOperations(accessPath{
+	return e.measureAccessPath(accessPath{
+		name:            "cli",
 		sequentialCount: 20,
 		runOperation: func(operation, name string) error {
 			_, err := e.deployment.Cluster.RunCommand(ctx, operation, name)
@@ -128,11 +145,12 @@ func (e *experiment) measureBackup(ctx context.Context) error {
 	return timeCommand("restore")
 }
 
-// measureOperations creates, looks up and deletes additional names, and then scans the remaining records.
-func (e *experiment) measureOperations(path accessPath) error {
+// measureAccessPath creates, looks up and deletes additional names, and then scans the remaining records.
+func (e *experiment) measureAccessPath(path accessPath) error {
 	for _, operation := range []string{"create", "lookup", "delete"} {
+		metricName := path.name + "_" + operation
 		call := func(index int) error { return path.runOperation(operation, fmt.Sprint("operations/", index)) }
-		if err := e.addMedianLatency(operation+"_ms", path.sequentialCount, 0, call); err != nil {
+		if err := e.addMedianLatency(metricName+"_ms", path.sequentialCount, 0, call); err != nil {
 			return err
 		}
 		if path.concurrentCount == 0 {
@@ -151,11 +169,11 @@ func (e *experiment) measureOperations(path accessPath) error {
 		if err := callers.Wait(); err != nil {
 			return fmt.Errorf("concurrent %s: %w", operation, err)
 		}
-		e.result.AddMetric(operation+"/s", float64(path.concurrentCount)/time.Since(startTime).Seconds())
+		e.result.AddMetric(metricName+"/s", float64(path.concurrentCount)/time.Since(startTime).Seconds())
 	}
 	startTime := time.Now()
 	nameCount, err := path.countNames()
-	e.result.AddMetric("scan_s", time.Since(startTime).Seconds())
+	e.result.AddMetric(path.name+"_scan_s", time.Since(startTime).Seconds())
 	if err == nil && nameCount != e.job.RecordCount {
 		return fmt.Errorf("scan returned %d names, expected %d", nameCount, e.job.RecordCount)
 	}
