@@ -144,21 +144,6 @@ func (t *Table) AppendSystemRecords(buffer []byte) []byte {
 	return buffer
 }
 
-// VisitChanges calls visit, until it returns false, for each of the concatenated records that is not void and has
-// a higher tag or mark than the stored record, which is nil for a new name. It takes the lock.
-func (t *Table) VisitChanges(records []byte, visit func(stored, record register.Record) bool) {
-	t.RLock()
-	defer t.RUnlock()
-	for record := range register.Records(records) {
-		key := makeKey(record)
-		stored := t.findInPartition(selectPartition(record, key.Hash), key)
-		isChange := !t.isVoid(record, key.Hash) && (stored == nil || !stored.Version().Supersedes(record.Version()))
-		if isChange && !visit(stored, record) {
-			return
-		}
-	}
-}
-
 func makeKey(record register.Record) Key { return Key{register.HashName(record.Name()), record.Name()} }
 
 func selectPartition(record register.Record, hash uint64) (partitionIndex uint64) {
