@@ -7,6 +7,13 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
+const (
+	// windowFillFactor leaves room for the random variation in the number of records in a window.
+	windowFillFactor = 0.9
+	// minWindowShare is the least share of a partition in a window. It bounds the passes over the partition's index.
+	minWindowShare = 1.0 / 16
+)
+
 func containsHash(hashes register.HashRange, hash uint64) bool {
 	return hashes.First <= hash && hash <= hashes.Last
 }
@@ -16,23 +23,30 @@ func containsHash(hashes register.HashRange, hash uint64) bool {
 // at most the records of one hash. Void records count toward maxBytes, but are not visited.
 func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(register.Record)) (lastHash uint64) {
 	remainingBytes := max(maxBytes, 1)
-	var selected []*slot
-	for index := hashes.First >> partitionShift; index <= hashes.Last>>partitionShift; index++ {
-		selected = selected[:0]
-		for occupied := range t.getPartition(index).occupiedSlots {
-			if containsHash(hashes, occupied.hash) {
-				selected = append(selected, occupied)
+	var selected []slot
+	for index := hashes.First >> partitionShift; index <= hashes.Last>>partitionShift; {
+		owner := t.getPartition(index)
+		if owner.recordCount == 0 {
+			index++
+			continue
+		}
+		window := t.selectWindow(index, hashes, remainingBytes)
+		selected = slices.Grow(selected[:0], min(owner.recordCount, remainingBytes/register.RecordHeaderBytes))
+		selectedCellBytes := 0
+		for _, candidate := range owner.slots {
+			if candidate.hash-window.First <= window.Last-window.First && !candidate.isEmpty() {
+				selected = append(selected, candidate)
+				selectedCellBytes += len(t.arena.getCell(&candidate))
 			}
 		}
-		selectedCellBytes := 0
-		for _, occupied := range selected {
-			selectedCellBytes += len(t.arena.prefetchCell(occupied))
-		}
-		if selectedCellBytes >= remainingBytes { // The visit may end in this partition.
-			slices.SortFunc(selected, func(left, right *slot) int { return cmp.Compare(left.hash, right.hash) })
+		if selectedCellBytes >= remainingBytes { // The visit may end in this window.
+			slices.SortFunc(selected, func(left, right slot) int { return cmp.Compare(left.hash, right.hash) })
 		}
 		for position, occupied := range selected {
-			record := t.arena.getRecord(occupied)
+			if position%chunkLength == 0 {
+				t.prefetchCells(selected[position:min(position+chunkLength, len(selected))])
+			}
+			record := t.arena.getRecord(&occupied)
 			if !t.isVoid(record, occupied.hash) {
 				visit(record)
 			}
@@ -41,8 +55,30 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 				return occupied.hash
 			}
 		}
+		if window.Last == hashes.Last {
+			break
+		}
+		hashes.First = window.Last + 1
+		index = hashes.First >> partitionShift
 	}
 	return hashes.Last
+}
+
+// selectWindow returns the first of hashes in a nonempty partition. Their records probably have a little less than
+// maxBytes, so that only the last, small window of a visit needs sorting.
+func (t *Table) selectWindow(partitionIndex uint64, hashes register.HashRange, maxBytes int) register.HashRange {
+	const hashesPerPartition = 1 << partitionShift
+	meanRecordBytes := float64(t.stats.RecordBytes) / float64(t.stats.RecordCount+t.stats.TombstoneCount)
+	share := windowFillFactor * float64(maxBytes) / meanRecordBytes / float64(t.getPartition(partitionIndex).recordCount)
+	width := uint64(min(max(share, minWindowShare), 1) * hashesPerPartition)
+	first := max(hashes.First, partitionIndex*hashesPerPartition)
+	return register.HashRange{First: first, Last: min(hashes.Last, first+min(width-1, ^first%hashesPerPartition))}
+}
+
+func (t *Table) prefetchCells(slots []slot) {
+	for index := range slots {
+		t.arena.prefetchCell(&slots[index])
+	}
 }
 
 // DropRange removes the user records with a hash in hashes. It takes the write lock for one nonempty partition at a
