@@ -5,6 +5,7 @@
 package quoreg
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -17,13 +18,13 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/scanner"
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
 const (
-	scanPageEntryCount = 1000
 	// GetMany allocates the memory of valuesPerBlock small values together. A value that its caller keeps therefore
 	// keeps at most 4 KiB alive.
 	valuesPerBlock     = 16
@@ -202,21 +203,15 @@ func (c *Client) Lookup(ctx context.Context, name string) (Location, error) {
 // its whole duration exactly once, but is not a snapshot. An error ends the iteration.
 func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		request := coordinator.ScanRequest{Prefix: prefix, MinEntryCount: scanPageEntryCount}
-		for {
-			page, err := c.coordinator.ScanPage(ctx, request)
+		for page, err := range scanner.ReadPages(ctx, c.coordinator, prefix) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
 			for _, entry := range page.Entries {
-				if !yield(Entry{Name: entry.Name, Value: entry.Value}, nil) {
+				if !yield(Entry{Name: string(entry.Record.Name()), Value: bytes.Clone(entry.Record.Value())}, nil) {
 					return
 				}
-			}
-			request.Cursor = page.NextCursor
-			if request.Cursor == 0 {
-				return
 			}
 		}
 	}
