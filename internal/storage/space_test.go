@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -116,7 +117,7 @@ func TestCompactionDiscardsDroppedRecords(t *testing.T) {
 	h := newHarness(t, 1)
 	h.restartStore()
 	h.requireSuccess(
-		h.store.Commit(h.makeRecord("dropped", 0, 100), func(error) { h.store.Table().DropRange(allHashes) }),
+		h.store.Commit(h.makeRecord("dropped", 0, 100), func(error) { h.store.Table().DropRange(allHashes, math.MaxInt) }),
 	)
 	for range 100 {
 		h.requireSuccess(h.commitRequests(h.makeRecord("owner", register.FlagSystem, 100)))
@@ -219,7 +220,7 @@ func TestF36IdleStoreReturnsTheSpaceOfDeletedRecords(t *testing.T) {
 		"delete": func(h *harness) error { return h.writeNames(nameCount, register.FlagTombstone, 0) },
 		"drop": func(h *harness) error {
 			clear(h.acknowledged)
-			return h.store.Commit(nil, func(error) { h.store.Table().DropRange(allHashes) })
+			return h.store.Commit(nil, func(error) { h.store.Table().DropRange(allHashes, math.MaxInt) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

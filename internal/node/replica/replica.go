@@ -4,6 +4,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
@@ -35,8 +35,8 @@ type Replica struct {
 	// dataSequence is the commit sequence at the last acknowledged store. Other commits do not advance it, so that
 	// recording each other's progress does not keep the members of an idle group writing.
 	dataSequence atomic.Uint64
-	// areDropsEnabled belongs to the commit task.
-	areDropsEnabled bool
+	// areDropsEnabled and isDropScheduled belong to the commit task.
+	areDropsEnabled, isDropScheduled bool
 
 	mutex sync.Mutex
 	local localState
@@ -187,7 +187,7 @@ func (r *Replica) BeginTransfer() error {
 	return r.Commit(nil, func() {
 		r.publish(func(next *Snapshot) { next.transferIncarnation = next.Metadata.Incarnation })
 		r.areDropsEnabled = true
-		r.DropForeignShards()
+		r.dropForeignRecords(math.MaxInt)
 	})
 }
 
@@ -197,22 +197,6 @@ func (r *Replica) StartServing() error {
 		r.publish(func(next *Snapshot) { next.isRecovered = true })
 		r.RecordAcknowledgement()
 	})
-}
-
-// DropForeignShards removes the records of the shards whose placement does not name the group (R11). It must run on the
-// commit task, which publishes placements, so no request that matches another placement can see the removal.
-func (r *Replica) DropForeignShards() {
-	current := r.Snapshot()
-	if !r.areDropsEnabled || current.State == wire.StateRetired {
-		return
-	}
-	for firstShard := 0; firstShard < current.Directory.Manifest.ShardCount; {
-		lastShard := current.Directory.GetLastShardOfRun(firstShard)
-		if !current.Directory.GetPlacement(firstShard).Contains(current.Target.Group) {
-			r.Store.Table().DropRange(current.Directory.GetHashRange(firstShard, lastShard))
-		}
-		firstShard = lastShard + 1
-	}
 }
 
 // CommitFromPeer makes records from a peer durable, and drops those of shards that have been moved away.

@@ -34,7 +34,7 @@ func (m *member) mergeDirectory(other *directory.Directory) {
 	m.directory = m.directory.Merge(other.Registers())
 	m.table.SetSweeps(m.directory, func() {})
 	if !m.directory.GetPlacement(0).Contains(m.group) {
-		m.table.DropRange(allHashes)
+		m.table.DropRange(allHashes, math.MaxInt)
 	}
 }
 

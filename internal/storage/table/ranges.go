@@ -81,12 +81,22 @@ func (t *Table) prefetchCells(slots []slot) {
 	}
 }
 
-// DropRange removes the user records with a hash in hashes. It takes the write lock for one nonempty partition at a
-// time.
-func (t *Table) DropRange(hashes register.HashRange) {
-	for _, partitionIndex := range t.listNonemptyPartitions(hashes) {
-		t.dropFromPartition(partitionIndex, func(candidate *slot) bool { return containsHash(hashes, candidate.hash) })
+// DropRange removes up to maxCount user records with a hash in hashes. It takes the write lock for one nonempty
+// partition at a time.
+func (t *Table) DropRange(hashes register.HashRange, maxCount int) (droppedCount int) {
+	shouldDrop := func(candidate *slot) bool {
+		if droppedCount == maxCount || !containsHash(hashes, candidate.hash) {
+			return false
+		}
+		droppedCount++
+		return true
 	}
+	for _, partitionIndex := range t.listNonemptyPartitions(hashes) {
+		if droppedCount < maxCount {
+			t.dropFromPartition(partitionIndex, shouldDrop)
+		}
+	}
+	return droppedCount
 }
 
 func (t *Table) listNonemptyPartitions(hashes register.HashRange) (partitionIndexes []uint64) {

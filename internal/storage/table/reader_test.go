@@ -29,7 +29,7 @@ func TestReaderSeesWholeRecordsDuringMergesAndDrops(t *testing.T) {
 				records = register.AppendRecord(records, key.Name, register.Tag{Counter: counter}, 0, makeValue(counter))
 			}
 			if counter%64 == 0 {
-				tested.DropRange(register.HashRange{Last: math.MaxUint64})
+				tested.DropRange(register.HashRange{Last: math.MaxUint64}, math.MaxInt)
 			}
 			tested.Merge(records, 1)
 		}

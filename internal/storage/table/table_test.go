@@ -104,7 +104,7 @@ func (key modelKey) isInRange(hashes register.HashRange) bool {
 }
 
 func (m *modelTest) dropRange(hashes register.HashRange) {
-	m.table.DropRange(hashes)
+	m.table.DropRange(hashes, math.MaxInt)
 	maps.DeleteFunc(m.model, func(key modelKey, _ modelEntry) bool { return key.isInRange(hashes) })
 }
 
@@ -284,7 +284,7 @@ func TestMemoryIsReleasedAfterResizeAndDrop(t *testing.T) {
 				stats.MemoryBytes, mappedBytes, limit)
 		}
 	}
-	table.DropRange(allHashes)
+	table.DropRange(allHashes, math.MaxInt)
 	if stats := table.Stats(); stats != (Stats{}) || len(table.arena.mappings) > 0 || table.Digest() != 0 {
 		t.Errorf("after DropRange: Stats() = %+v, %d mappings, digest %x, expected zeros", stats,
 			len(table.arena.mappings), table.Digest())
@@ -301,7 +301,7 @@ func TestReadersSeeWholeRecordsDuringMergesAndDrops(t *testing.T) {
 	})
 	tasks.Go(func() {
 		for range 50 {
-			table.DropRange(register.HashRange{Last: math.MaxUint64 / 2})
+			table.DropRange(register.HashRange{Last: math.MaxUint64 / 2}, math.MaxInt)
 		}
 	})
 	for range 100 {
