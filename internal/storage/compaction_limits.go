@@ -19,9 +19,11 @@ const (
 	maxUnusedFraction = 8
 	// preparedSegmentCount is the number of empty segments kept ahead of the committer.
 	preparedSegmentCount = 2
-	// maxRecyclableCount bounds the compacted files kept for reuse. The committer can fill, and so compact, this many
-	// segments during one update of the manifest.
-	maxRecyclableCount = preparedSegmentCount + 1
+	// A store may always keep minRecyclableCount compacted files for reuse. The committer can fill, and so compact,
+	// this many segments during one update of the manifest. With space to spare, it keeps up to maxRecyclableCount,
+	// because a recovery replaces the records of several segments at once.
+	minRecyclableCount = preparedSegmentCount + 1
+	maxRecyclableCount = 8
 
 	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction
 	// starts.

@@ -72,7 +72,7 @@ const (
 	// capacityPercent of what the volume can hold besides spareSegmentCount segments. Compaction needs the remainder.
 	capacityPercent = 80
 	// spareSegmentCount covers the active, prepared and recyclable segments at 1.5 times the size of a new one.
-	spareSegmentCount = (1 + preparedSegmentCount + maxRecyclableCount) * 3 / 2
+	spareSegmentCount = (1 + preparedSegmentCount + minRecyclableCount) * 3 / 2
 	// reservablePercent is the share of the free capacity that queries may reserve. A write reserves at three members
 	// and is stored at five.
 	reservablePercent = 60

@@ -115,21 +115,37 @@ func (m *maintainer) publishSegments(segmentBytes int64) error {
 		store.updateState(func() { store.prepared = append(store.prepared, m.added) })
 		store.committer.signal.Notify() // It may be waiting to close an oversized segment.
 	}
-	unused := slices.Concat(m.recyclable, m.released)
-	m.added, m.released, m.recyclable = nil, nil, nil
-	for _, file := range unused {
-		hasSimilarSize := 3*file.fileBytes >= 2*segmentBytes && 2*file.fileBytes <= 3*segmentBytes
-		if hasSimilarSize && !file.isUntrusted && len(m.recyclable) < maxRecyclableCount {
-			m.recyclable = append(m.recyclable, file)
-		} else {
-			m.obsoleteFileNames = append(m.obsoleteFileNames, file.fileName())
-		}
-	}
+	m.keepRecyclableFiles(m.released, segmentBytes)
+	m.added, m.released = nil, nil
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}
 	store.updateState(func() { store.hasDamagedSegments = len(m.listed) > 0 && m.listed[0].isUntrusted })
 	return m.measureDisk()
+}
+
+// keepRecyclableFiles divides unlisted and recyclable into the files that are worth reusing and obsolete ones. Removing
+// a segment can stall the commits of every node on a volume that discards freed blocks, for 10 to 100 ms.
+func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64) {
+	m.store.mutex.Lock()
+	// The listed files would grow by spareBytes before compaction has to start.
+	spareBytes := m.store.usage.compactionThresholdBytes() + (1+preparedSegmentCount)*segmentBytes
+	for _, listed := range m.listed {
+		spareBytes -= listed.fileBytes
+	}
+	m.store.mutex.Unlock()
+	unused := slices.Concat(m.recyclable, unlisted)
+	m.recyclable = nil
+	maxCount := min(minRecyclableCount+int(max(spareBytes, 0)/segmentBytes), maxRecyclableCount)
+	for _, file := range unused {
+		hasSimilarSize := 3*file.fileBytes >= 2*segmentBytes && 2*file.fileBytes <= 3*segmentBytes
+		if hasSimilarSize && !file.isUntrusted && len(m.recyclable) < maxCount {
+			m.recyclable = append(m.recyclable, file)
+			m.lastGeneration = max(m.lastGeneration, file.fileNumber) // A new file must get another number.
+		} else {
+			m.obsoleteFileNames = append(m.obsoleteFileNames, file.fileName())
+		}
+	}
 }
 
 // listSegment appends a segment to the next manifest.

@@ -18,6 +18,8 @@ type replayer struct {
 	sequence uint64
 	// needsMigration is set if the manifest is intact and has an earlier format version.
 	needsMigration bool
+	// unusedFiles holds the segment files that replay does not need.
+	unusedFiles []*segment
 }
 
 func replayDirectory(store *Store) error {
@@ -63,6 +65,19 @@ func replayDirectory(store *Store) error {
 	if err := r.distributeSegments(); err != nil {
 		return err
 	}
+	return r.recycleUnusedFiles()
+}
+
+// recycleUnusedFiles passes unusedFiles to the maintainer, which removes those that it does not reuse.
+func (r *replayer) recycleUnusedFiles() error {
+	store := r.store
+	if err := store.maintainer.measureDisk(); err != nil { // This determines the size of a segment.
+		return err
+	}
+	for _, file := range r.unusedFiles {
+		file.isUntrusted = file.isUntrusted || store.damage != nil
+	}
+	store.maintainer.keepRecyclableFiles(r.unusedFiles, store.usage.segmentBytes)
 	return store.maintainer.measureDisk()
 }
 
@@ -126,7 +141,7 @@ func (r *replayer) loadMetadata(isRequired bool) error {
 
 // findUnlistedSegments returns the segments that are newer than the listed ones and hold a batch, oldest first. They
 // prove that the manifest is lost or old, because a segment is listed before its first batch. Other unlisted files
-// remain from an interrupted preparation or removal, and are passed to the maintainer for removal.
+// were kept for reuse, or remain from an interrupted preparation or removal. They are added to unusedFiles.
 func (r *replayer) findUnlistedSegments(listed []segmentDescriptor, fileNumbers []uint64) ([]segmentDescriptor, error) {
 	var unlisted []segmentDescriptor
 	for _, fileNumber := range fileNumbers {
@@ -134,7 +149,7 @@ func (r *replayer) findUnlistedSegments(listed []segmentDescriptor, fileNumbers 
 			continue
 		}
 		name := formatSegmentName(fileNumber)
-		content, _, err := r.readFile(name, segmentHeaderBytes+vfs.BlockBytes)
+		content, info, err := r.readFile(name, segmentHeaderBytes+vfs.BlockBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -148,7 +163,11 @@ func (r *replayer) findUnlistedSegments(listed []segmentDescriptor, fileNumbers 
 			header.fileNumber = fileNumber
 			unlisted = append(unlisted, header.segmentDescriptor)
 		} else {
-			r.store.maintainer.obsoleteFileNames = append(r.store.maintainer.obsoleteFileNames, name)
+			r.unusedFiles = append(r.unusedFiles, &segment{
+				segmentDescriptor: segmentDescriptor{fileNumber: fileNumber},
+				fileBytes:         info.Size,
+				isUntrusted:       err != nil, // Without a header, its blocks may not have been allocated.
+			})
 		}
 	}
 	slices.SortFunc(unlisted, func(left, right segmentDescriptor) int {
