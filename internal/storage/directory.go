@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/vfs"
@@ -20,6 +21,12 @@ const (
 	reserveFileName  = "reserve"
 	temporarySuffix  = ".tmp"
 	maxEnvelopeBytes = 64 << 20
+
+	// Replay sizes its reads to take at most maxReadDelay longer than the fastest one, or on a slow disk three times
+	// as long. At minReadBytes, 80 nodes queue 5 MiB.
+	maxReadDelay = 500 * time.Microsecond
+	minReadBytes = 64 << 10
+	maxReadBytes = 1 << 20
 )
 
 var getZeroBuffer = sync.OnceValue(func() []byte { return vfs.NewAlignedBuffer(bulkSliceBytes) })
@@ -133,6 +140,8 @@ type fileReader struct {
 	buffer    []byte
 	// sliceBytes is the size of the next read.
 	sliceBytes int
+	// fastestRead is the shortest duration of a read so far. It approximates the latency of an idle disk.
+	fastestRead time.Duration
 }
 
 // readFile syncs a file (R21) and returns up to maxBytes from its start. The content is valid until the next call.
@@ -150,7 +159,7 @@ func (r *fileReader) readFile(name string, maxBytes int64) (content []byte, info
 	}
 	length := int(vfs.RoundUpToBlock(min(info.Size, maxBytes)))
 	if length > len(r.buffer) {
-		r.buffer = vfs.NewAlignedBuffer(max(length, 2*len(r.buffer)))
+		r.buffer = vfs.NewAlignedBuffer(vfs.RoundUpToBlock(length + length/2)) // The sizes of segments vary.
 	}
 	byteCount, err := r.readInSlices(file, length)
 	// After the end of a file of unaligned size, a direct read reports EINVAL on some file systems instead of EOF.
@@ -168,9 +177,11 @@ func (r *fileReader) readInSlices(file vfs.File, length int) (offset int, err er
 		startTime := r.runtime.Now()
 		byteCount, err = file.ReadAt(r.buffer[offset:min(offset+r.sliceBytes, length)], int64(offset))
 		offset += byteCount
-		if duration := r.runtime.Now() - startTime; duration > maxReadDuration {
+		duration := r.runtime.Now() - startTime
+		r.fastestRead = min(cmp.Or(r.fastestRead, duration), duration)
+		if delay := duration - r.fastestRead; delay > max(maxReadDelay, 2*r.fastestRead) {
 			r.sliceBytes = max(r.sliceBytes/2, minReadBytes)
-		} else if duration < maxReadDuration/2 && byteCount == r.sliceBytes {
+		} else if delay < max(maxReadDelay/2, r.fastestRead) && byteCount == r.sliceBytes {
 			r.sliceBytes = min(r.sliceBytes*2, maxReadBytes)
 		}
 	}

@@ -46,11 +46,6 @@ const (
 	nominalSyncDuration    = 500 * time.Microsecond
 	pausesPerQueueingDelay = 4
 	maxBulkPause           = 20 * time.Millisecond
-
-	// Replay sizes its reads to take at most maxReadDuration. At minReadBytes, 80 nodes queue 5 MiB.
-	maxReadDuration = 3 * time.Millisecond
-	minReadBytes    = 64 << 10
-	maxReadBytes    = 1 << 20
 )
 
 // Limits of space.
