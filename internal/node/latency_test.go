@@ -7,8 +7,8 @@ import (
 
 func TestLatencyMeterReportsOnlyRecentExcess(t *testing.T) {
 	for _, testCase := range []struct{ usual, recent, idleDuration, expected time.Duration }{
-		{usual: time.Millisecond, recent: 7 * time.Millisecond},
-		{usual: time.Millisecond, recent: 12 * time.Millisecond, expected: 4 * time.Millisecond},
+		{usual: time.Millisecond, recent: 2 * time.Millisecond},
+		{usual: time.Millisecond, recent: 12 * time.Millisecond, expected: 9 * time.Millisecond},
 		{usual: time.Millisecond, recent: 12 * time.Millisecond, idleDuration: time.Second},
 		{usual: 20 * time.Millisecond, recent: 24 * time.Millisecond},
 		{usual: 20 * time.Millisecond, recent: 30 * time.Millisecond, expected: 5 * time.Millisecond},

@@ -15,10 +15,10 @@ const (
 	usualLatencyWindow = 10 * time.Second
 	// latencyLifetime is the time without a store after which a node counts as idle.
 	latencyLifetime = 500 * time.Millisecond
-	// A transfer may raise the mean to toleratedPercent of the usual one, or to toleratedLatency. At that mean, the two
-	// round trips and one commit of a write still take under 20 ms.
+	// A transfer may raise the mean to toleratedPercent of the usual one, or to toleratedLatency. The slowest store of
+	// a pipeline takes several times the mean.
 	toleratedPercent = 125
-	toleratedLatency = 8 * time.Millisecond
+	toleratedLatency = 3 * time.Millisecond
 )
 
 // Sampling of the most requested names.

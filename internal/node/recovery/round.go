@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -25,7 +26,9 @@ type round struct {
 	observed [quorum.MemberCount]wire.Progress
 	// trustedQuorumTime is the time at which three trusted disks had been merged, or zero while fewer count.
 	trustedQuorumTime time.Duration
-	isOver            bool
+	// nextChunkTime is the earliest time at which any source may process its next chunk.
+	nextChunkTime time.Duration
+	isOver        bool
 }
 
 func (a *attempt) newRound(receiver *replication.Receiver) *round {
@@ -97,6 +100,14 @@ func (r *round) isGroupServing() bool {
 		}
 	}
 	return servingCount >= quorum.Size
+}
+
+// scheduleChunk returns the pause before a chunk that arrived at now is processed. The chunks of all sources share one
+// schedule, so that their work is evenly spaced. The caller holds the mutex.
+func (r *round) scheduleChunk(now, storeDelay time.Duration) (pause time.Duration) {
+	startTime := max(now, r.nextChunkTime)
+	r.nextChunkTime = startTime + min(transfer.ComputePause(storeDelay), maxChunkInterval)
+	return startTime - now
 }
 
 // prefersServingPeers reports whether serving peers are still sending the values. The disk of a peer that does not

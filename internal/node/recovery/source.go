@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
@@ -165,7 +164,7 @@ func (s *source) acceptChunk(reply *rpc.Reply[wire.TransferReply], stamp quorum.
 	r.updateState(func() {
 		s.lastReplyTime = r.Pool.Runtime.Now()
 		if r.isGroupServing() {
-			pause = transfer.ComputePause(reply.Message.StoreDelay)
+			pause = r.scheduleChunk(s.lastReplyTime, reply.Message.StoreDelay)
 		}
 	})
 	if pause > 0 {
