@@ -41,7 +41,7 @@ func (n *Node) scheduleRepair(memberIndex int) {
 }
 
 // runRepair visits the differing peers in turn. While the node receives stores, tables always differ, so it then
-// visits one peer per heartbeat interval. Otherwise it rests for as long as a visit took, which bounds the cost of a
+// visits one peer per repairSampleInterval. Otherwise it rests for as long as a visit took, which bounds the cost of a
 // node that reaches its peers and no client.
 func (n *Node) runRepair() error {
 	runtime := n.config.Runtime
@@ -51,18 +51,30 @@ func (n *Node) runRepair() error {
 			if n.repair.differingPeers.And(^member)&member == 0 {
 				continue
 			}
-			startTime, hasStores := runtime.Now(), n.storeCount.Load() != n.repair.previousStoreCount.Load()
+			startTime, hasStores := runtime.Now(), n.hasRecentStores()
 			switch err := n.repairFrom(memberIndex, hasStores); {
 			case err != nil:
 				n.config.Logger.Debug("repair failed", "member_index", memberIndex, "error", err)
 			case hasStores:
-				platform.Sleep(runtime, heartbeatInterval)
+				n.waitForNextSample()
 			default:
 				platform.Sleep(runtime, min(runtime.Now()-startTime, heartbeatInterval))
 			}
 		}
 	}
 	return nil
+}
+
+func (n *Node) hasRecentStores() bool {
+	return n.storeCount.Load() != n.repair.previousStoreCount.Load()
+}
+
+// waitForNextSample returns after repairSampleInterval, or earlier if stores cease, as when the node is cut off.
+func (n *Node) waitForNextSample() {
+	runtime := n.config.Runtime
+	for endTime := runtime.Now() + repairSampleInterval; runtime.Now() < endTime && n.hasRecentStores(); {
+		platform.Sleep(runtime, heartbeatInterval)
+	}
 }
 
 // repairFrom merges the newer records of a peer. A node that receives stores compares a sample first, and the whole
