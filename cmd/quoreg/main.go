@@ -116,7 +116,6 @@ func runCommand(arguments []string) error {
 	if command := parsed.Command(); command == "gateway" || command == "node" || command == "relay" {
 		go process.ScaleProcessors(ctx)
 	}
-	go process.CollapseHeap(ctx)
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	return parsed.Run(logging.NewLogger(os.Stderr, commands.LogLevel, commands.LogFormat == "json"))
 }
