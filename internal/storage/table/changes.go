@@ -25,12 +25,8 @@ func (t *Table) VisitChanges(records []byte, visit func(stored, record register.
 
 // prefetchVersions starts loading the stored versions of the first chunkLength of records into the cache.
 func (t *Table) prefetchVersions(records []byte) {
-	var lookups [chunkLength]lookup
-	var record register.Record
-	length := 0
-	for ; length < chunkLength && len(records) > 0; length++ {
-		record, records = cutRecord(records)
-		lookups[length].hash = register.HashName(record.Name())
+	hashes, first := fillHashes(make([]uint64, chunkLength), records), register.FirstRecord(records)
+	for index := range hashes {
+		t.prefetchLookups(hashes, index, len(first)-len(first.Value()))
 	}
-	t.findCells(lookups[:length], len(record)-len(record.Value()))
 }
