@@ -1,18 +1,17 @@
 package table
 
 import (
+	"bytes"
 	"unsafe"
 
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
+// A lookup is a chain of cache misses: partition, slot, record. The batch operations take each step for a whole chunk
+// of names before the next step, so that the misses of different names overlap.
 const (
-	// lookupDistance is the number of names between two steps of one lookup. They take about as long as a cache miss.
-	lookupDistance = 10
-	// maxLookupCount bounds the names of one pass of lookups, and chunkLength the cells that a scan prefetches at once.
-	maxLookupCount = 256
-	chunkLength    = 64
+	chunkLength = 64
 	// inputPrefetchBytes is the distance at which a pass over a batch prefetches it. A batch leaves the cache while it
 	// waits for its commit, and again during the sync.
 	inputPrefetchBytes = 2048
@@ -20,30 +19,35 @@ const (
 	maxLockedBytes = 32 << 10
 )
 
-// prefetchLookups is called before the lookup of each of hashes, in order. A lookup is a chain of cache misses:
-// partition, slot, and prefixBytes of the cell. Each call starts one step for each of three later names, so that their
-// misses overlap each other and the work on the current name.
-func (t *Table) prefetchLookups(hashes []uint64, index, prefixBytes int) {
-	step := index
-	if index == 0 {
-		step = -3 * lookupDistance
+// lookup is the search for one name hash.
+type lookup struct {
+	hash  uint64
+	owner *partition
+	// found is the first slot that has hash, and cell is its cell. Both are nil if there is none.
+	found *slot
+	cell  register.Record
+}
+
+// findCells completes lookups, whose hashes are set, and starts loading prefixBytes of each cell into the cache.
+func (t *Table) findCells(lookups []lookup, prefixBytes int) {
+	for index := range lookups {
+		current := &lookups[index]
+		current.owner = t.getPartition(current.hash >> partitionShift)
+		prefetch.Value(current.owner)
 	}
-	for ; step <= index; step++ {
-		if later := uint(step + 3*lookupDistance); later < uint(len(hashes)) {
-			prefetch.Value(t.getPartition(hashes[later] >> partitionShift))
+	for index := range lookups {
+		if current := &lookups[index]; len(current.owner.slots) > 0 {
+			prefetch.Range(unsafe.Pointer(current.owner.getSlot(current.hash)), 4*int(slotBytes))
 		}
-		if later := uint(step + 2*lookupDistance); later < uint(len(hashes)) {
-			if owner := t.getPartition(hashes[later] >> partitionShift); len(owner.slots) > 0 {
-				prefetch.Range(unsafe.Pointer(owner.getSlot(hashes[later])), 3*int(slotBytes))
-			}
-		}
-		if later := uint(step + lookupDistance); later < uint(len(hashes)) {
-			hash := hashes[later]
-			if owner := t.getPartition(hash >> partitionShift); len(owner.slots) > 0 {
-				if probed := owner.getSlot(owner.probe(hash, hash)); !probed.isEmpty() {
-					cell := t.arena.getCell(probed)
-					prefetch.Slice(cell[:min(len(cell), prefixBytes)])
-				}
+	}
+	for index := range lookups {
+		current := &lookups[index]
+		current.found, current.cell = nil, nil
+		if owner := current.owner; len(owner.slots) > 0 {
+			if probed := owner.getSlot(owner.probe(current.hash, current.hash)); !probed.isEmpty() {
+				cell := t.arena.getCell(probed)
+				current.found, current.cell = probed, cell
+				prefetch.Slice(cell[:min(len(cell), prefixBytes)])
 			}
 		}
 	}
@@ -63,23 +67,38 @@ func (t *Table) OpenReader() Reader {
 func (r Reader) Close() { r.table.layoutMutex.RUnlock() }
 
 // VisitBatch calls visit with the index of each of keys and the result of Find, faster than separate calls. The record
-// is valid until Close. needsValues only selects how much of each record is prefetched.
+// is valid, and cannot change, during the call. needsValues only selects how much of each record is prefetched.
 func (r Reader) VisitBatch(keys []Key, needsValues bool, visit func(index int, record register.Record)) {
-	var hashes [maxLookupCount]uint64
-	for firstIndex := 0; firstIndex < len(keys); firstIndex += maxLookupCount {
-		chunk := keys[firstIndex:min(firstIndex+maxLookupCount, len(keys))]
-		for index := range chunk {
-			hashes[index] = chunk[index].Hash
+	var lookups [chunkLength]lookup
+	for firstIndex := 0; firstIndex < len(keys); firstIndex += chunkLength {
+		chunkKeys := keys[firstIndex:min(firstIndex+chunkLength, len(keys))]
+		for index := range chunkKeys {
+			lookups[index].hash = chunkKeys[index].Hash
 		}
 		prefixBytes := maxPrefetchBytes
 		if !needsValues {
-			prefixBytes = min(prefixBytes, register.RecordHeaderBytes+len(chunk[0].Name))
+			prefixBytes = min(prefixBytes, register.RecordHeaderBytes+len(chunkKeys[0].Name))
 		}
-		for index, key := range chunk {
-			r.table.prefetchLookups(hashes[:len(chunk)], index, prefixBytes)
-			visit(firstIndex+index, r.table.Find(key))
+		r.table.findCells(lookups[:len(chunkKeys)], prefixBytes)
+		r.table.cellMutex.RLock()
+		for index := range chunkKeys {
+			visit(firstIndex+index, r.table.resolveCell(&chunkKeys[index], lookups[index].cell))
 		}
+		r.table.cellMutex.RUnlock()
 	}
+}
+
+// resolveCell returns Find(key), given the first cell whose slot has the hash of key.
+func (t *Table) resolveCell(key *Key, cell register.Record) register.Record {
+	switch {
+	case cell == nil:
+		return nil
+	case !bytes.Equal(cell.Name(), key.Name): // Two names have the same hash.
+		return t.Find(*key)
+	case t.isVoid(cell, key.Hash):
+		return nil
+	}
+	return register.FirstRecord(cell)
 }
 
 // cutRecord splits concatenated, valid records after the first, and prefetches as many bytes further ahead.
@@ -95,31 +114,50 @@ func cutRecord(records []byte) (first register.Record, remaining []byte) {
 // change, and returns the number of records. generation never decreases between calls.
 // Merge takes the lock, for about maxLockedBytes at a time.
 func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
-	hashes := make([]uint64, 0, maxLookupCount)
+	var lookups [chunkLength]lookup
+	var chunk [chunkLength]register.Record
 	prefetch.Slice(records[:min(len(records), inputPrefetchBytes)])
-	for ; len(records) > 0; recordCount += len(hashes) {
-		hashes = fillHashes(hashes, records)
+	for len(records) > 0 {
 		t.arena.reserveHugePage()
 		t.mutex.Lock()
-		t.lockLayout()
-		for index, hash := range hashes {
-			t.prefetchLookups(hashes, index, maxPrefetchBytes)
-			record := register.FirstRecord(records)
-			t.mergeRecord(record, hash, generation)
-			records = records[len(record):]
+		for unlockLength := max(0, len(records)-maxLockedBytes); len(records) > unlockLength; {
+			length := 0
+			for ; length < chunkLength && len(records) > unlockLength; length++ {
+				chunk[length], records = cutRecord(records)
+				lookups[length].hash = register.HashName(chunk[length].Name())
+			}
+			t.mergeChunk(chunk[:length], lookups[:length], generation)
+			recordCount += length
 		}
 		t.unlock()
 	}
 	return recordCount
 }
 
-// fillHashes returns the name hashes of about the first maxLockedBytes of records, within the capacity of hashes.
-func fillHashes(hashes []uint64, records []byte) []uint64 {
-	hashes = hashes[:0]
-	for endLength := max(0, len(records)-maxLockedBytes); len(records) > endLength && len(hashes) < cap(hashes); {
-		var record register.Record
-		record, records = cutRecord(records)
-		hashes = append(hashes, register.HashName(record.Name()))
+// mergeChunk merges records in order. lookups holds their hashes. The caller holds the write lock.
+func (t *Table) mergeChunk(records []register.Record, lookups []lookup, generation Generation) {
+	t.findCells(lookups, maxPrefetchBytes)
+	index := 0
+	t.cellMutex.Lock()
+	for index < len(records) && t.tryOverwrite(&lookups[index], records[index], generation) {
+		index++
 	}
-	return hashes
+	t.cellMutex.Unlock()
+	for ; index < len(records); index++ { // Any of these merges may move the cells of the later lookups.
+		t.lockLayout()
+		t.mergeRecord(records[index], lookups[index].hash, generation)
+	}
+}
+
+// tryOverwrite is mergeRecord for the usual case: record is newer than the stored one, and differs from it only in its
+// version and the content of its value. In any other case it returns false and changes nothing.
+func (t *Table) tryOverwrite(target *lookup, record register.Record, generation Generation) bool {
+	stored, hash := target.cell, target.hash
+	if !record.HasNameAndLayoutOf(stored) || stored.Mark() >= record.Counter() || t.isVoid(record, hash) {
+		return false
+	}
+	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
+	t.generations.setGeneration(target.found, len(stored), generation)
+	copy(stored, record)
+	return true
 }

@@ -25,8 +25,12 @@ func (t *Table) VisitChanges(records []byte, visit func(stored, record register.
 
 // prefetchVersions starts loading the stored versions of the first chunkLength of records into the cache.
 func (t *Table) prefetchVersions(records []byte) {
-	hashes, first := fillHashes(make([]uint64, chunkLength), records), register.FirstRecord(records)
-	for index := range hashes {
-		t.prefetchLookups(hashes, index, len(first)-len(first.Value()))
+	var lookups [chunkLength]lookup
+	var record register.Record
+	length := 0
+	for ; length < chunkLength && len(records) > 0; length++ {
+		record, records = cutRecord(records)
+		lookups[length].hash = register.HashName(record.Name())
 	}
+	t.findCells(lookups[:length], len(record)-len(record.Value()))
 }

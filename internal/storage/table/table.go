@@ -172,13 +172,6 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	}
 	owner := t.getPartition(partitionIndex)
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
-	if record.HasNameAndLayoutOf(stored) && stored.Mark() < record.Counter() && !record.IsSystem() {
-		// This shortcut covers the usual overwrite, which changes neither the cell nor a total.
-		t.addDigest(owner, computeDigest(hash, record)-computeDigest(hash, stored))
-		t.generations.setGeneration(found, len(t.arena.getCell(found)), generation)
-		copy(stored, record)
-		return
-	}
 	if found == nil {
 		t.stats.MemoryBytes += owner.resizeFor(owner.recordCount + 1)
 		found = owner.insert(hash)
