@@ -14,9 +14,11 @@ import (
 // StartQuoreg is a Starter for one group with default settings, and one Go client or one gateway.
 func StartQuoreg(ctx context.Context, d *Deployment, options Options) (err error) {
 	clusterOptions := localcluster.Options{Binary: options.Program, TLS: options.TLS, GroupCount: options.GroupCount}
-	if options.GroupCount == 0 { // The servers divide the cores as "quoreg nodes" does.
+	if options.GroupCount == 0 { // The nodes divide the cores as "quoreg nodes" does.
 		threadCount := (runtime.GOMAXPROCS(0) + replicaCount - 1) / replicaCount
-		clusterOptions.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}
+		clusterOptions.ConfigureNode = func(_ int, node *localcluster.Server) {
+			node.Environment = append(node.Environment, fmt.Sprintf("GOMAXPROCS=%d", threadCount))
+		}
 	}
 	d.Cluster, err = localcluster.Start(ctx, clusterOptions)
 	if err != nil {

@@ -18,17 +18,22 @@ type batch struct {
 	round abd.Round
 }
 
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
+// batchPools is indexed by phase. A store needs a large request and a query large replies, so a batch that served both
+// would keep both.
+var batchPools [abd.PhaseCount]sync.Pool
 
 // sendBatch sends the first waiting tasks of one phase.
 func (q *groupQueue) sendBatch(phase abd.Phase) {
 	l := q.loop
-	b, _ := batchPool.Get().(*batch)
+	b, isReused := batchPools[phase].Get().(*batch)
+	if !isReused {
+		b = new(batch)
+	}
 	q.lastSequence = q.lastSequence%maxSequence + 1
 	b.delivery = delivery{sequence: q.lastSequence, phase: phase, group: q.group, sendTime: l.now, resendTime: l.now}
 	q.fillBatch(b)
 	if len(b.tasks) == 0 {
-		batchPool.Put(b)
+		batchPools[phase].Put(b)
 		return
 	}
 	q.batches[phase] = append(q.batches[phase], b)
@@ -96,7 +101,7 @@ func (q *groupQueue) releaseFinishedBatches(phase abd.Phase) {
 		if phase == abd.PhaseQuery {
 			q.loop.inFlightQueryCount--
 		}
-		batchPool.Put(b)
+		batchPools[phase].Put(b)
 		return true
 	})
 	if len(q.waiting[phase]) > 0 {
