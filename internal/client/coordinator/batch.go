@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -29,6 +30,7 @@ func (q *groupQueue) sendBatch(phase abd.Phase) {
 	if !isReused {
 		b = new(batch)
 	}
+	prefetch.Value(b)
 	q.lastSequence = q.lastSequence%maxSequence + 1
 	b.delivery = delivery{sequence: q.lastSequence, phase: phase, group: q.group, sendTime: l.now, resendTime: l.now}
 	q.fillBatch(b)
@@ -46,6 +48,8 @@ func (q *groupQueue) sendBatch(phase abd.Phase) {
 // fillBatch moves waiting tasks into b and encodes its request.
 func (q *groupQueue) fillBatch(b *batch) {
 	l, waiting, takenCount := q.loop, q.waiting[b.phase], 0
+	prefetch.LocateCapacity(b.tasks).Prefetch()
+	prefetch.LocateCapacity(b.body).Prefetch()
 	l.builder.Reset(b.phase, len(waiting))
 	for ; takenCount < len(waiting) && b.entryCount < wire.MaxBatchEntries && b.size < maxBatchBytes; takenCount++ {
 		if takenCount%prefetchLength == 0 {

@@ -13,7 +13,7 @@ type BlockingCall struct {
 	Single [1]Operation
 
 	hasEnded  chan struct{}
-	stack     prefetch.Stack
+	stack     prefetch.Region
 	successor *BlockingCall
 }
 
@@ -23,7 +23,7 @@ func (c *Coordinator) Run(call *BlockingCall, canceled <-chan struct{}) {
 	if call.blocking == nil {
 		call.blocking, call.hasEnded = call, make(chan struct{}, 1)
 	}
-	call.stack = prefetch.GetStack()
+	call.stack = prefetch.LocateStack()
 	if !c.startCall(&call.Call) {
 		return
 	}

@@ -14,7 +14,7 @@ var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline 
 // decideBatch advances the tasks of b, which has replies from a quorum. A task that those do not decide waits for
 // further replies or, if isFinal, repeats its phase.
 func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
-	b.round.PrefetchAnswers()
+	q.prefetchForDecision(b)
 	undecided := b.tasks[:0]
 	for index := range b.tasks {
 		if index%prefetchLength == 0 {

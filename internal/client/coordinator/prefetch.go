@@ -8,15 +8,56 @@ import (
 // The state of a call leaves the cache while the call waits, and the tasks of one batch come from many calls. Each pass
 // therefore starts loading the later items early, so that their cache misses overlap.
 
-// prefetchCalls is called before each call is admitted, with the calls that follow it.
-func prefetchCalls(following []*Call) {
-	const callDistance, operationsDistance = 6, 2
-	if len(following) > callDistance {
-		prefetch.Value(following[callDistance])
+// prefetchQueues loads the first of calls, and the ends of the lists of new queries if calls will reach most of them.
+func (l *loop) prefetchQueues(calls []*Call) {
+	calls = calls[:min(len(calls), prefetchLength)]
+	for _, call := range calls {
+		prefetch.Value(call)
 	}
-	if len(following) > operationsDistance {
-		operations := following[operationsDistance].Operations
-		prefetch.Slice(operations[:min(len(operations), prefetchLength)])
+	operationCount := 0
+	for _, call := range calls {
+		operationCount += len(call.Operations)
+	}
+	if operationCount < len(l.openQueues) {
+		return
+	}
+	for _, queue := range l.openQueues {
+		prefetch.Value(&queue.waiting[abd.PhaseQuery])
+	}
+	for _, queue := range l.openQueues {
+		queue.prefetchListEnd(abd.PhaseQuery)
+	}
+}
+
+func (q *groupQueue) prefetchListEnd(phase abd.Phase) {
+	const taskCount = 8
+	waiting := q.waiting[phase]
+	prefetch.Slice(waiting[len(waiting):min(len(waiting)+taskCount, cap(waiting))])
+}
+
+// prefetchForDecision loads what decideBatch needs, apart from the tasks.
+func (q *groupQueue) prefetchForDecision(b *batch) {
+	b.round.PrefetchAnswers()
+	if b.phase == abd.PhaseStore {
+		prefetch.Value(&q.writeLatency)
+		return
+	}
+	prefetch.Value(&q.readLatency)
+	q.prefetchListEnd(abd.PhaseStore)
+}
+
+// prefetchCalls is called for each index in a pass over calls, after prefetchQueues.
+func prefetchCalls(calls []*Call, index int) {
+	const operationsDistance = 2
+	if index+prefetchLength < len(calls) {
+		prefetch.Value(calls[index+prefetchLength])
+	}
+	start, end := index+operationsDistance, min(index+operationsDistance+1, len(calls))
+	if index == 0 {
+		start = 0
+	}
+	for _, call := range calls[min(start, end):end] {
+		prefetch.Slice(call.Operations[:min(len(call.Operations), prefetchLength)])
 	}
 }
 

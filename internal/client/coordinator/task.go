@@ -56,8 +56,9 @@ func measureQueuedBytes(operation *Operation) int {
 
 // admitCalls queues the operations of calls, or refuses them.
 func (l *loop) admitCalls(calls []*Call) {
+	l.prefetchQueues(calls)
 	for index, call := range calls {
-		prefetchCalls(calls[index+1:])
+		prefetchCalls(calls, index)
 		l.admitCall(call)
 	}
 }

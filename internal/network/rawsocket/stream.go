@@ -18,6 +18,8 @@ var ErrDrained error = syscall.EAGAIN
 type Stream struct {
 	socket  socket
 	tlsConn *tls.Conn
+
+	inputFootprint, outputFootprint Footprint
 }
 
 // NewStream returns a Stream on which the caller calls Handshake, if it uses TLS, and then SetDescriptor. A write
@@ -30,6 +32,7 @@ func NewStream(conn net.Conn, maxBacklogBytes int) *Stream {
 func (s *Stream) Handshake(ctx context.Context, wrapTLS func(net.Conn) *tls.Conn) (tls.ConnectionState, error) {
 	s.tlsConn = wrapTLS(&s.socket)
 	err := s.tlsConn.HandshakeContext(ctx)
+	s.inputFootprint, s.outputFootprint = FindFootprints(s.tlsConn)
 	return s.tlsConn.ConnectionState(), err
 }
 
@@ -55,6 +58,7 @@ func (s *Stream) Read(buffer []byte) (totalBytes int, err error) {
 	var reader io.Reader = &s.socket
 	if s.tlsConn != nil {
 		reader = s.tlsConn
+		s.inputFootprint.Prefetch()
 	}
 	for totalBytes < len(buffer) && err == nil {
 		var byteCount int
@@ -71,6 +75,7 @@ func (s *Stream) MayHaveMissedClose() bool { return s.socket.wasLastReadShort }
 // Write sends as much of data as the kernel accepts, and copies the remainder into the backlog.
 func (s *Stream) Write(data []byte) error {
 	if s.tlsConn != nil {
+		s.outputFootprint.Prefetch()
 		if _, err := s.tlsConn.Write(data); err != nil {
 			return err
 		}

@@ -9,10 +9,6 @@ const (
 	maxBytes = 256
 	// channelBytes is about the size of the runtime's state of a channel.
 	channelBytes = 112
-	// A waiting goroutine has about calleeStackBytes of the runtime's frames below its own. It then returns through
-	// callerStackBytes, which hold about five frames.
-	calleeStackBytes = 256
-	callerStackBytes = 1024
 )
 
 // Range prefetches byteCount bytes at address.
@@ -45,18 +41,4 @@ func String(text string) {
 // Channel prefetches the state of channel.
 func Channel[Item any](channel chan Item) {
 	prefetchLines(*(*uintptr)(unsafe.Pointer(&channel)), channelBytes)
-}
-
-// Stack is a position in the stack of a goroutine. It is outdated, but harmless, once the runtime has moved that stack.
-type Stack uintptr
-
-// GetStack returns the position of its caller.
-func GetStack() Stack {
-	var local byte
-	return Stack(uintptr(unsafe.Pointer(&local)))
-}
-
-// Prefetch prefetches the frames that a goroutine uses first after it has waited at s.
-func (s Stack) Prefetch() {
-	prefetchLines(uintptr(s)-calleeStackBytes, calleeStackBytes+callerStackBytes)
 }

@@ -65,6 +65,7 @@ func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock 
 // AddReply copies a reply with wire.StatusOK, which replaces any earlier one from memberIndex.
 func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte) error {
 	added, member := &r.replies[memberIndex], quorum.SetOf(memberIndex)
+	prefetch.Slice(added.offsets[:min(r.entryCount, cap(added.offsets))])
 	added.body = append(added.body[:0], body...) // The copy loads body into the cache faster than parsing would.
 	var err error
 	if r.phase == PhaseStore {
@@ -96,7 +97,7 @@ func (r *Round) PrefetchAnswers() {
 	const maxPrefetchBytes = 4 << 10
 	for memberIndex := range r.Counted().All() {
 		if source := &r.replies[memberIndex]; r.phase != PhaseStore {
-			prefetch.Value(&source.offsets[0])
+			prefetch.LocateCapacity(slices.Clip(source.offsets)).Prefetch()
 			prefetch.Slice(source.body[:min(len(source.body), maxPrefetchBytes)])
 		}
 	}

@@ -7,10 +7,12 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/platform/hugepage"
 )
 
 // hugePageBytes holds 2^16 of the smallest cells, which is the range of slot.cellIndex.
-const hugePageBytes = 2 << 20
+const hugePageBytes = hugepage.Bytes
 
 // hugePage is resident, aligned memory outside the Go heap. It is unmapped when the hugePage becomes unreachable.
 type hugePage struct {
@@ -26,7 +28,7 @@ func mapHugePage() *hugePage {
 	if err != nil {
 		panic(fmt.Errorf("map %d bytes for the table: %w", 2*hugePageBytes, err))
 	}
-	_ = unix.Madvise(mapping, hugePageAdvice) // Without transparent huge pages, the mapping has ordinary pages.
+	hugepage.Request(mapping)
 	start := -uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes
 	mapped := &hugePage{content: mapping[start:][:hugePageBytes:hugePageBytes], mapping: mapping}
 	for offset := 0; offset < hugePageBytes; offset += os.Getpagesize() {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/bits"
 	"strings"
+	"unsafe"
 
+	"github.com/korimo/quoreg/internal/platform/hugepage"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/loadgen/report"
 )
@@ -79,16 +81,18 @@ func (d Dataset) getNameBytes() int { return cmp.Or(d.NameBytes, len(d.NamePrefi
 // placeHotRecords gives the hot records the first names that isSelected accepts. Their numbers follow those of the
 // drivers, and equal GeneratorIndex modulo GeneratorCount, so that no two generators choose the same one.
 func (r *recordSet) placeHotRecords(isSelected func(name string) bool) {
-	var names strings.Builder
+	names := make([]byte, r.totalCount*r.nameBytes)
+	hugepage.Request(names)
+	names = append(names[:0], r.names[:r.driverCount*r.nameBytes]...)
 	number := r.dataset.RecordCount + r.dataset.GeneratorIndex
 	for index := r.driverCount; index < r.totalCount; number += r.dataset.GeneratorCount {
 		if name := r.dataset.formatName(number); isSelected(name) {
-			names.WriteString(name)
+			names = append(names, name...)
 			r.setClass(index, classHot)
 			index++
 		}
 	}
-	r.names = r.names[:r.driverCount*r.nameBytes] + names.String()
+	r.names = unsafe.String(unsafe.SliceData(names), len(names))
 }
 
 // spreadIndexes returns count evenly spaced drivers.

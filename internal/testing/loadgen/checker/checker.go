@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/platform/hugepage"
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/testing/history"
 )
@@ -53,6 +54,8 @@ func New(recordCount, hotRecordCount, sampleCount int, getName func(recordIndex 
 		getName: getName, sampleMask: 1<<bits.Len(uint((recordCount-1)/sampleCount)) - 1,
 		firstHotIndex: uint32(recordCount), samples: map[uint32]*sample{},
 	}
+	hugepage.Request(c.floors)
+	hugepage.Request(c.writes)
 	for recordIndex := range uint32(totalCount) {
 		if c.isSampled(recordIndex) {
 			c.samples[recordIndex] = &sample{}

@@ -1,6 +1,6 @@
-package table
+package hugepage
 
 import "golang.org/x/sys/unix"
 
 // macOS has no transparent huge pages.
-const hugePageAdvice = unix.MADV_NORMAL
+const advice = unix.MADV_NORMAL

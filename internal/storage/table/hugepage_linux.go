@@ -1,5 +1,0 @@
-package table
-
-import "golang.org/x/sys/unix"
-
-const hugePageAdvice = unix.MADV_HUGEPAGE
