@@ -12,8 +12,9 @@ type BlockingCall struct {
 	// Single can hold the element of Operations, which saves a call of one operation its own cache misses.
 	Single [1]Operation
 
-	hasEnded  chan struct{}
-	stack     prefetch.Region
+	hasEnded chan struct{}
+	// caller is the memory that the waiting goroutine needs in order to continue.
+	caller    [2]prefetch.Region
 	successor *BlockingCall
 }
 
@@ -23,7 +24,7 @@ func (c *Coordinator) Run(call *BlockingCall, canceled <-chan struct{}) {
 	if call.blocking == nil {
 		call.blocking, call.hasEnded = call, make(chan struct{}, 1)
 	}
-	call.stack = prefetch.LocateStack()
+	call.caller = [...]prefetch.Region{prefetch.LocateGoroutine(), prefetch.LocateStack()}
 	if !c.startCall(&call.Call) {
 		return
 	}
@@ -46,7 +47,7 @@ func (c *Coordinator) Run(call *BlockingCall, canceled <-chan struct{}) {
 func (c *BlockingCall) wakeCaller() {
 	if second := c.successor; second != nil {
 		prefetch.Channel(second.hasEnded)
-		second.stack.Prefetch()
+		prefetch.Regions(second.caller[:])
 		if second.successor != nil {
 			prefetch.Value(second.successor)
 		}

@@ -3,3 +3,5 @@
 package prefetch
 
 func prefetchLines(uintptr, int) {}
+
+func getGoroutineAddress() uintptr { return 0 }

@@ -12,6 +12,8 @@ const (
 	// callerStackBytes, which hold about five frames.
 	calleeStackBytes = 256
 	callerStackBytes = 1024
+	// goroutineBytes is about the size of the runtime's state of a goroutine.
+	goroutineBytes = 448
 )
 
 // Region is memory to prefetch later. It does not keep that memory alive, and is harmless once it is outdated. The zero
@@ -37,6 +39,9 @@ func LocateStack() Region {
 	var local byte
 	return Region{uintptr(unsafe.Pointer(&local)) - calleeStackBytes, calleeStackBytes + callerStackBytes}
 }
+
+// LocateGoroutine returns the region of the scheduler's state of the calling goroutine.
+func LocateGoroutine() Region { return Region{getGoroutineAddress(), goroutineBytes} }
 
 // FindRegion follows the fields of path from root, and returns the region that the last one refers to. The region is
 // empty unless that field exists and holds a pointer or a slice of bytes.
