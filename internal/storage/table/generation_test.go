@@ -1,0 +1,35 @@
+package table
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+func TestPassThroughDeadGenerationScansNoPartition(t *testing.T) {
+	tested, first := New(), Generation(math.MaxUint16)
+	writeNames := func(counter uint64, generation Generation) {
+		for index := range 1000 {
+			value := make([]byte, int(counter)*(index%2)*100) // Every second record changes its size class.
+			name := fmt.Sprint("name/", index)
+			tested.Merge(register.AppendRecord(nil, name, register.Tag{Counter: counter}, 0, value), generation)
+		}
+	}
+	isCompleteAtOnce := func(through Generation) bool {
+		pass := CompactionPass{Through: through}
+		tested.AdvancePass(&pass, through+1, 0, math.MaxInt, func(register.Record) {})
+		return pass.IsComplete()
+	}
+	writeNames(1, first)
+	writeNames(2, first+1)
+	if isOld, isCurrent := isCompleteAtOnce(first), isCompleteAtOnce(first+1); !isOld || isCurrent {
+		t.Errorf("passes through the old and the current generation are complete: %t and %t, expected only the first",
+			isOld, isCurrent)
+	}
+	tested.DropRange(allHashes)
+	if !isCompleteAtOnce(first + 1) {
+		t.Error("pass through a dropped generation is incomplete, expected it to be complete")
+	}
+}
