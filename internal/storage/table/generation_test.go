@@ -28,7 +28,7 @@ func TestPassThroughDeadGenerationScansNoPartition(t *testing.T) {
 		t.Errorf("passes through the old and the current generation are complete: %t and %t, expected only the first",
 			isOld, isCurrent)
 	}
-	tested.DropRange(allHashes)
+	tested.DropRange(allHashes, math.MaxInt)
 	if !isCompleteAtOnce(first + 1) {
 		t.Error("pass through a dropped generation is incomplete, expected it to be complete")
 	}
