@@ -3,6 +3,7 @@ package eventloop
 import (
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,8 +33,10 @@ func (p *poller) addSocket(descriptor int) error {
 
 // pollEvents iterates over the pending events.
 func (p *poller) pollEvents(yield func(descriptor int, isPeerClosed bool) bool) {
-	eventCount, _ := unix.EpollWait(p.descriptor, p.events[:], 0) // After EINTR, the next call returns the events.
-	for _, event := range p.events[:max(eventCount, 0)] {
+	// After EINTR, the next call returns the events.
+	eventCount, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	for _, event := range p.events[:max(int(eventCount), 0)] {
 		if !yield(int(event.Fd), event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0) {
 			return
 		}
@@ -42,9 +45,11 @@ func (p *poller) pollEvents(yield func(descriptor int, isPeerClosed bool) bool) 
 
 func (p *poller) close() { _ = unix.Close(p.descriptor) }
 
-// Sleep blocks the thread for at most about duration. time.Sleep would round up to 1 ms, and wake other threads.
+// Sleep blocks the thread for at most about duration. time.Sleep would round up to 1 ms, and wake other threads. The
+// goroutine keeps its processor. The signal with which the runtime preempts it only shortens the sleep.
 func Sleep(duration time.Duration) {
 	if duration > 0 {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(duration))), nil) // A signal only shortens the sleep.
+		timeout := unix.NsecToTimespec(int64(duration))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 	}
 }

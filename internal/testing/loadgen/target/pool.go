@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/korimo/quoreg"
@@ -14,7 +15,8 @@ import (
 type ConnectionPool struct {
 	RESP
 	Loop *eventloop.Loop
-	// RotatesConnections selects the connection that has been idle for the longest time, instead of the shortest.
+	// RotatesConnections selects a random idle connection, as independent workers would, instead of the last one. In
+	// the order of their replies, consecutive requests would go to one gateway.
 	RotatesConnections bool
 
 	// openMutex protects idle until the first request.
@@ -41,11 +43,12 @@ type pooledSession struct {
 }
 
 func (s *pooledSession) takeConnection() {
-	if idle := s.pool.idle; s.pool.RotatesConnections {
-		s.connection, s.pool.idle = idle[0], idle[1:]
-	} else {
-		s.connection, s.pool.idle = idle[len(idle)-1], idle[:len(idle)-1]
+	idle, last := s.pool.idle, len(s.pool.idle)-1
+	if s.pool.RotatesConnections {
+		index := rand.IntN(len(idle))
+		idle[index], idle[last] = idle[last], idle[index]
 	}
+	s.connection, s.pool.idle = idle[last], idle[:last]
 }
 
 // returnConnection closes a connection that has sent more than its replies, which another one must not inherit.
