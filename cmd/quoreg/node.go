@@ -107,6 +107,7 @@ func (f *nodeFlags) loadNodeCredentials() (*security.Credentials, error) {
 type nodeCommand struct {
 	nodeFlags
 	relayLinkFlags
+	NodesPerDisk int `hidden:"" env:"-"`
 }
 
 func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -134,6 +135,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			MaxMemoryBytes:      int64(c.MaxMemoryBytes),
 			MaxDiskBytes:        int64(c.MaxDiskBytes),
 			PhysicalMemoryBytes: int64(physicalMemoryBytes),
+			NodesPerDisk:        c.NodesPerDisk,
 			CommitInterval:      c.CommitInterval,
 		},
 		Relay: node.RelayConfig{Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort},

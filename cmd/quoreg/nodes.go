@@ -243,7 +243,7 @@ func (c *nodesCommand) describeNodes(nodes []localNode, global *commandLine) (ch
 				"--data-dir="+node.DataDir, "--advertise="+node.Address, "--zone="+c.Zone, "--host="+c.Host,
 				fmt.Sprintf("--max-memory-bytes=%d", int64(c.MaxMemoryBytes)/int64(c.Count)),
 				fmt.Sprintf("--max-disk-bytes=%d", max(1, int64(c.MaxDiskBytes)/int64(c.Count))),
-				"--commit-interval="+c.CommitInterval.String(),
+				"--commit-interval="+c.CommitInterval.String(), fmt.Sprintf("--nodes-per-disk=%d", c.Count),
 				"--recovery-grace-period="+c.RecoveryGracePeriod.String(),
 			),
 		})

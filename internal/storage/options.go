@@ -26,6 +26,8 @@ type Options struct {
 	// By default the store derives it from the duration of its syncs (journal/commit-rule.md). Set it only to trade
 	// write latency against CPU time differently.
 	CommitInterval time.Duration
+	// NodesPerDisk is the number of nodes that are known to share the disk, or 0.
+	NodesPerDisk int
 	// AfterCallbacks, unless it is nil, is called on the commit task after the callbacks of each batch.
 	AfterCallbacks func()
 	// Logger, unless it is nil, receives warnings about limits and shortages.

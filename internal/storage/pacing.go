@@ -13,7 +13,12 @@ type commitPacer struct {
 	// override is Options.CommitInterval.
 	override time.Duration
 	// meanPause is a moving average of the pauses that the recent syncs call for.
-	meanPause time.Duration
+	meanPause, maxPause time.Duration
+}
+
+func newCommitPacer(options *Options) commitPacer {
+	maxPause := min(time.Duration(options.NodesPerDisk)*commitPausePerNode, maxSharedCommitPause)
+	return commitPacer{override: options.CommitInterval, maxPause: max(maxPause, maxCommitPause)}
 }
 
 // computePause records the write of a batch and returns the least time from its end to the start of the next.
@@ -21,7 +26,7 @@ func (p *commitPacer) computePause(duration time.Duration, byteCount int) time.D
 	if p.override > 0 {
 		return max(0, p.override-duration)
 	}
-	pause := min(pausesPerSync*subtractTransferTime(duration, byteCount), maxCommitPause)
+	pause := min(pausesPerSync*subtractTransferTime(duration, byteCount), p.maxPause)
 	p.meanPause += (pause - p.meanPause) / pauseSampleCount
 	return max(p.meanPause, minCommitPause)
 }
