@@ -50,3 +50,14 @@ One worker that kept up had a steady p99 of 30 / 45 ms per second. It had 160 / 
 one hedge delay, and I did not find why.
 
 Three early runs were lost because they reused the ports of the previous run, whose nodes were still stopping.
+
+## Second set of questions
+
+Written before the runs. Aligned flushes and queries to five members (`aligned-flushes.md`) were tuned on one 32-core
+machine, where every process has the same clock and waits in the same run queues. That machine cannot say:
+
+1. Do they help or hurt when the network adds 3 ms, the clocks differ, and cores are plentiful?
+2. With the better setting, does each fault stay within 1.25 times the steady p99, is a write lost in a power loss, and
+   do 1,000 nodes carry the load?
+
+The first question uses the same ten node machines and ten workers as before, because fewer tunnels cannot carry the bytes.

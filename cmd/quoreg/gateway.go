@@ -82,8 +82,12 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if credentials != nil && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gatewayTLSGCPercent)
 	}
+	runtime, err := platform.NewPreciseSystem()
+	if err != nil {
+		return err
+	}
 	backend := gateway.StartClusterBackend(coordinator.Config{
-		Runtime: platform.System{}, Network: transport.Dialer{TLS: credentials.ClientConfig()},
+		Runtime: runtime, Network: transport.Dialer{TLS: credentials.ClientConfig()},
 		Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval, Logger: logger,
 	})
 	defer backend.Close()

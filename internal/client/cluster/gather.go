@@ -124,7 +124,7 @@ func (c *Client) selectQuorum(group directory.GroupID) (members quorum.Set) {
 	c.mutex.Lock()
 	groupHealth := c.health[group]
 	c.mutex.Unlock()
-	order := groupHealth.Rank(c.Pool.Runtime.Now(), pollInterval, health.GetFirstIndex(group))
+	order, _ := groupHealth.Rank(c.Pool.Runtime.Now(), pollInterval, health.GetFirstIndex(group))
 	for _, memberIndex := range order[:quorum.Size] {
 		members |= quorum.SetOf(memberIndex)
 	}

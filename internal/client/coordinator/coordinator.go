@@ -34,6 +34,9 @@ type Config struct {
 	MinLoopCount int
 	// MinRelayedGroupCount is the number of groups in one flush from which relays are used. The default is 5.
 	MinRelayedGroupCount int
+	// MinAlignedMemberCount is the number of members per relay and flush from which flushes are aligned to the wall
+	// clock. The default is 25.
+	MinAlignedMemberCount int
 	// Logger, if set, gets a record when a member becomes slow or recovers.
 	Logger *slog.Logger
 }
@@ -53,6 +56,7 @@ type Coordinator struct {
 func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MinRelayedGroupCount = cmp.Or(config.MinRelayedGroupCount, defaultMinRelayedGroupCount)
+	config.MinAlignedMemberCount = cmp.Or(config.MinAlignedMemberCount, defaultMinAlignedMemberCount)
 	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	pool := rpc.NewPool(config.Runtime, config.Network)

@@ -36,8 +36,8 @@ func (q *groupQueue) startDelivery(b *batch) {
 		l.inFlightQueryCount++
 		members := q.selectMembers()
 		// The reply to a probe may be one of the first three, so it carries values too.
-		q.transmit(b, members.valueSource|q.getProbedMembers()&^members.preferred, wire.FlagValues)
-		q.transmit(b, members.preferred&^members.valueSource, 0)
+		q.transmit(b, members.valueSources|q.getProbedMembers()&^members.queried, wire.FlagValues)
+		q.transmit(b, members.queried&^members.valueSources, 0)
 	case abd.PhaseWideQuery:
 		q.transmit(b, q.getBroadcastMembers(), wire.FlagValues)
 	default:

@@ -11,6 +11,7 @@ import (
 // flushState is the part of a loop that decides when to send.
 type flushState struct {
 	pacer platform.Pacer
+	alignment
 	// readyQueues holds the queues that may be able to send a batch.
 	readyQueues []*groupQueue
 	// hasUrgentQueue reports that one of them would gain nothing from waiting for the next flush.
@@ -20,17 +21,18 @@ type flushState struct {
 	inFlightQueryCount int
 	// sampledFlushTime identifies the last flush whose queueing delay the pacer has.
 	sampledFlushTime time.Duration
-	// usesRelays reports that the last flush was for several groups, whose frames a relay can carry in one write.
-	usesRelays bool
+	// hasManyGroups reports that the last flush was for at least Config.MinRelayedGroupCount groups.
+	hasManyGroups bool
 	// unflushed holds the connections with frames that have not been written.
 	unflushed []*connection
 }
 
 // flushQueues sends what is due, and returns the time of the next flush, or never if nothing waits for one.
 func (l *loop) flushQueues() (flushTime time.Duration) {
+	l.updateAlignment()
 	// The only call has nothing to be batched with. Without load, the round trip of a query is a sufficient interval.
-	isOnlyCall := len(l.calls) == 1
-	isDue := isOnlyCall || l.now >= l.pacer.NextFlushTime() || (!l.pacer.IsLoaded() && l.inFlightQueryCount == 0)
+	isOnlyCall := len(l.calls) == 1 && !l.isAligned
+	isDue := isOnlyCall || l.now >= l.getNextFlushTime() || (!l.isLoaded() && l.inFlightQueryCount == 0)
 	if isDue && len(l.readyQueues) > 0 {
 		l.flushAllQueues(isOnlyCall)
 	} else if l.hasUrgentQueue {
@@ -50,19 +52,33 @@ func (l *loop) flushQueues() (flushTime time.Duration) {
 			flushTime, queue.isReady = min(flushTime, sendTime), sendTime != never
 			return !queue.isReady
 		})
-		flushTime = max(flushTime, l.pacer.NextFlushTime())
+		flushTime = max(flushTime, l.getNextFlushTime())
 	} else if len(l.readyQueues) > 0 {
-		flushTime = l.pacer.NextFlushTime()
+		flushTime = l.getNextFlushTime()
 	}
-	l.publishFlushSchedule(flushTime == l.pacer.NextFlushTime() && l.pacer.IsLoaded())
+	l.publishFlushSchedule(flushTime == l.getNextFlushTime() && l.isLoaded())
 	return flushTime
 }
+
+func (l *loop) getNextFlushTime() time.Duration {
+	if l.isAligned {
+		return l.cycleTime
+	}
+	return l.pacer.NextFlushTime()
+}
+
+// isLoaded reports whether new operations wait for getNextFlushTime even if no query is in flight.
+func (l *loop) isLoaded() bool { return l.isAligned || l.pacer.IsLoaded() }
 
 // flushAllQueues sends the batches of all groups, and measures what that costs.
 func (l *loop) flushAllQueues(isOnlyCall bool) {
 	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
 	isQueryDue := l.now >= l.nextQueryTime
-	l.usesRelays = len(l.readyQueues) >= l.config.MinRelayedGroupCount
+	l.hasManyGroups = len(l.readyQueues) >= l.config.MinRelayedGroupCount
+	l.recordGroupCount(len(l.readyQueues))
+	if l.isAligned {
+		l.scheduleCycle()
+	}
 	for _, queue := range l.readyQueues {
 		switch {
 		case isOnlyCall || queue.isUrgent():
@@ -78,6 +94,7 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 		l.nextQueryTime = l.now + l.config.BatchInterval
 	}
 	if len(l.unflushed) > 0 {
+		l.markFlushEnd()
 		l.flushConnections()
 		l.pacer.RecordFlush(startTime, l.config.Runtime.Now())
 	}

@@ -54,6 +54,11 @@ const (
 	// defaultMinRelayedGroupCount keeps small clusters direct. With 4 groups, relays saved no CPU time and nearly
 	// doubled the latency of reads (journal/relay.md).
 	defaultMinRelayedGroupCount = 5
+	// A relay takes over 0.5 ms to wake defaultMinAlignedMemberCount members, and they take 2.5 ms of CPU time. With 20,
+	// aligned flushes added 2 ms to the median read (journal/aligned-flushes.md).
+	defaultMinAlignedMemberCount = 25
+	// groupCountSmoothingFactor is the number of recent flushes that dominate the mean number of groups.
+	groupCountSmoothingFactor = 8
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
 	maxRelayedBytes = 32 << 10
 )
@@ -72,6 +77,8 @@ const (
 	probeInterval = 2 * time.Second
 	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
 	relayProbeInterval = 250 * time.Millisecond
+	// concurrencyLifetime is the time after which a loop with one call at a time stops waiting for cycles.
+	concurrencyLifetime = 20 * time.Millisecond
 	// syncRetryDelay separates a failed directory sync from the next.
 	syncRetryDelay = 100 * time.Millisecond
 	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.

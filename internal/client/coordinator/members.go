@@ -8,25 +8,34 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
-// memberSelection is the destination of the batches of one flush.
+// memberSelection is the destination of a first query.
 type memberSelection struct {
-	// preferred is the quorum that gets the queries.
-	preferred quorum.Set
-	// valueSource is the one of those that returns values.
-	valueSource quorum.Set
+	queried quorum.Set
+	// valueSources are those of them that return values.
+	valueSources quorum.Set
 }
 
 // selectMembers returns the three healthiest members. While all are healthy, every coordinator selects the same three,
 // so only those wake up for queries. Different groups start at different members, which spreads the load over the
 // zones.
+//
+// A call on many groups would wait for the slowest of dozens of members. Its queries therefore go to every healthy
+// member, and two return values, so that no single member or relay can delay them (journal/aligned-flushes.md).
 func (q *groupQueue) selectMembers() (selection memberSelection) {
-	order := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
-	selection.valueSource = quorum.SetOf(order[0])
-	for _, memberIndex := range order[:quorum.Size] {
-		selection.preferred |= quorum.SetOf(memberIndex)
-		if zone := q.loop.config.Zone; zone != "" && zone == q.group.Members[memberIndex].Zone {
-			selection.valueSource = quorum.SetOf(memberIndex)
+	order, healthyCount := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
+	queriedCount, sourceCount := quorum.Size, 1
+	if q.loop.hasManyGroups && !q.isBulk && healthyCount > quorum.Size {
+		queriedCount, sourceCount = healthyCount, 2
+	}
+	queried, zone := order[:queriedCount], q.loop.config.Zone
+	for position, memberIndex := range queried {
+		selection.queried |= quorum.SetOf(memberIndex)
+		if zone != "" && zone == q.group.Members[memberIndex].Zone {
+			queried[0], queried[position] = memberIndex, queried[0]
 		}
+	}
+	for _, memberIndex := range queried[:sourceCount] {
+		selection.valueSources |= quorum.SetOf(memberIndex)
 	}
 	return selection
 }

@@ -34,7 +34,7 @@ func (r *relayRoute) reset() { *r = relayRoute{} }
 func (m *link) selectRelay(bodyBytes int) bool {
 	q, route := m.queue, &m.relayRoute
 	switch now := q.loop.now; {
-	case !q.loop.usesRelays || q.isBulk || bodyBytes > maxRelayedBytes || m.health.IsSilent(now, q.getExpectedDelay()):
+	case !q.loop.hasManyGroups || q.isBulk || bodyBytes > maxRelayedBytes || m.health.IsSilent(now, q.getExpectedDelay()):
 	case route.isUsable:
 		return true
 	case now >= route.discoveryTime:

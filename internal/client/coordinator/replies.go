@@ -40,7 +40,8 @@ func (l *loop) handleReply(frame []byte) {
 	}
 	q.recordDuration(b)
 	l.replyAddress = q.group.Members[id.memberIndex].Address
-	q.decideBatch(b, b.phase == abd.PhaseQuery || b.outstanding == 0 || b.outstanding&q.getResponsiveMembers() == 0)
+	isHedgedQuery := b.phase == abd.PhaseQuery && b.isHedged
+	q.decideBatch(b, isHedgedQuery || b.outstanding == 0 || b.outstanding&q.getResponsiveMembers() == 0)
 	q.releaseFinishedBatches(b.phase)
 }
 

@@ -127,7 +127,9 @@ type Group [quorum.MemberCount]Member
 
 // Rank orders the member indexes from the best to the worst. Healthy members are in cyclic order from firstIndex, so
 // that coordinators which use the same firstIndex agree on a quorum without communication.
-func (g *Group) Rank(now, expectedDelay time.Duration, firstIndex int) (order [quorum.MemberCount]int) {
+func (g *Group) Rank(
+	now, expectedDelay time.Duration, firstIndex int,
+) (order [quorum.MemberCount]int, healthyCount int) {
 	var costs [quorum.MemberCount]time.Duration
 	for index := range g {
 		order[index] = (firstIndex + index) % quorum.MemberCount
@@ -138,10 +140,12 @@ func (g *Group) Rank(now, expectedDelay time.Duration, firstIndex int) (order [q
 			costs[index] = maxScore + 1
 		case member.IsAvoided(now):
 			costs[index] = member.recoveryTime - now
+		default:
+			healthyCount++
 		}
 	}
-	if costs != [quorum.MemberCount]time.Duration{} {
+	if healthyCount < quorum.MemberCount {
 		slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
 	}
-	return order
+	return order, healthyCount
 }

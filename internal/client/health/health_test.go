@@ -17,7 +17,7 @@ var healthyOrder, degradedOrder = [...]int{3, 4, 0, 1, 2}, [...]int{3, 0, 1, 2, 
 
 func checkRank(t *testing.T, group *Group, now time.Duration, expected [quorum.MemberCount]int) {
 	t.Helper()
-	if actual := group.Rank(now, expectedDelay, 3); actual != expected {
+	if actual, _ := group.Rank(now, expectedDelay, 3); actual != expected {
 		t.Errorf("Rank after %v = %v, expected %v", now-startTime, actual, expected)
 	}
 }

@@ -160,7 +160,7 @@ func TestRepliesLeaveWithTheLastAnswerOrAfterTheHold(t *testing.T) {
 			for index := range nodeCount - pausedCount {
 				h.deliverFrames(h.NodeHandler(), &h.nodes[index], [][]byte{answer})
 			}
-			time.Sleep(time.Duration(pausedCount) * maxHoldDuration)
+			time.Sleep(time.Duration(pausedCount) * nodeCount * holdDurationPerNode)
 			synctest.Wait()
 			if sender := &h.senders[0]; sender.writtenCount != nodeCount-pausedCount || sender.writeCount != 1 {
 				t.Errorf("pausedCount=%d: %d replies in %d writes, expected %d in one",

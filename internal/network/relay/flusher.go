@@ -33,7 +33,9 @@ type flusher struct {
 	pacer          platform.Pacer
 	round          queryRound
 	pending, spare []*output
-	isFlushing     bool
+	// holdEndTime is the earliest paced flush, or 0 if nothing is held.
+	holdEndTime time.Duration
+	isFlushing  bool
 	// isScheduled reports that the task will examine pending without another notification.
 	isScheduled bool
 	isClosed    bool
@@ -61,6 +63,19 @@ func (f *flusher) send(destination *output, header, body []byte) {
 	}
 }
 
+// limitHold lets the pending frames wait until endTime, unless an earlier limit applies to some of them.
+func (f *flusher) limitHold(endTime, now time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.pending) == 0 || (f.holdEndTime != 0 && f.holdEndTime <= endTime) {
+		return
+	}
+	f.holdEndTime = endTime
+	if now < f.getFlushTime() {
+		f.isScheduled = false // The timer of the task may be too late.
+	}
+}
+
 // requestFlush ends a batch of frameCount frames. It flushes now, unless the relay is busy or its flushes are
 // expensive, in which case it follows the pacer.
 func (f *flusher) requestFlush(frameCount int, isBusy bool, now time.Duration) {
@@ -81,7 +96,7 @@ func (f *flusher) flushPending(startTime time.Duration) {
 	}
 	outputs := f.pending
 	f.pending, f.isFlushing = f.spare, true
-	f.round.isComplete = false
+	f.round.isComplete, f.holdEndTime = false, 0
 	f.mutex.Unlock()
 
 	if f.replyFlusher != nil {

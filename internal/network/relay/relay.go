@@ -19,6 +19,7 @@ type Relay struct {
 	runtime            platform.Runtime
 	toNodes, toSenders *flusher
 	load               loadGauge
+	gate               cycleGate
 	noRouteCount       atomic.Uint64
 
 	// The data path reads these two tables without a lock. They change under mutex.

@@ -7,8 +7,6 @@ import "time"
 type queryRound struct {
 	sequence     uint64
 	awaitedCount int
-	// holdEndTime is the earliest flush of replies while answers are missing.
-	holdEndTime time.Duration
 	// isComplete reports that the last answer has arrived and has not been flushed.
 	isComplete bool
 }
@@ -30,7 +28,7 @@ func (f *flusher) beginRound(nodes []*output, startTime time.Duration) {
 	f.round.sequence++
 	f.round.awaitedCount = awaitedCount
 	if len(f.pending) == 0 { // A reply is never held for two rounds.
-		f.round.holdEndTime = startTime + maxHoldDuration
+		f.holdEndTime = startTime + max(time.Duration(len(nodes))*holdDurationPerNode, minHoldDuration)
 	}
 }
 
@@ -44,7 +42,7 @@ func (f *flusher) recordAnswer(node *output) {
 	node.awaitedSequence = 0
 	f.round.awaitedCount--
 	if f.round.awaitedCount == 0 {
-		f.round.holdEndTime, f.round.isComplete = 0, len(f.pending) > 0
+		f.holdEndTime, f.round.isComplete = 0, len(f.pending) > 0
 	}
 }
 
@@ -53,5 +51,5 @@ func (f *flusher) getFlushTime() time.Duration {
 	if f.round.isComplete {
 		return 0
 	}
-	return max(f.pacer.NextFlushTime(), f.round.holdEndTime)
+	return max(f.pacer.NextFlushTime(), f.holdEndTime)
 }

@@ -18,11 +18,15 @@ type Server struct {
 
 // Serve accepts coordinators on listener, and nodes at socketPath, whose directory it makes private to the user.
 func Serve(listener net.Listener, tlsConfig *tls.Config, socketPath string, logger *slog.Logger) (*Server, error) {
+	runtime, err := platform.NewPreciseSystem()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	socketListener, err := listenForNodes(socketPath)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	relay := New(platform.System{})
+	relay := New(runtime)
 	return &Server{
 		Relay:   relay,
 		senders: transport.Serve(listener, tlsConfig, relay.SenderHandler(), logger),

@@ -55,6 +55,11 @@ const (
 	FlagNearLimit
 	// FlagExpectedStamp, in a reply, replaces a stamp whose hash is RequestHeader.StampHash.
 	FlagExpectedStamp
+	// FlagAligned lets a relay hold a request until the other coordinators have sent theirs for the same cycle.
+	FlagAligned
+	// FlagFlushEnd tells a relay that the sender has no further request for this cycle. The frame has no other content,
+	// and gets no reply.
+	FlagFlushEnd
 )
 
 // Target is the member that a request is for. A zero Group matches any node of Cluster, and the zero Target any node.
