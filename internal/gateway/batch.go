@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -49,10 +48,12 @@ type batch struct {
 	invocationTime uint64 // The wall clock of R2 and R24, in Unix microseconds.
 	reservedBytes  int    // The usage of the command budget.
 	next           *batch
+	sizeClass      sizeClass
 	observation
 }
 
-var batchPool pool[batch]
+// batchPool is indexed by the number of names in the first command.
+var batchPool sizedPool[batch]
 
 // copyBytes returns a copy of data that is valid until the batch is released.
 func (b *batch) copyBytes(data []byte) []byte {
@@ -60,7 +61,7 @@ func (b *batch) copyBytes(data []byte) []byte {
 		return bytes.Clone(data)
 	}
 	start := len(b.arena)
-	b.arena = append(b.arena, data...)
+	b.arena = append(reserveCapacity(b.arena, len(data)), data...)
 	return b.arena[start:]
 }
 
@@ -82,10 +83,10 @@ func (b *batch) retainValue(value []byte) []byte {
 	return b.copyBytes(value)
 }
 
-// addAccess returns the new access, which is valid until the next call.
+// addAccess returns the new access, for which b.accesses has the capacity.
 func (b *batch) addAccess(kind coordinator.Kind, name, value []byte) *access {
 	name = b.copyBytes(name)
-	b.accesses = slices.Grow(b.accesses, 1)[:len(b.accesses)+1] // release has cleared the element.
+	b.accesses = b.accesses[:len(b.accesses)+1] // release has cleared the element.
 	added := &b.accesses[len(b.accesses)-1]
 	added.kind, added.name, added.batch = kind, unsafe.String(unsafe.SliceData(name), len(name)), b
 	if kind == coordinator.KindPut || kind == coordinator.KindPutAt {
@@ -100,6 +101,7 @@ func (b *batch) release() {
 	}
 	clear(b.commands)
 	clear(b.accesses)
+	items := &batchPool[b.sizeClass]
 	*b = batch{commands: b.commands[:0], accesses: b.accesses[:0], arena: b.arena[:0], results: b.results[:0]}
-	batchPool.put(b)
+	items.put(b)
 }

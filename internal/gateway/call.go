@@ -15,6 +15,7 @@ type call struct {
 	runs          []run
 	reservedBytes atomic.Int64 // The usage of the result budget.
 	nextEnded     *call
+	sizeClass     sizeClass
 }
 
 // callOptions holds the fields of a call that are set anew for each use.
@@ -30,10 +31,14 @@ type callOptions struct {
 	pauseCount uint64
 }
 
-var callPool pool[call]
+var callPool sizedPool[call]
 
-func newCall(options callOptions) *call {
-	c := callPool.get()
+func newCall(options callOptions, expectedRunCount int) *call {
+	class := computeSizeClass(expectedRunCount)
+	c := callPool[class].get()
+	c.sizeClass = class
+	c.runs, c.Operations = reserveCapacity(c.runs, expectedRunCount), reserveCapacity(c.Operations, expectedRunCount)
+	c.prefetchForOperations(expectedRunCount)
 	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
 		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyConnection, c.checkAbandoned, c.reserveResult
 	}
@@ -77,6 +82,6 @@ func (c *call) release() *call {
 	next := c.nextEnded
 	clear(c.runs)
 	c.Operations, c.runs, c.connection, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil
-	callPool.put(c)
+	callPool[c.sizeClass].put(c)
 	return next
 }

@@ -67,7 +67,11 @@ func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err 
 			return c.refuseName(spec.name, name)
 		}
 	}
-	open := c.getOpenBatch()
+	if c.openBatch == nil {
+		c.openNewBatch(computeSizeClass(len(names)))
+	}
+	open := c.openBatch
+	open.accesses = reserveCapacity(open.accesses, len(names))
 	prefetchCapacity(open.accesses, len(names)+prefetchedCommandCount)
 	for _, name := range names {
 		open.addAccess(spec.kind, name, value).timestamp = timestamp

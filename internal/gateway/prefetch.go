@@ -45,3 +45,12 @@ func (c *connection) prefetchCall(ended *call) {
 		prefetchStart(c.firstBatch.commands[c.commandIndex:])
 	}
 }
+
+// prefetchLaterRun continues prefetchCall for a long call, whose runs skip over the accesses of repeated names.
+func (c *call) prefetchLaterRun(index int) {
+	if later := index + maxPrefetchLength/4; later >= maxPrefetchLength && later < len(c.runs) {
+		prefetch.Value(c.runs[later].first)
+		prefetch.Value(c.runs[later].last)
+		prefetch.Value(&c.Operations[later])
+	}
+}

@@ -193,13 +193,14 @@ func (c *connection) handleParseError(err error) {
 // getOpenBatch returns the batch that receives the next command.
 func (c *connection) getOpenBatch() *batch {
 	if c.openBatch == nil {
-		c.openNewBatch()
+		c.openNewBatch(0)
 	}
 	return c.openBatch
 }
 
-func (c *connection) openNewBatch() {
-	c.openBatch = batchPool.get()
+func (c *connection) openNewBatch(class sizeClass) {
+	c.openBatch = batchPool[class].get()
+	c.openBatch.sizeClass = class
 	c.openBatch.prefetchForCommands()
 	c.openBatch.readTime = c.now
 	c.openBatch.deadline = c.computeDeadline()
@@ -214,7 +215,7 @@ func (c *connection) addCommand(added command) {
 		c.refuseHeldBackWrites(open.accesses[len(open.accesses)-added.accessCount:])
 	}
 	added.spec, c.currentSpec = c.currentSpec, nil
-	open.commands = append(open.commands, added)
+	open.commands = append(reserveCapacity(open.commands, 1), added)
 	if max(len(open.commands), len(open.accesses)) >= maxBatchLength {
 		c.submitBatch()
 	}

@@ -12,10 +12,11 @@ import (
 // scheduler is the part of a connection that runs its accesses concurrently across names and in order per name. The
 // unfinished accesses to a name form a queue, of which only the first run is submitted.
 type scheduler struct {
-	names      *nameTable           // It is nil unless accesses of several batches have overlapped.
-	openCalls  []*call              // The calls that are not yet submitted.
-	callCount  int                  // The submitted calls whose results are not yet applied.
-	endedCalls atomic.Pointer[call] // A stack linked by nextEnded.
+	names       *nameTable           // It is nil unless accesses of several batches have overlapped.
+	openCalls   []*call              // The calls that are not yet submitted.
+	callCount   int                  // The submitted calls whose results are not yet applied.
+	newRunCount int                  // The runs that scheduleBatch is starting.
+	endedCalls  atomic.Pointer[call] // A stack linked by nextEnded.
 
 	resultBytes         atomic.Int64 // The usage of the result budget.
 	smallResultBytes    int          // The size of the largest small result so far.
@@ -32,6 +33,7 @@ func (c *connection) scheduleBatch(added *batch) {
 			c.startOrPostponeRun(current, added.deadline)
 		}
 	}
+	c.newRunCount = 0
 	c.submitCalls()
 }
 
@@ -62,6 +64,7 @@ func (c *connection) linkAccesses(added *batch) {
 			previous.next = current
 		} else {
 			current.isRunnable = true
+			c.newRunCount++
 		}
 	}
 	if isOnlyBatch {
@@ -97,6 +100,7 @@ func (c *connection) finishCall(ended *call) {
 	c.prefetchCall(ended)
 	ended.runs[0].first.batch.recordCall(&ended.Call)
 	for index, endedRun := range ended.runs {
+		ended.prefetchLaterRun(index)
 		switch operation := &ended.Operations[index]; {
 		case operation.Kind == coordinator.KindPutAt:
 			c.finishTimestampedRun(endedRun, operation.Err)
@@ -172,8 +176,7 @@ func (c *connection) getOpenCall(first *access, deadline time.Duration) *call {
 	open := newCall(callOptions{
 		connection: c, isWrite: isWrite, fullDeadline: deadline,
 		readTime: first.batch.readTime, pauseCount: first.batch.pauseCount,
-	})
-	open.prefetchForOperations(len(first.batch.accesses))
+	}, c.newRunCount)
 	c.openCalls = append(c.openCalls, open)
 	return open
 }
