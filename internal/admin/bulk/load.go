@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // LoadOptions are the parameters of Load.
@@ -31,7 +32,7 @@ func Load(
 	onProgress func(float64),
 ) (LoadResult, error) {
 	l := &loader{
-		LoadOptions: options, destination: destination, pendingNames: make(map[string]bool), filling: newLoadBatch(),
+		LoadOptions: options, destination: destination, pendingHashes: make(map[uint64]bool), filling: newLoadBatch(),
 	}
 	err := source(ctx, l.addRecord, onProgress)
 	if err == nil {
@@ -63,13 +64,14 @@ type loader struct {
 	filling     *loadBatch
 	// submitted lists the batches in flight, oldest first.
 	submitted []*loadBatch
-	// pendingNames holds the names of filling and submitted, whose operations are concurrent.
-	pendingNames map[string]bool
-	result       LoadResult
+	// pendingHashes holds the name hashes of filling and submitted, whose operations are concurrent.
+	pendingHashes map[uint64]bool
+	result        LoadResult
 }
 
 func (l *loader) addRecord(name, value []byte) error {
-	if l.pendingNames[string(name)] {
+	hash := register.HashName(name)
+	if l.pendingHashes[hash] {
 		if err := l.submitBatch(0); err != nil {
 			return err
 		}
@@ -85,7 +87,7 @@ func (l *loader) addRecord(name, value []byte) error {
 		operation.Kind = coordinator.KindPut
 	}
 	batch.call.Operations = append(batch.call.Operations, operation)
-	l.pendingNames[operation.Name] = true
+	l.pendingHashes[hash] = true
 	if batch.bytes < maxBatchBytes && len(batch.call.Operations) < maxBatchRecordCount {
 		return nil
 	}
@@ -94,7 +96,7 @@ func (l *loader) addRecord(name, value []byte) error {
 
 // submitBatch submits filling, and waits until at most remainingCount batches are in flight.
 func (l *loader) submitBatch(remainingCount int) error {
-	l.destination.Submit(&l.filling.call)
+	go l.destination.Submit(&l.filling.call) // It hashes the values and may send the queries, while reading continues.
 	l.submitted = append(l.submitted, l.filling)
 	l.filling = newLoadBatch()
 	for len(l.submitted) > remainingCount {
@@ -112,7 +114,7 @@ func (l *loader) submitBatch(remainingCount int) error {
 func (l *loader) countResults(operations []coordinator.Operation) error {
 	for index := range operations {
 		operation := &operations[index]
-		delete(l.pendingNames, operation.Name)
+		delete(l.pendingHashes, operation.Hash())
 		switch {
 		case operation.Err != nil:
 			return fmt.Errorf("write %q: %w", operation.Name, operation.Err)
