@@ -116,18 +116,17 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	if written.endTime == 0 {
 		return false
 	}
-	var pause time.Duration
+	var earliestStartTime, latestStartTime time.Duration
 	if written.isBulk {
 		c.nextBulkTime = written.endTime + computeBulkPause(written.syncDuration, len(written.buffer))
 	} else {
-		pause = c.pacer.computePause(written.syncDuration, len(written.buffer))
+		earliestStartTime, latestStartTime = c.pacer.scheduleCommit(c.store.runtime, written)
 	}
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	queue := &c.store.queue
-	if pause > 0 && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
-		queue.earliestStartTime = written.endTime + pause
-		queue.latestStartTime = queue.earliestStartTime + pause/2
+	if earliestStartTime > written.endTime && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
+		queue.earliestStartTime, queue.latestStartTime = earliestStartTime, latestStartTime
 	}
 	return queue.getDueTime() <= written.endTime || (len(queue.bulkBatches) > 0 && c.nextBulkTime <= written.endTime)
 }

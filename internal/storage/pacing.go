@@ -1,6 +1,11 @@
 package storage
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+)
 
 // subtractTransferTime returns the part of the duration of a write of byteCount bytes that is fixed cost or queueing.
 func subtractTransferTime(duration time.Duration, byteCount int) time.Duration {
@@ -14,21 +19,35 @@ type commitPacer struct {
 	override time.Duration
 	// meanPause is a moving average of the pauses that the recent syncs call for.
 	meanPause, maxPause time.Duration
+	// phase is the argument of Store.SetCommitPhase.
+	phase atomic.Uint64
 }
 
-func newCommitPacer(options *Options) commitPacer {
-	maxPause := min(time.Duration(options.NodesPerDisk)*commitPausePerNode, maxSharedCommitPause)
-	return commitPacer{override: options.CommitInterval, maxPause: max(maxPause, maxCommitPause)}
+func (p *commitPacer) initialize(options *Options) {
+	p.override = options.CommitInterval
+	p.maxPause = min(max(time.Duration(options.NodesPerDisk)*commitPausePerNode, maxCommitPause), maxSharedCommitPause)
 }
 
-// computePause records the write of a batch and returns the least time from its end to the start of the next.
-func (p *commitPacer) computePause(duration time.Duration, byteCount int) time.Duration {
-	if p.override > 0 {
-		return max(0, p.override-duration)
+// SetCommitPhase selects the cycles in which the store commits if its pauses exceed platform.CyclePeriod. The members
+// of a group pass consecutive numbers. If each commits in every third cycle, three of them do so in any two cycles.
+func (s *Store) SetCommitPhase(phase uint64) { s.committer.pacer.phase.Store(phase) }
+
+// scheduleCommit records the write of a batch, and returns the period in which the next one starts under load.
+func (p *commitPacer) scheduleCommit(runtime platform.Runtime, written writtenBatch) (earliest, latest time.Duration) {
+	pause := p.override - written.syncDuration
+	if p.override == 0 {
+		sample := pausesPerSync * subtractTransferTime(written.syncDuration, len(written.buffer))
+		p.meanPause += (min(sample, p.maxPause) - p.meanPause) / pauseSampleCount
+		pause = max(p.meanPause, minCommitPause)
 	}
-	pause := min(pausesPerSync*subtractTransferTime(duration, byteCount), p.maxPause)
-	p.meanPause += (pause - p.meanPause) / pauseSampleCount
-	return max(p.meanPause, minCommitPause)
+	if p.meanPause <= platform.CyclePeriod {
+		return written.endTime + pause, written.endTime + pause*3/2
+	}
+	cycleCount := uint64((pause + platform.CyclePeriod - 1) / platform.CyclePeriod)
+	cycle, elapsed := platform.GetCycle(runtime, platform.CyclePeriod)
+	remainingCount := cycleCount - (cycle+p.phase.Load())%cycleCount
+	earliest = runtime.Now() + time.Duration(remainingCount)*platform.CyclePeriod - elapsed
+	return earliest, earliest + platform.CyclePeriod
 }
 
 // computeBulkPause returns the time from the end of a bulk write to the start of the next.

@@ -6,7 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // sharedDisk serves the syncs of several stores one at a time, on the clock of testing/synctest.
@@ -139,6 +141,29 @@ func TestNextSyncOverlapsCallbacksWithoutReorderingThem(t *testing.T) {
 		close(resume)
 		if synctest.Wait(); h.readAllRecords()["second"] == nil {
 			t.Error("second batch is unmerged after the first callback")
+		}
+	})
+}
+
+func TestMembersOnASaturatedDiskCommitInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memberCount, cycleCount = 5, 3
+		runtime, commitCounts := testkit.VirtualClockRuntime{}, map[time.Duration]int{}
+		for phase := range uint64(memberCount) {
+			var pacer commitPacer
+			pacer.initialize(&Options{NodesPerDisk: 40})
+			pacer.phase.Store(phase)
+			written := writtenBatch{commitBatch: new(commitBatch), syncDuration: 3 * time.Millisecond}
+			var startTime time.Duration
+			for range 4 * pauseSampleCount {
+				startTime, _ = pacer.scheduleCommit(runtime, written)
+			}
+			commitCounts[(startTime-runtime.Now()-1)/platform.CyclePeriod]++
+		}
+		for cycle := range time.Duration(cycleCount) {
+			if actual := commitCounts[cycle] + commitCounts[(cycle+1)%cycleCount]; actual < 3 || actual > 4 {
+				t.Errorf("%d members commit in cycle %d and the next, expected 3 or 4", actual, cycle)
+			}
 		}
 	})
 }

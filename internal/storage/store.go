@@ -112,7 +112,7 @@ func Open(runtime platform.Runtime, options Options) (*Store, error) {
 	}
 	s.committer = committer{store: s, signal: runtime.NewSignal()}
 	s.committer.applier = applier{store: s, finished: runtime.NewSignal()}
-	s.committer.pacer = newCommitPacer(&options)
+	s.committer.pacer.initialize(&options)
 	s.maintainer = maintainer{store: s, signal: runtime.NewSignal()}
 	if err := s.lockAndReplay(); err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", options.Directory, err)
