@@ -239,6 +239,7 @@ func (c *nodesCommand) describeNodes(nodes []localNode, global *commandLine) (ch
 	for _, node := range nodes {
 		children = append(children, childProcess{
 			command: "node", address: node.Address, environment: environment, pidFile: node.PIDFile,
+			dataDirectory: node.DataDir,
 			arguments: append(c.buildSharedArguments(node.listenAddress, node.HTTPAddress, global),
 				"--data-dir="+node.DataDir, "--advertise="+node.Address, "--zone="+c.Zone, "--host="+c.Host,
 				fmt.Sprintf("--max-memory-bytes=%d", int64(c.MaxMemoryBytes)/int64(c.Count)),
@@ -272,7 +273,10 @@ func (c *nodesCommand) superviseChildren(
 		return err
 	}
 	defer group.Close()
-	parent := supervisor{binary: binary, group: group, restartDelay: c.RestartDelay, logger: logger}
+	parent := supervisor{
+		binary: binary, group: group, restartDelay: c.RestartDelay, logger: logger,
+		pacer: process.NewStartPacer(c.Count),
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, child := range children {
 		tasks.Go(func() error { return parent.superviseChild(ctx, child) })

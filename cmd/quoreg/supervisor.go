@@ -19,6 +19,14 @@ type childProcess struct {
 	arguments        []string
 	environment      []string
 	pidFile          string
+	// dataDirectory is empty for a process that has nothing to recover.
+	dataDirectory string
+}
+
+// hasRecords reports whether the process may have records to replay or to recover.
+func (c childProcess) hasRecords(isFirstRun bool) bool {
+	_, err := os.Stat(c.dataDirectory)
+	return c.dataDirectory != "" && (err == nil || !isFirstRun)
 }
 
 // supervisor restarts child processes.
@@ -26,12 +34,19 @@ type supervisor struct {
 	binary       string
 	group        *process.Group
 	restartDelay time.Duration
+	pacer        *process.StartPacer
 	logger       *slog.Logger
 }
 
 // superviseChild keeps child running until ctx ends, and then drains it.
 func (s supervisor) superviseChild(ctx context.Context, child childProcess) error {
 	for isFirstRun := true; ; isFirstRun = false {
+		if child.hasRecords(isFirstRun) {
+			s.pacer.WaitForTurn(ctx)
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
 		err := s.runChild(ctx, child)
 		if exitErr, ok := errors.AsType[*exec.ExitError](err); ok && exitErr.ExitCode() == exitUsage && isFirstRun {
 			return newUsageError("%s %s refused its flags", child.command, child.address)
