@@ -45,9 +45,6 @@ const (
 	refusedHeartbeatInterval = 300 * time.Millisecond
 	// idleHeartbeatInterval applies to two members that agreed at their last heartbeat and have not changed since.
 	idleHeartbeatInterval = 4 * heartbeatInterval
-	// repairSampleInterval is shorter than the 5 s for which coordinators avoid a member that has missed stores. A
-	// sample takes about 3 ms of CPU time on both sides together.
-	repairSampleInterval = 4 * heartbeatInterval
 	// servingTimeout is the age at which a peer's last heartbeat no longer counts in the node's status.
 	servingTimeout = idleHeartbeatInterval + 2*heartbeatInterval
 	// peerIdleTimeout keeps a connection while the peer sends the heartbeats, because either member may send the first
@@ -57,6 +54,16 @@ const (
 	// its directory changes, and doubles with each sync up to maxGossipInterval.
 	minGossipInterval = 4 * time.Second
 	maxGossipInterval = time.Minute
+)
+
+// Repair under load.
+const (
+	// A sample takes about 3 ms of CPU time on both sides together. Drivers rewrite every record within
+	// repairSampleInterval, so the next sample finds nothing of an outage that has ended.
+	repairSampleInterval = 4 * time.Second
+	repairPollInterval   = 250 * time.Millisecond
+	// minRepairPause follows each chunk. It limits the two tasks of a repair to about 25 MB/s and a fifth of a core.
+	minRepairPause = 20 * time.Millisecond
 )
 
 // Discovery of peers through seeds.

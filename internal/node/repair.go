@@ -18,6 +18,8 @@ type repairState struct {
 	// differingPeers is the quorum.Set of the peers whose heartbeats have shown another table since their last turn.
 	differingPeers atomic.Uint32
 	sampler        replication.Sampler
+	// wasBehind is the result of the last sample, unless a whole table has been merged since.
+	wasBehind bool
 	// lastStoreCount and previousStoreCount are Node.storeCount at the last two heartbeat intervals.
 	lastStoreCount, previousStoreCount atomic.Uint64
 }
@@ -69,16 +71,20 @@ func (n *Node) hasRecentStores() bool {
 	return n.storeCount.Load() != n.repair.previousStoreCount.Load()
 }
 
-// waitForNextSample returns after repairSampleInterval, or earlier if stores cease, as when the node is cut off.
+// waitForNextSample returns after repairSampleInterval, or earlier if stores cease, as when the node is cut off. It
+// counts its sleeps instead of reading the clock, so nodes that resume together sample at different times.
 func (n *Node) waitForNextSample() {
 	runtime := n.config.Runtime
-	for endTime := runtime.Now() + repairSampleInterval; runtime.Now() < endTime && n.hasRecentStores(); {
-		platform.Sleep(runtime, heartbeatInterval)
+	for range repairSampleInterval / repairPollInterval {
+		platform.Sleep(runtime, platform.AddJitter(runtime, repairPollInterval))
+		if !n.hasRecentStores() {
+			return
+		}
 	}
 }
 
 // repairFrom merges the newer records of a peer. A node that receives stores compares a sample first, and the whole
-// table only if the sample shows that it is behind.
+// table only if two consecutive samples show that it is behind, because stores may overwrite what it has missed.
 func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 	runtime, endpoint := n.config.Runtime, n.getPeerEndpoint(memberIndex)
 	peer := replication.Peer{OnMerge: n.countRepairedRecords}
@@ -87,16 +93,23 @@ func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 			return reply, err
 		}
 		reply, err = rpc.Call(endpoint, wire.Transfer, request, payload)
-		if delay := max(reply.Message.StoreDelay, n.storeLatency.getExcess(runtime.Now())); delay > 0 {
-			platform.Sleep(runtime, transfer.ComputePause(delay))
+		delay := max(reply.Message.StoreDelay, n.storeLatency.getExcess(runtime.Now()))
+		if delay > 0 || n.hasRecentStores() {
+			platform.Sleep(runtime, max(transfer.ComputePause(delay), minRepairPause))
 		}
 		return reply, err
 	}
 	if hasStores {
-		if isBehind, err := n.repair.sampler.MergeSample(n.replica, peer); err != nil || !isBehind {
+		isBehind, err := n.repair.sampler.MergeSample(n.replica, peer)
+		if err != nil {
 			return err
 		}
+		if !isBehind || !n.repair.wasBehind {
+			n.repair.wasBehind = isBehind
+			return nil
+		}
 	}
+	n.repair.wasBehind = false
 	return replication.NewReceiver(n.replica).MergeTable(peer)
 }
 
