@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"reflect"
 	"strings"
 	"syscall"
 
@@ -67,8 +68,31 @@ func main() {
 	}
 }
 
-func newParser(commands *commandLine) *kong.Kong {
+// ignoreOtherCommands omits every command but the one that arguments begin with, if there is one. Building all of them
+// takes 15 ms, which is most of the start of a node or of a short command.
+func ignoreOtherCommands(arguments []string) kong.Option {
+	var others []string
+	isSelected := false
+	for field := range reflect.TypeFor[commandLine]().Fields() {
+		if _, isCommand := field.Tag.Lookup("cmd"); !isCommand {
+			continue
+		}
+		if len(arguments) > 0 && arguments[0] == strings.ToLower(field.Name[:1])+field.Name[1:] {
+			isSelected = true
+		} else {
+			others = append(others, field.Name)
+		}
+	}
+	if !isSelected {
+		return kong.IgnoreFields()
+	}
+	return kong.IgnoreFields(`^commandLine\.(` + strings.Join(others, "|") + `)$`)
+}
+
+// newParser returns a parser for arguments, or without them for any command line.
+func newParser(commands *commandLine, arguments ...string) *kong.Kong {
 	return kong.Must(commands,
+		ignoreOtherCommands(arguments),
 		kong.Name("quoreg"),
 		kong.Description("Linearizable, durable registers on majority quorums."),
 		kong.DefaultEnvars("QUOREG"),
@@ -99,7 +123,7 @@ func runCommand(arguments []string) error {
 		return err
 	}
 	var commands commandLine
-	parser := newParser(&commands)
+	parser := newParser(&commands, arguments...)
 	kongplete.Complete(parser)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
