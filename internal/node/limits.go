@@ -58,11 +58,11 @@ const (
 
 // Repair under load.
 const (
-	// A sample takes about 3 ms of CPU time on both sides together. Drivers rewrite every record within
-	// repairSampleInterval, so the next sample finds nothing of an outage that has ended.
-	repairSampleInterval = 4 * time.Second
-	repairPollInterval   = 250 * time.Millisecond
-	// minRepairPause follows each chunk. It limits the two tasks of a repair to about 25 MB/s and a fifth of a core.
+	// repairSampleInterval finds missed stores within 3 s. A sample takes about 3 ms of CPU time on both sides together.
+	repairSampleInterval = 2 * heartbeatInterval
+	// minRepairDeferral is the time in which drivers rewrite every record.
+	minRepairDeferral = 4 * time.Second
+	// minRepairPause follows each chunk. It limits the two tasks of a repair to about 25 MB/s.
 	minRepairPause = 20 * time.Millisecond
 )
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/network/rpc"
@@ -18,15 +19,30 @@ type repairState struct {
 	// differingPeers is the quorum.Set of the peers whose heartbeats have shown another table since their last turn.
 	differingPeers atomic.Uint32
 	sampler        replication.Sampler
-	// wasBehind is the result of the last sample, unless a whole table has been merged since.
-	wasBehind bool
 	// lastStoreCount and previousStoreCount are Node.storeCount at the last two heartbeat intervals.
 	lastStoreCount, previousStoreCount atomic.Uint64
+	// lastRecordTime is the time of the last recordStoreCount. No sample is taken before resumeTime.
+	lastRecordTime, resumeTime atomic.Int64
 }
 
-// recordStoreCount is called once per heartbeat interval.
-func (s *repairState) recordStoreCount(storeCount uint64) {
+// recordStoreCount is called once per heartbeat interval. It defers sampling if the node has just started, has been
+// paused or has had no stores. Many nodes return from such an outage together, and stores may overwrite what they have
+// missed.
+func (s *repairState) recordStoreCount(runtime platform.Runtime, storeCount uint64) {
+	now := runtime.Now()
+	if s.wasPaused(now) || storeCount == s.previousStoreCount.Load() {
+		s.resumeTime.Store(int64(now + minRepairDeferral + platform.AddJitter(runtime, heartbeatInterval)))
+	}
+	s.lastRecordTime.Store(int64(now))
 	s.previousStoreCount.Store(s.lastStoreCount.Swap(storeCount))
+}
+
+func (s *repairState) wasPaused(now time.Duration) bool {
+	return now-time.Duration(s.lastRecordTime.Load()) > 2*heartbeatInterval
+}
+
+func (s *repairState) isDeferred(now time.Duration) bool {
+	return s.wasPaused(now) || now < time.Duration(s.resumeTime.Load())
 }
 
 func (n *Node) getTableDigest() uint64 {
@@ -71,20 +87,16 @@ func (n *Node) hasRecentStores() bool {
 	return n.storeCount.Load() != n.repair.previousStoreCount.Load()
 }
 
-// waitForNextSample returns after repairSampleInterval, or earlier if stores cease, as when the node is cut off. It
-// counts its sleeps instead of reading the clock, so nodes that resume together sample at different times.
+// waitForNextSample returns after repairSampleInterval, or earlier if stores cease, as when the node is cut off.
 func (n *Node) waitForNextSample() {
 	runtime := n.config.Runtime
-	for range repairSampleInterval / repairPollInterval {
-		platform.Sleep(runtime, platform.AddJitter(runtime, repairPollInterval))
-		if !n.hasRecentStores() {
-			return
-		}
+	for endTime := runtime.Now() + repairSampleInterval; runtime.Now() < endTime && n.hasRecentStores(); {
+		platform.Sleep(runtime, heartbeatInterval)
 	}
 }
 
 // repairFrom merges the newer records of a peer. A node that receives stores compares a sample first, and the whole
-// table only if two consecutive samples show that it is behind, because stores may overwrite what it has missed.
+// table only if the sample shows that it is behind.
 func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 	runtime, endpoint := n.config.Runtime, n.getPeerEndpoint(memberIndex)
 	peer := replication.Peer{OnMerge: n.countRepairedRecords}
@@ -100,16 +112,13 @@ func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 		return reply, err
 	}
 	if hasStores {
-		isBehind, err := n.repair.sampler.MergeSample(n.replica, peer)
-		if err != nil {
+		if n.repair.isDeferred(runtime.Now()) {
+			return nil // The next heartbeat schedules the peer again.
+		}
+		if isBehind, err := n.repair.sampler.MergeSample(n.replica, peer); err != nil || !isBehind {
 			return err
 		}
-		if !isBehind || !n.repair.wasBehind {
-			n.repair.wasBehind = isBehind
-			return nil
-		}
 	}
-	n.repair.wasBehind = false
 	return replication.NewReceiver(n.replica).MergeTable(peer)
 }
 
