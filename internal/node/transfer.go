@@ -12,7 +12,7 @@ import (
 
 type transferCall = controlCall[wire.TransferRequest, wire.TransferReply]
 
-var chunkBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+var chunkBufferPool = sync.Pool{New: func() any { return new(replication.NewChunkBuffer()) }}
 
 func (n *Node) handleTransfer(call transferCall) error {
 	buffer, _ := chunkBufferPool.Get().(*[]byte)

@@ -12,6 +12,8 @@ const (
 	// maxListingBytes keeps two requests below the 4 MiB of a send queue. The sender treats a record that the listing
 	// omits as missing, which costs only bytes.
 	maxListingBytes = 1 << 20
+	// recordBytesPerListingByte sizes the buffer of a listing for records of at least 128 bytes.
+	recordBytesPerListingByte = 16
 
 	// reservationTimeout is the longest time for which a stream waits for the partitions that other streams are
 	// fetching, and so the longest time by which a slow peer delays a transfer.

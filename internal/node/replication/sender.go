@@ -35,6 +35,9 @@ func computeRecordDigest(record register.Record) uint64 {
 	return xxhash.Sum64(record[:len(record)-len(record.Value())])
 }
 
+// NewChunkBuffer returns an empty buffer that holds a chunk of small records without growing.
+func NewChunkBuffer() []byte { return make([]byte, 0, chunkBytes+chunkBytes/2) }
+
 // AppendRange answers the request of a scan or a move from source, whose read lock the caller holds. It returns the
 // last hash that it covered.
 func AppendRange(records []byte, source *table.Table, request wire.TransferRequest) (_ []byte, lastHash uint64) {

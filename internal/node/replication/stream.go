@@ -40,7 +40,7 @@ func openStream(local *replica.Replica, peer Peer) (*stream, error) {
 		return nil, err
 	}
 	partitions, err := wire.ParseSummary(reply.Payload, table.PartitionCount)
-	partitionBytes := max(reply.Message.RecordBytes/int64(max(len(partitions), 1)), 1)
+	partitionBytes := min(max(reply.Message.RecordBytes/int64(max(len(partitions), 1)), 1), math.MaxInt32)
 	return &stream{local: local, peer: peer, partitionBytes: partitionBytes, pending: partitions}, err
 }
 
@@ -89,7 +89,7 @@ func (s *stream) fetchChunk(hashes register.HashRange, indexes []int) (records [
 // encodeListing describes the local directory, and the local records within hashes of the partitions at indexes.
 func (s *stream) encodeListing(hashes register.HashRange, indexes []int) []byte {
 	records, listing := s.local.Store.Table(), wire.Listing{DirectoryDigests: s.local.Directory().Digests()}
-	var digests []byte
+	digests := make([]byte, 0, min(int64(len(indexes))*s.partitionBytes/recordBytesPerListingByte, maxListingBytes))
 	appendDigest := func(record register.Record) {
 		if len(digests) < maxListingBytes {
 			digests = binary.LittleEndian.AppendUint64(digests, computeRecordDigest(record))

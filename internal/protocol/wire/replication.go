@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -89,7 +90,11 @@ type Listing struct {
 
 // Encode returns the encoding of l.
 func (l *Listing) Encode() []byte {
-	payload := encodeDirectoryDigests(l.DirectoryDigests)
+	partitionBytes := 0
+	for _, partition := range l.Partitions {
+		partitionBytes += listingHeaderBytes + len(partition.RecordDigests)
+	}
+	payload := slices.Grow(encodeDirectoryDigests(l.DirectoryDigests), partitionBytes)
 	for _, partition := range l.Partitions {
 		payload = binary.LittleEndian.AppendUint16(payload, uint16(partition.Index))
 		payload = binary.LittleEndian.AppendUint32(payload, uint32(len(partition.RecordDigests)))
