@@ -41,7 +41,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	source := bulk.NewClusterSource(cluster, "")
+	source := prepareScan(cluster, "")
 	summary, err := runWithProgressBar("Backing up", func(onProgress func(float64)) (backup.Summary, error) {
 		if isStream {
 			return backup.Write(ctx, os.Stdout, source, onProgress)

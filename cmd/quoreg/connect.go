@@ -6,8 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -16,10 +14,6 @@ import (
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 )
-
-// bulkGCPercent applies to the commands that stream many records, unless GOGC is set. Their live heap has under 10 MB,
-// so the default would start a collection for every 5,000 records.
-const bulkGCPercent = 800
 
 func validateTimeout(timeout time.Duration) error {
 	if timeout <= 0 {
@@ -67,9 +61,6 @@ func (f clientFlags) runWithClient(ctx context.Context, operation func(client *q
 func (f clusterFlags) connectCoordinator(
 	ctx context.Context, timeout time.Duration, zone string,
 ) (*coordinator.Coordinator, error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(bulkGCPercent)
-	}
 	dial := func(ctx context.Context, tlsConfig *tls.Config) (*coordinator.Coordinator, error) {
 		return coordinator.Connect(ctx, coordinator.Config{
 			Runtime: platform.System{}, Network: transport.Dialer{TLS: tlsConfig}, Seeds: f.Seeds, Timeout: timeout,

@@ -6,12 +6,18 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/admin/jsonlines"
+	"github.com/korimo/quoreg/internal/client/coordinator"
 )
 
-const scanBufferBytes = 64 << 10
+const (
+	scanBufferBytes = 64 << 10
+	// The live heap of a scan has under 10 MB, so the default of 100 would start a collection every few chunks.
+	scanGCPercent = 800
+)
 
 type scanCommand struct {
 	Prefix rawArgument `arg:"" optional:"" help:"List only the names that begin with this."`
@@ -34,10 +40,18 @@ func (c *scanCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		appendLine = jsonlines.AppendRecord
 	}
-	if err := printRecords(ctx, bulk.NewClusterSource(cluster, string(c.Prefix)), appendLine); err != nil {
+	if err := printRecords(ctx, prepareScan(cluster, string(c.Prefix)), appendLine); err != nil {
 		return fmt.Errorf("scan is incomplete: %w", err)
 	}
 	return nil
+}
+
+// prepareScan returns the names that begin with prefix. It applies scanGCPercent to the process unless GOGC is set.
+func prepareScan(cluster *coordinator.Coordinator, prefix string) bulk.Source {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(scanGCPercent)
+	}
+	return bulk.NewClusterSource(cluster, prefix)
 }
 
 func appendTextRecord(line, name, value []byte) []byte {
