@@ -63,6 +63,13 @@ type Conn interface {
 	Role() Role
 }
 
+// AcknowledgedConn is a Conn that can tell a paused process at the other end from a failed network.
+type AcknowledgedConn interface {
+	Conn
+	// IsAcknowledged reports whether the host at the other end has received every flushed byte.
+	IsAcknowledged() bool
+}
+
 // Handler receives the events of connections. Calls for one Conn are sequential, and must not wait on a Signal.
 type Handler interface {
 	// HandleFrame processes frame, which is valid only during the call. An error closes conn. Frames that it sends

@@ -17,3 +17,8 @@ func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arri
 	byteCount, err = Read(descriptor, buffer)
 	return byteCount, 0, err
 }
+
+// CountUnacknowledgedBytes returns the length of the send queue of a TCP socket.
+func CountUnacknowledgedBytes(descriptor uintptr) (int, error) {
+	return syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_NWRITE)
+}

@@ -3,6 +3,8 @@ package rawsocket
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Read reads the bytes that are available, or returns syscall.EAGAIN.
@@ -39,4 +41,9 @@ func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arri
 		return 0, 0, errno
 	}
 	return int(result), uint64(control.time.Nano() / 1000), nil
+}
+
+// CountUnacknowledgedBytes returns the length of the send queue of a TCP socket.
+func CountUnacknowledgedBytes(descriptor uintptr) (int, error) {
+	return unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
 }

@@ -23,6 +23,9 @@ const (
 	// maxSilenceTimeout applies to the connections that replace a silent one. It leaves time for a slow handshake. The
 	// resolution of a host name may take longer, because transport.Dialer continues it across connections.
 	maxSilenceTimeout = 6 * time.Second
+	// pausedSilenceTimeout applies while the other host acknowledges the requests. If paused nodes lost their
+	// connections, all the TLS handshakes at their resumption would stall a gateway for 3 ms per node.
+	pausedSilenceTimeout = 15 * time.Second
 )
 
 // ErrTimeout is matched by the error of a call that got no reply in time.
@@ -94,7 +97,7 @@ func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) b
 	if p.isClosed {
 		return false
 	}
-	if p.silenceStartTime != 0 && now-p.silenceStartTime > p.silenceTimeout {
+	if p.silenceStartTime != 0 && p.isSilenceTooLong(now-p.silenceStartTime) {
 		p.disconnect(fmt.Errorf("%w within %v", ErrTimeout, p.silenceTimeout))
 		p.silenceTimeout = maxSilenceTimeout
 	}
@@ -106,6 +109,14 @@ func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) b
 		p.silenceStartTime = now
 	}
 	return p.conn.Send(header.Append(p.header[:0]), body)
+}
+
+func (p *Peer) isSilenceTooLong(silence time.Duration) bool {
+	if silence <= p.silenceTimeout {
+		return false
+	}
+	conn, canTell := p.conn.(platform.AcknowledgedConn)
+	return !canTell || silence > pausedSilenceTimeout || !conn.IsAcknowledged()
 }
 
 // Flush starts the transmission of the queued frames.

@@ -1,11 +1,14 @@
 package rpc
 
 import (
+	"net"
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // silentNetwork records its connections, which accept every frame and deliver none.
@@ -41,4 +44,23 @@ func TestReplacementOfSilentConnectionOutlastsResolverTimeout(t *testing.T) {
 	}
 	sendAfter(time.Second, 3)
 	sendAfter(4*time.Second, 4)
+}
+
+func TestConnectionToPausedProcessOutlastsSilenceTimeout(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // The kernel acknowledges data without an Accept.
+	testkit.RequireNoError(t, err)
+	defer listener.Close()
+	peer := NewPeer(platform.System{}, transport.Dialer{}, listener.Addr().String(), nil)
+	defer peer.Close()
+	peer.Send(wire.RequestHeader{}, nil, time.Second)
+	peer.Flush()
+	first := peer.conn.(platform.AcknowledgedConn)
+	time.Sleep(50 * time.Millisecond) // The queue is written just after the connection opens.
+	testkit.WaitUntil(t, "the request is acknowledged", first.IsAcknowledged)
+	for _, silence := range []time.Duration{10 * time.Second, pausedSilenceTimeout + 1} {
+		peer.Send(wire.RequestHeader{}, nil, time.Second+silence)
+		if isKept, expected := peer.conn == first, silence <= pausedSilenceTimeout; isKept != expected {
+			t.Errorf("connection is kept after %v = %t, expected %t", silence, isKept, expected)
+		}
+	}
 }

@@ -116,6 +116,17 @@ func (c *conn) failWrite(err error) {
 	time.AfterFunc(failedWriteDelay, func() { c.cancel(fmt.Errorf("write: %w", err)) })
 }
 
+// IsAcknowledged implements platform.AcknowledgedConn.
+func (c *conn) IsAcknowledged() (isAcknowledged bool) {
+	if c.isWritable.Load() {
+		_ = c.raw.Control(func(descriptor uintptr) { // It fails only after Close.
+			byteCount, err := rawsocket.CountUnacknowledgedBytes(descriptor)
+			isAcknowledged = err == nil && byteCount == 0
+		})
+	}
+	return isAcknowledged
+}
+
 func (c *conn) Close() { c.cancel(net.ErrClosed) }
 
 func (c *conn) Role() platform.Role { return c.role }
