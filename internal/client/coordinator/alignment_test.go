@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
@@ -12,8 +13,6 @@ import (
 
 func TestOnlyConcurrentCallsWaitForTheNextCycle(t *testing.T) {
 	runScript(t, Config{MinRelayedGroupCount: 1, MinAlignedMemberCount: 1}, func(t *testing.T, n *scriptedNetwork) {
-		first := n.coordinator.loops[0]
-		first.post(func() { first.getRelay("127.0.0.1:99") })
 		runSequentialCalls := func() {
 			for range groupCountSmoothingFactor {
 				call := n.submitCall(KindGet, 1, nil)
@@ -21,6 +20,9 @@ func TestOnlyConcurrentCallsWaitForTheNextCycle(t *testing.T) {
 				call.checkOutcome(t)
 			}
 		}
+		runSequentialCalls()
+		first := n.coordinator.loops[0]
+		first.post(func() { first.openQueues[0].links[0].relayRoute.relay = first.getRelay("127.0.0.1:99") })
 		runSequentialCalls()
 
 		_, elapsed := platform.GetCycle(testkit.VirtualClockRuntime{}, platform.CyclePeriod)
@@ -33,7 +35,7 @@ func TestOnlyConcurrentCallsWaitForTheNextCycle(t *testing.T) {
 		concurrent.checkDoneCount(t, 0)
 		time.Sleep(1)
 		frames := n.takeFrames(wire.KindQuery, quorum.AllMembers)
-		if len(frames) == 0 || frames[0].Flags&wire.FlagAligned == 0 {
+		if len(frames) == 0 || frames[len(frames)-1].Flags&wire.FlagAligned == 0 {
 			t.Fatalf("queries at the start of the cycle = %+v, expected some with FlagAligned", frames)
 		}
 		n.answerFrames(frames, nil)
@@ -41,5 +43,24 @@ func TestOnlyConcurrentCallsWaitForTheNextCycle(t *testing.T) {
 
 		time.Sleep(concurrencyLifetime + time.Millisecond)
 		runSequentialCalls()
+	})
+}
+
+// The number of relays decides whether flushes are relayed and aligned.
+func TestRelayWithoutARouteIsForgotten(t *testing.T) {
+	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
+		n.submitCall(KindGet, 1, nil)
+		first := n.coordinator.loops[0]
+		first.post(func() {
+			first.getRelay("127.0.0.1:98")
+			first.openQueues[0].links[0].relayRoute.relay = first.getRelay("127.0.0.1:99")
+		})
+		time.Sleep(2 * diagnosisInterval)
+		first.post(func() {
+			if len(first.relays) != 1 || first.relays[0].address != "127.0.0.1:99" {
+				t.Errorf("the loop has %d relays, expected only 127.0.0.1:99", len(first.relays))
+			}
+		})
+		synctest.Wait()
 	})
 }

@@ -32,7 +32,8 @@ type Config struct {
 	BatchInterval time.Duration
 	// MinLoopCount is the number of event loops without load. It is at least 1.
 	MinLoopCount int
-	// MinRelayedGroupCount is the number of groups in one flush from which relays are used. The default is 5.
+	// MinRelayedGroupCount is the number of groups in one flush from which queries go to all members. Relays are used
+	// if each also has that many of those members on average. The default is 5.
 	MinRelayedGroupCount int
 	// MinAlignedMemberCount is the number of members per relay and flush from which flushes are aligned to the wall
 	// clock. The default is 25.

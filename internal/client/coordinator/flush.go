@@ -6,6 +6,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
 // flushState is the part of a loop that decides when to send.
@@ -23,6 +24,8 @@ type flushState struct {
 	sampledFlushTime time.Duration
 	// hasManyGroups reports that the last flush was for at least Config.MinRelayedGroupCount groups.
 	hasManyGroups bool
+	// usesRelays reports that it also had that many members per relay.
+	usesRelays bool
 	// unflushed holds the connections with frames that have not been written.
 	unflushed []*connection
 }
@@ -75,6 +78,8 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
 	isQueryDue := l.now >= l.nextQueryTime
 	l.hasManyGroups = len(l.readyQueues) >= l.config.MinRelayedGroupCount
+	l.usesRelays = l.hasManyGroups &&
+		len(l.readyQueues)*quorum.MemberCount >= l.config.MinRelayedGroupCount*len(l.relays)
 	l.recordGroupCount(len(l.readyQueues))
 	if l.isAligned {
 		l.scheduleCycle()

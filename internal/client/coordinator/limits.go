@@ -57,6 +57,9 @@ const (
 	// A relay takes over 0.5 ms to wake defaultMinAlignedMemberCount members, and they take 2.5 ms of CPU time. With 20,
 	// aligned flushes added 2 ms to the median read (journal/aligned-flushes.md).
 	defaultMinAlignedMemberCount = 25
+	// maxRedundantEntryCount is the size of a query above which only three members get it. The lookups of a larger one
+	// cost a member more than its wakeup does.
+	maxRedundantEntryCount = 256
 	// groupCountSmoothingFactor is the number of recent flushes that dominate the mean number of groups.
 	groupCountSmoothingFactor = 8
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.

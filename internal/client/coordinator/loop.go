@@ -132,6 +132,7 @@ func (l *loop) runTurn() (wakeTime time.Duration) {
 	}
 	if l.now >= l.diagnosisTime {
 		l.diagnoseMembers()
+		l.closeUnusedRelays()
 	}
 	flushTime := l.flushQueues()
 	l.isFull.Store(l.queuedBytes >= l.routes.totalLimitBytes)

@@ -21,10 +21,10 @@ type memberSelection struct {
 //
 // A call on many groups would wait for the slowest of dozens of members. Its queries therefore go to every healthy
 // member, and two return values, so that no single member or relay can delay them (journal/aligned-flushes.md).
-func (q *groupQueue) selectMembers() (selection memberSelection) {
+func (q *groupQueue) selectMembers(entryCount int) (selection memberSelection) {
 	order, healthyCount := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
 	queriedCount, sourceCount := quorum.Size, 1
-	if q.loop.hasManyGroups && !q.isBulk && healthyCount > quorum.Size {
+	if q.loop.hasManyGroups && !q.isBulk && entryCount <= maxRedundantEntryCount && healthyCount > quorum.Size {
 		queriedCount, sourceCount = healthyCount, 2
 	}
 	queried, zone := order[:queriedCount], q.loop.config.Zone

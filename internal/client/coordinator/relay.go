@@ -34,7 +34,7 @@ func (r *relayRoute) reset() { *r = relayRoute{} }
 func (m *link) selectRelay(bodyBytes int) bool {
 	q, route := m.queue, &m.relayRoute
 	switch now := q.loop.now; {
-	case !q.loop.hasManyGroups || q.isBulk || bodyBytes > maxRelayedBytes || m.health.IsSilent(now, q.getExpectedDelay()):
+	case !q.loop.usesRelays || q.isBulk || bodyBytes > maxRelayedBytes || m.health.IsSilent(now, q.getExpectedDelay()):
 	case route.isUsable:
 		return true
 	case now >= route.discoveryTime:
@@ -81,6 +81,20 @@ func (l *loop) getRelay(address string) *relayConnection {
 	})
 	l.relays = append(l.relays, added)
 	return added
+}
+
+// closeUnusedRelays forgets the relays to which no route leads, as after the restart of a host with another port.
+func (l *loop) closeUnusedRelays() {
+	isUsed := make(map[*relayConnection]bool, len(l.relays))
+	for member := range l.listMembers {
+		isUsed[member.relayRoute.relay] = true
+	}
+	l.relays = slices.DeleteFunc(l.relays, func(relay *relayConnection) bool {
+		if !isUsed[relay] {
+			relay.peer.Close()
+		}
+		return !isUsed[relay]
+	})
 }
 
 // recordRelayedReply reports whether a reply with this status is the member's own, and not the relay's.
