@@ -46,9 +46,9 @@ const (
 	// A phase has at most this many batches and bytes in flight, which stays below a connection's queue limit.
 	maxInFlightBatches = 16
 	maxInFlightBytes   = 2 << 20
-	// fullQueueLength is the number of operations at which a frame's fixed cost, about 130 us at both ends, is a tenth
+	// fullQueueLength is the number of operations at which a frame's fixed cost, about 30 us at both ends, is a tenth
 	// of its total, so that waiting for a flush gains nothing.
-	fullQueueLength = 4096
+	fullQueueLength = 1024
 	// prefetchLength tasks, of about 500 bytes each with their buffers, fit in the first-level cache.
 	prefetchLength = 32
 	// defaultMinRelayedGroupCount keeps small clusters direct. With 4 groups, relays saved no CPU time and nearly
