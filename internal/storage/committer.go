@@ -24,6 +24,7 @@ type committer struct {
 	// usage and isRemovingDamage are copies of the fields of Store from the start of the current commit.
 	usage            usage
 	isRemovingDamage bool
+	paddingBuffer    []byte
 }
 
 // run commits batches until the store is closed and the queue is empty.
@@ -197,11 +198,12 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 func (c *committer) writeBatch(current *commitBatch) error {
 	active, sequence := c.active, c.store.CommitSequence()+1
 	encoded := active.encodeBatch(current.buffer, sequence)
+	padded := c.padWithZeros(encoded)
 	write := vfs.File.WriteDurably
 	if active.appendOffset+int64(len(encoded)) > active.fileBytes {
 		write = vfs.WriteAndSync
 	}
-	err := c.store.retryDuringShortage(func() error { return write(active.file, encoded, active.appendOffset) })
+	err := c.store.retryDuringShortage(func() error { return write(active.file, padded, active.appendOffset) })
 	if err != nil {
 		return err
 	}
@@ -211,6 +213,25 @@ func (c *committer) writeBatch(current *commitBatch) error {
 	}
 	c.store.commitSequence.Store(sequence)
 	return nil
+}
+
+// padWithZeros extends a small batch that would be the first write to its blocks. The sync of such a write also updates
+// the metadata of the file system, which the next batches then do not have to.
+func (c *committer) padWithZeros(encoded []byte) []byte {
+	active := c.active
+	remainingBytes := active.preparedBytes - active.appendOffset
+	if remainingBytes-int64(len(encoded)) >= active.unwrittenBytes {
+		return encoded
+	}
+	if len(encoded) <= maxPaddedBatchBytes && int64(len(encoded)) < remainingBytes {
+		if c.paddingBuffer == nil {
+			c.paddingBuffer = vfs.NewAlignedBuffer(paddedWriteBytes)
+		}
+		clear(c.paddingBuffer[copy(c.paddingBuffer, encoded):maxPaddedBatchBytes])
+		encoded = c.paddingBuffer[:min(remainingBytes, paddedWriteBytes)]
+	}
+	active.unwrittenBytes = max(remainingBytes-int64(len(encoded)), 0)
+	return encoded
 }
 
 // belongsInActiveSegment reports whether a batch of batchBytes fits in the active segment or may extend it.

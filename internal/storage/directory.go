@@ -61,9 +61,9 @@ func (d *dataDirectory) hasFreeSpace(byteCount int64) (bool, error) {
 	return freeBytes >= byteCount+reserveFileBytes, err
 }
 
-// createZeroFile creates a file of byteCount zeros and syncs it. It calls shouldWrite before each slice, and only
-// allocates the remainder once that returns false. It leaves no file after a shortage.
-func (d *dataDirectory) createZeroFile(name string, byteCount int64, shouldWrite func() bool) error {
+// createZeroFile creates a file of byteCount zeros and syncs it. It writes them only if the file system cannot allocate
+// blocks otherwise. It leaves no file after a shortage.
+func (d *dataDirectory) createZeroFile(name string, byteCount int64) error {
 	file, err := d.fileSystem.Create(d.joinPath(name))
 	if errors.Is(err, fs.ErrExist) {
 		if err := d.removeFile(name); err != nil {
@@ -74,14 +74,12 @@ func (d *dataDirectory) createZeroFile(name string, byteCount int64, shouldWrite
 	if err != nil {
 		return err
 	}
-	for offset := int64(0); offset < byteCount && err == nil; offset += bulkSliceBytes {
-		if !shouldWrite() {
-			err = file.Allocate(byteCount)
-			if !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINTR) {
-				break
-			}
+	err = file.Allocate(byteCount)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINTR) {
+		err = nil
+		for offset := int64(0); offset < byteCount && err == nil; offset += bulkSliceBytes {
+			_, err = file.WriteAt(getZeroBuffer()[:min(bulkSliceBytes, byteCount-offset)], offset)
 		}
-		_, err = file.WriteAt(getZeroBuffer()[:min(bulkSliceBytes, byteCount-offset)], offset)
 	}
 	if err == nil {
 		err = file.Sync()
@@ -97,7 +95,7 @@ func (d *dataDirectory) restoreReserve(byteCount int64) error {
 	if d.hasReserve.Load() {
 		return nil
 	}
-	err := d.createZeroFile(reserveFileName, byteCount, func() bool { return true })
+	err := d.createZeroFile(reserveFileName, byteCount)
 	d.hasReserve.Store(err == nil)
 	return err
 }

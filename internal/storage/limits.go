@@ -15,6 +15,10 @@ const (
 	requestOverheadBytes = 64
 	// maxBatchBytes bounds the requests that share a batch.
 	maxBatchBytes = 2 << 20
+	// In a new file, a batch of up to maxPaddedBatchBytes is written with zeros up to paddedWriteBytes, so at most every
+	// fourth sync updates metadata. For larger batches, the zeros would cost more than that saves.
+	maxPaddedBatchBytes = 16 << 10
+	paddedWriteBytes    = 64 << 10
 	// maxFreeBatchCount lets one batch fill, one be written and one be merged, without allocation.
 	maxFreeBatchCount = 3
 	// maxBacklogCapacityBytes bounds the buffers of the queued and free batches up to which a backlog keeps more.

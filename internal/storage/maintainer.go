@@ -172,6 +172,7 @@ func (m *maintainer) prepareSegment(segmentBytes int64) error {
 			segmentBytes += vfs.RoundUpToBlock(int64(runtime.Random() % uint64(segmentBytes/4)))
 		}
 		created := &segment{segmentDescriptor: segmentDescriptor{fileNumber: generation}, fileBytes: segmentBytes}
+		created.unwrittenBytes = segmentBytes
 		if err := m.createSegmentFile(created); err != nil {
 			return err
 		}
@@ -193,7 +194,7 @@ func (m *maintainer) prepareSegment(segmentBytes int64) error {
 	}
 	m.recyclable = slices.Delete(m.recyclable, 0, 1)
 	m.added = m.listSegment(descriptor)
-	m.added.file = file
+	m.added.file, m.added.unwrittenBytes = file, reused.unwrittenBytes
 	return nil
 }
 
@@ -207,28 +208,12 @@ func (m *maintainer) createSegmentFile(created *segment) error {
 		err = directory.restoreReserve(min(vfs.RoundUpToBlock(created.fileBytes/2), reserveFileBytes))
 	}
 	if err == nil {
-		err = directory.createZeroFile(created.fileName(), created.fileBytes, m.newZeroFillCondition())
+		err = directory.createZeroFile(created.fileName(), created.fileBytes)
 	}
 	if err != nil {
 		return err
 	}
 	return directory.sync()
-}
-
-// newZeroFillCondition returns the shouldWrite of a new segment file. In written blocks, the sync of a batch updates no
-// file system metadata, but the zeros double the bytes that a growing store writes. They are therefore omitted once a
-// slice has been queued at the disk, no prepared segment is left, or bulk requests wait.
-func (m *maintainer) newZeroFillCondition() func() bool {
-	store := m.store
-	var previousTime time.Duration
-	return func() bool {
-		now := store.runtime.Now()
-		isDiskBusy := previousTime != 0 && computeBulkPause(now-previousTime, bulkSliceBytes) > 0
-		previousTime = now
-		store.mutex.Lock()
-		defer store.mutex.Unlock()
-		return !isDiskBusy && len(store.prepared) > 0 && len(store.queue.bulkBatches) == 0
-	}
 }
 
 func (m *maintainer) writeManifest() error {

@@ -37,6 +37,8 @@ type segment struct {
 	lastSequence uint64
 	// isUntrusted marks the segments of a damaged directory. They are never appended to or recycled.
 	isUntrusted bool
+	// unwrittenBytes is the length of the end of the file that is allocated and has never been written.
+	unwrittenBytes int64
 }
 
 func (s *segment) closeFile() error {
