@@ -55,6 +55,7 @@ type Peer struct {
 	lastSendTime     time.Duration
 	silenceStartTime time.Duration // The time of the first request since the last reply, or 0.
 	silenceTimeout   time.Duration
+	acknowledgedTime time.Duration // The last time at which the other host was known to have every request.
 	lastCallID       uint64
 	calls            []*call
 	header           [wire.RequestHeaderBytes]byte
@@ -97,7 +98,7 @@ func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) b
 	if p.isClosed {
 		return false
 	}
-	if p.silenceStartTime != 0 && p.isSilenceTooLong(now-p.silenceStartTime) {
+	if p.silenceStartTime != 0 && p.isSilenceTooLong(now) {
 		p.disconnect(fmt.Errorf("%w within %v", ErrTimeout, p.silenceTimeout))
 		p.silenceTimeout = maxSilenceTimeout
 	}
@@ -111,12 +112,17 @@ func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) b
 	return p.conn.Send(header.Append(p.header[:0]), body)
 }
 
-func (p *Peer) isSilenceTooLong(silence time.Duration) bool {
-	if silence <= p.silenceTimeout {
+// isSilenceTooLong starts to ask the connection after half of the timeout, because a recent request may be
+// unacknowledged at any one time.
+func (p *Peer) isSilenceTooLong(now time.Duration) bool {
+	silence := now - p.silenceStartTime
+	if silence <= p.silenceTimeout/2 {
 		return false
 	}
-	conn, canTell := p.conn.(platform.AcknowledgedConn)
-	return !canTell || silence > pausedSilenceTimeout || !conn.IsAcknowledged()
+	if conn, canTell := p.conn.(platform.AcknowledgedConn); canTell && conn.IsAcknowledged() {
+		p.acknowledgedTime = now
+	}
+	return silence > pausedSilenceTimeout || now-max(p.silenceStartTime, p.acknowledgedTime) > p.silenceTimeout
 }
 
 // Flush starts the transmission of the queued frames.
