@@ -3,7 +3,6 @@ package coordinator
 import (
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/health"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
@@ -66,11 +65,11 @@ func (q *groupQueue) getResponsiveMembers() quorum.Set {
 	return q.filterMembers(func(member *link) bool { return member.health.IsResponsive(now, expectedDelay) })
 }
 
-// getBroadcastMembers returns all members but the silent ones, which get one frame per health.SilenceTimeout.
+// getBroadcastMembers returns all members but the silent ones, which get only an occasional frame.
 func (q *groupQueue) getBroadcastMembers() quorum.Set {
 	now, expectedDelay := q.loop.now, q.getExpectedDelay()
 	return q.filterMembers(func(member *link) bool {
-		return !member.health.IsSilent(now, expectedDelay) || member.health.IsUnusedFor(now, health.SilenceTimeout)
+		return !member.health.IsSilent(now, expectedDelay) || member.health.IsProbeDue(now)
 	})
 }
 

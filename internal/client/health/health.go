@@ -26,9 +26,11 @@ const (
 	maxScore    = 2 * outageScore
 )
 
-// SilenceTimeout is the time without a reply after which a member gets only one frame per such interval, unless a
+// SilenceTimeout is the time without a reply after which a member gets only occasional frames, unless a
 // quorum needs it. A backlog of frames would keep it from being useful when it resumes.
 const SilenceTimeout = 100 * time.Millisecond
+
+const maxProbeInterval = 500 * time.Millisecond
 
 // Member is the health of one member as one coordinator sees it. The zero value is healthy. Times are monotonic.
 type Member struct {
@@ -64,7 +66,7 @@ func (m *Member) RecordReply(now, expectedDelay time.Duration) {
 	switch {
 	case m.HasOutage(now, expectedDelay):
 		m.recoveryTime = max(m.recoveryTime, now+outageScore)
-	case m.getSilence(now) > expectedDelay && m.IsAvoided(now):
+	case m.getSilence(now) > expectedDelay && m.isAvoided(now):
 		m.recoveryTime = max(m.recoveryTime, now+avoidedScore+avoidancePenalty)
 	case m.isOverdue:
 		m.addPenalty(now, penaltyFactor*(now-m.lateTime))
@@ -85,7 +87,7 @@ func (m *Member) RecordAnswers(now time.Duration, answerCount, staleCount int) {
 // of the coordinator, or of a disk that all members share, therefore blames nobody.
 func (m *Member) RecordOverdue(now, sendTime time.Duration) {
 	penalty := penaltyFactor * (now - max(sendTime, m.lateTime))
-	if m.IsAvoided(now) {
+	if m.isAvoided(now) {
 		penalty = maxPenalty // It was selected because most members are avoided, and has to fall behind those.
 	}
 	m.addPenalty(now, penalty)
@@ -99,8 +101,8 @@ func (m *Member) getSilence(now time.Duration) time.Duration {
 	return now - cmp.Or(m.silenceStartTime, now)
 }
 
-// IsAvoided reports whether the member's score makes others preferable.
-func (m *Member) IsAvoided(now time.Duration) bool { return m.recoveryTime-now >= avoidedScore }
+// isAvoided reports whether the member's score makes others preferable.
+func (m *Member) isAvoided(now time.Duration) bool { return m.recoveryTime-now >= avoidedScore }
 
 // IsSilent reports whether the member has not replied for SilenceTimeout beyond expectedDelay.
 func (m *Member) IsSilent(now, expectedDelay time.Duration) bool {
@@ -117,9 +119,14 @@ func (m *Member) IsResponsive(now, expectedDelay time.Duration) bool {
 	return !m.isOverdue && !m.HasOutage(now, expectedDelay)
 }
 
-// IsUnusedFor reports whether the member has had no request for duration.
-func (m *Member) IsUnusedFor(now, duration time.Duration) bool {
-	return m.lastSendTime == 0 || now-m.lastSendTime >= duration
+// IsProbeDue reports whether a silent member is to get another frame. A paused one handles them all when it resumes,
+// so their interval grows with its silence. For one that is down, each is an attempt to connect.
+func (m *Member) IsProbeDue(now time.Duration) bool {
+	interval := SilenceTimeout
+	if !m.isDown {
+		interval = min(max(m.getSilence(now)/2, SilenceTimeout), maxProbeInterval)
+	}
+	return now-m.lastSendTime >= interval
 }
 
 // Group is the health of the members of one group, by member index.
@@ -138,7 +145,7 @@ func (g *Group) Rank(
 			costs[index] = math.MaxInt64
 		case member.isOverdue:
 			costs[index] = maxScore + 1
-		case member.IsAvoided(now):
+		case member.isAvoided(now):
 			costs[index] = member.recoveryTime - now
 		default:
 			healthyCount++
