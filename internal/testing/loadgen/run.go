@@ -24,6 +24,8 @@ const (
 	streamRequestRate   = 50_000
 	maxBatchBytes       = 8 << 20
 	concurrentOpenCount = 32
+	// sessionsPerHotWriter keeps such a writer on its schedule when a write takes longer than Load.HotWriteInterval.
+	sessionsPerHotWriter = 3
 
 	// RESP traffic runs in event loops from this many connections and requests per second. With less, goroutines cost
 	// little and add less latency.
@@ -106,8 +108,8 @@ func (r *Run) addWriteStreams(rateShare float64) {
 	for index := uint32(records.driverCount); index < uint32(records.totalCount); index++ {
 		// The writers of a hot record ignore the ranges, so that they compete through different coordinators.
 		for writerIndex := range r.load.HotWriterCount {
-			store := stores[writerIndex%len(stores)]
-			writer := r.addStream(true, store, Shape{SessionCount: 1}, float64(r.load.HotWriteInterval))
+			store, shape := stores[writerIndex%len(stores)], Shape{SessionCount: sessionsPerHotWriter}
+			writer := r.addStream(true, store, shape, float64(r.load.HotWriteInterval))
 			writer.writeOrder = []uint32{index}
 			writer.schedule.nextTime = max(writer.schedule.nextTime, float64(r.load.HotPeriod.Start))
 			writer.schedule.endTime = r.load.HotPeriod.End
