@@ -23,7 +23,11 @@ func (n *Node) handleTransfer(call transferCall) error {
 	}
 	*buffer = payload
 	reply.StoreDelay = n.storeLatency.getExcess(n.config.Runtime.Now())
-	return call.respond(reply, payload)
+	body, _ := chunkBufferPool.Get().(*[]byte)
+	defer chunkBufferPool.Put(body)
+	*body = wire.AppendControl((*body)[:0], reply, payload)
+	call.reply(call.snapshot, wire.StatusOK, *body)
+	return nil
 }
 
 func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, reply wire.TransferReply, err error) {

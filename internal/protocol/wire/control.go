@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -53,11 +54,16 @@ var (
 
 // EncodeControl returns the body of a control request or reply.
 func EncodeControl[M Message](message M, payload []byte) []byte {
+	return AppendControl(nil, message, payload)
+}
+
+// AppendControl appends the result of EncodeControl to body.
+func AppendControl[M Message](body []byte, message M, payload []byte) []byte {
 	encoded, err := json.Marshal(message)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", message, err)) // No Message has a field that can fail to encode.
 	}
-	return joinSections(encoded, payload)
+	return appendSections(body, encoded, payload)
 }
 
 // ParseControl decodes the output of EncodeControl. The payload aliases body.
@@ -104,7 +110,7 @@ func cutDirectoryDigests(payload []byte) (digests directory.Digests, remaining [
 
 // EncodeDirectory returns the manifest and all registers of source.
 func EncodeDirectory(source *directory.Directory) []byte {
-	return joinSections(source.Manifest.Encoded, directory.AppendRegisters(nil, source.Registers()))
+	return appendSections(nil, source.Manifest.Encoded, directory.AppendRegisters(nil, source.Registers()))
 }
 
 // ParseDirectory decodes the output of EncodeDirectory.
@@ -124,8 +130,8 @@ func ParseDirectory(payload []byte) (*directory.Directory, error) {
 	return directory.New(manifest).Merge(registers), nil
 }
 
-func joinSections(first, second []byte) []byte {
-	body := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+len(first)+len(second)), uint32(len(first)))
+func appendSections(body, first, second []byte) []byte {
+	body = binary.LittleEndian.AppendUint32(slices.Grow(body, 4+len(first)+len(second)), uint32(len(first)))
 	return append(append(body, first...), second...)
 }
 
