@@ -37,6 +37,12 @@ func (s *repairState) recordStoreCount(runtime platform.Runtime, storeCount uint
 	s.previousStoreCount.Store(s.lastStoreCount.Swap(storeCount))
 }
 
+// countRecentStores returns the number of stores in the last heartbeat interval.
+func (s *repairState) countRecentStores() uint64 {
+	previousCount := s.previousStoreCount.Load()
+	return s.lastStoreCount.Load() - previousCount
+}
+
 func (s *repairState) wasPaused(now time.Duration) bool {
 	return now-time.Duration(s.lastRecordTime.Load()) > 2*heartbeatInterval
 }

@@ -104,9 +104,12 @@ func (r *round) isGroupServing() bool {
 
 // scheduleChunk returns the pause before a chunk that arrived at now is processed. The chunks of all sources share one
 // schedule, so that their work is evenly spaced. The caller holds the mutex.
-func (r *round) scheduleChunk(now, storeDelay time.Duration) (pause time.Duration) {
-	startTime := max(now, r.nextChunkTime)
-	r.nextChunkTime = startTime + min(transfer.ComputePause(storeDelay), maxChunkInterval)
+func (r *round) scheduleChunk(now time.Duration, chunk wire.TransferReply) (pause time.Duration) {
+	startTime, interval := max(now, r.nextChunkTime), maxChunkInterval
+	if !chunk.IsBusy {
+		interval = min(interval, transfer.ComputePause(chunk.StoreDelay))
+	}
+	r.nextChunkTime = startTime + interval
 	return startTime - now
 }
 

@@ -164,7 +164,7 @@ func (s *source) acceptChunk(reply *rpc.Reply[wire.TransferReply], stamp quorum.
 	r.updateState(func() {
 		s.lastReplyTime = r.Pool.Runtime.Now()
 		if r.isGroupServing() {
-			pause = r.scheduleChunk(s.lastReplyTime, reply.Message.StoreDelay)
+			pause = r.scheduleChunk(s.lastReplyTime, reply.Message)
 		}
 	})
 	if pause > 0 {
