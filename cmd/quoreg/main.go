@@ -138,7 +138,7 @@ func runCommand(arguments []string) error {
 	defer stopSignals()
 	context.AfterFunc(ctx, stopSignals) // A second signal ends the process at once.
 	if command := parsed.Command(); command == "gateway" || command == "node" || command == "relay" {
-		go process.ScaleProcessors(ctx)
+		go process.ScaleProcessors(ctx, command == "node")
 	}
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	return parsed.Run(logging.NewLogger(os.Stderr, commands.LogLevel, commands.LogFormat == "json"))

@@ -13,8 +13,8 @@ const (
 	// The streams of healthy peers end within a few chunks of each other.
 	servingPeerTimeout = 200 * time.Millisecond
 	// maxChunkInterval bounds the slowdown of a transfer that delays clients' stores. 500,000 records of 144 bytes need
-	// about 410 chunks, and so at most 2.1 s.
-	maxChunkInterval = 5 * time.Millisecond
+	// about 410 chunks, and so 1.7 s.
+	maxChunkInterval = 4 * time.Millisecond
 
 	// maxRestartIncrement bounds the increase of an incarnation's writer ID at a restart. The ID starts below 2^63,
 	// which leaves room for 2^39 restarts.

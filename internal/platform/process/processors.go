@@ -19,8 +19,14 @@ const (
 // ScaleProcessors keeps GOMAXPROCS between 1 and its initial value, at the number that the load needs, until ctx ends.
 // The Go scheduler wakes a thread for each goroutine that becomes runnable while a processor is idle, and that costs
 // more than handling a request does (journal/data-path.md).
-func ScaleProcessors(ctx context.Context) {
+//
+// With startsAtOne, it does not begin at the initial value. A node that recovers would wake all those threads.
+func ScaleProcessors(ctx context.Context, startsAtOne bool) {
 	scaler := processorScaler{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)}
+	if startsAtOne {
+		scaler.count = 1
+		runtime.GOMAXPROCS(1)
+	}
 	previousTime, previousCPUTime := time.Now(), readCPUTime()
 	for scaler.maxCount > 1 && ctx.Err() == nil {
 		time.Sleep(scalingInterval)
