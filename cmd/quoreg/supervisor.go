@@ -41,13 +41,14 @@ type supervisor struct {
 // superviseChild keeps child running until ctx ends, and then drains it.
 func (s supervisor) superviseChild(ctx context.Context, child childProcess) error {
 	for isFirstRun := true; ; isFirstRun = false {
-		if child.hasRecords(isFirstRun) {
+		hasRecords := child.hasRecords(isFirstRun)
+		if hasRecords {
 			s.pacer.WaitForTurn(ctx)
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		err := s.runChild(ctx, child)
+		err := s.runChild(ctx, child, hasRecords)
 		if exitErr, ok := errors.AsType[*exec.ExitError](err); ok && exitErr.ExitCode() == exitUsage && isFirstRun {
 			return newUsageError("%s %s refused its flags", child.command, child.address)
 		}
@@ -62,12 +63,17 @@ func (s supervisor) superviseChild(ctx context.Context, child childProcess) erro
 	}
 }
 
-func (s supervisor) runChild(ctx context.Context, child childProcess) error {
+func (s supervisor) runChild(ctx context.Context, child childProcess, hasRecords bool) error {
 	command := exec.Command(s.binary, append([]string{child.command}, child.arguments...)...)
 	command.Env, command.Stderr = child.environment, os.Stderr
 	started, err := s.group.Start(command)
 	if err != nil {
 		return err
+	}
+	if hasRecords {
+		lifetime, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go process.RunInBackground(lifetime, started.PID())
 	}
 	if err := os.WriteFile(child.pidFile, fmt.Appendln(nil, started.PID()), 0o600); err != nil {
 		s.logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
