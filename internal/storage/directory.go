@@ -9,9 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
@@ -22,11 +20,9 @@ const (
 	temporarySuffix  = ".tmp"
 	maxEnvelopeBytes = 64 << 20
 
-	// Replay sizes its reads to take at most maxReadDelay longer than the fastest one, or on a slow disk three times
-	// as long. At minReadBytes, 80 nodes queue 5 MiB.
-	maxReadDelay = 500 * time.Microsecond
-	minReadBytes = 64 << 10
-	maxReadBytes = 1 << 20
+	// readSliceBytes is the size of one read of replay. Larger reads delay the commits of other nodes on the disk, and
+	// smaller ones make replay slow when wakeups are.
+	readSliceBytes = 256 << 10
 )
 
 var getZeroBuffer = sync.OnceValue(func() []byte { return vfs.NewAlignedBuffer(bulkSliceBytes) })
@@ -134,12 +130,7 @@ func (d *dataDirectory) writeAndRename(name string, content []byte) error {
 // fileReader reads durable file content into one reused buffer.
 type fileReader struct {
 	directory *dataDirectory
-	runtime   platform.Runtime
 	buffer    []byte
-	// sliceBytes is the size of the next read.
-	sliceBytes int
-	// fastestRead is the shortest duration of a read so far. It approximates the latency of an idle disk.
-	fastestRead time.Duration
 }
 
 // readFile syncs a file (R21) and returns up to maxBytes from its start. The content is valid until the next call.
@@ -167,21 +158,12 @@ func (r *fileReader) readFile(name string, maxBytes int64) (content []byte, info
 	return r.buffer[:byteCount], info, err
 }
 
-// readInSlices fills buffer[:length] from file. Its reads shrink while they are slow, so that nodes that start together
-// do not fill the queue of a disk on which others commit.
+// readInSlices fills buffer[:length] from file.
 func (r *fileReader) readInSlices(file vfs.File, length int) (offset int, err error) {
 	for offset < length && err == nil {
 		var byteCount int
-		startTime := r.runtime.Now()
-		byteCount, err = file.ReadAt(r.buffer[offset:min(offset+r.sliceBytes, length)], int64(offset))
+		byteCount, err = file.ReadAt(r.buffer[offset:min(offset+readSliceBytes, length)], int64(offset))
 		offset += byteCount
-		duration := r.runtime.Now() - startTime
-		r.fastestRead = min(cmp.Or(r.fastestRead, duration), duration)
-		if delay := duration - r.fastestRead; delay > max(maxReadDelay, 2*r.fastestRead) {
-			r.sliceBytes = max(r.sliceBytes/2, minReadBytes)
-		} else if delay < max(maxReadDelay/2, r.fastestRead) && byteCount == r.sliceBytes {
-			r.sliceBytes = min(r.sliceBytes*2, maxReadBytes)
-		}
 	}
 	return offset, err
 }

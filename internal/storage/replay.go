@@ -23,8 +23,7 @@ type replayer struct {
 }
 
 func replayDirectory(store *Store) error {
-	reader := fileReader{directory: store.directory, runtime: store.runtime, sliceBytes: minReadBytes}
-	r := replayer{fileReader: reader, store: store}
+	r := replayer{fileReader: fileReader{directory: store.directory}, store: store}
 	// The previous process may have ended between a rename and its directory sync.
 	if err := r.directory.sync(); err != nil {
 		return err
