@@ -20,8 +20,6 @@ import (
 	"github.com/korimo/quoreg/internal/node/nodeserver"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/metrics"
-	"github.com/korimo/quoreg/internal/platform/process"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
@@ -152,9 +150,6 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	})
 	if err != nil {
 		return fmt.Errorf("open --data-dir=%q: %w", c.DataDir, err)
-	}
-	if isSupervised := c.NodesPerDisk > 0; isSupervised {
-		go process.LeaveBackground(func() bool { return server.Node.Snapshot().State == wire.StateServing })
 	}
 	stopHTTP, err := c.startHTTP(metrics.Config{
 		Source:      metrics.NewNodeSource(server.Node.Status),

@@ -41,14 +41,13 @@ type supervisor struct {
 // superviseChild keeps child running until ctx ends, and then drains it.
 func (s supervisor) superviseChild(ctx context.Context, child childProcess) error {
 	for isFirstRun := true; ; isFirstRun = false {
-		hasRecords := child.hasRecords(isFirstRun)
-		if hasRecords {
+		if child.hasRecords(isFirstRun) {
 			s.pacer.WaitForTurn(ctx)
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		err := s.runChild(ctx, child, hasRecords)
+		err := s.runChild(ctx, child)
 		if exitErr, ok := errors.AsType[*exec.ExitError](err); ok && exitErr.ExitCode() == exitUsage && isFirstRun {
 			return newUsageError("%s %s refused its flags", child.command, child.address)
 		}
@@ -63,17 +62,12 @@ func (s supervisor) superviseChild(ctx context.Context, child childProcess) erro
 	}
 }
 
-func (s supervisor) runChild(ctx context.Context, child childProcess, hasRecords bool) error {
+func (s supervisor) runChild(ctx context.Context, child childProcess) error {
 	command := exec.Command(s.binary, append([]string{child.command}, child.arguments...)...)
 	command.Env, command.Stderr = child.environment, os.Stderr
 	started, err := s.group.Start(command)
 	if err != nil {
 		return err
-	}
-	if hasRecords {
-		lifetime, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go process.RunInBackground(lifetime, started.PID())
 	}
 	if err := os.WriteFile(child.pidFile, fmt.Appendln(nil, started.PID()), 0o600); err != nil {
 		s.logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
