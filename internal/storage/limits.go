@@ -38,9 +38,9 @@ const (
 	// so maxCommitPause and two syncs of 1 ms stay within 10 ms, which is half of the latency target of a write.
 	minCommitPause = time.Millisecond
 	maxCommitPause = 5 * time.Millisecond
-	// With many nodes, maxCommitPause would only move the wait into the queue of the disk. A longer limit keeps the
-	// nodes of one supervisor near 2,500 syncs per second, an eighth of what a virtual disk can do.
-	commitPausePerNode   = 300 * time.Microsecond
+	// From minSharingNodeCount nodes per supervisor, maxCommitPause would only move the wait into the queue of the disk.
+	// At maxSharedCommitPause, 200 nodes sync 13,000 times per second, and a virtual disk can do about 22,000.
+	minSharingNodeCount  = 25
 	maxSharedCommitPause = 15 * time.Millisecond
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond

@@ -24,8 +24,10 @@ type commitPacer struct {
 }
 
 func (p *commitPacer) initialize(options *Options) {
-	p.override = options.CommitInterval
-	p.maxPause = min(max(time.Duration(options.NodesPerDisk)*commitPausePerNode, maxCommitPause), maxSharedCommitPause)
+	p.override, p.maxPause = options.CommitInterval, maxCommitPause
+	if options.NodesPerDisk >= minSharingNodeCount {
+		p.maxPause = maxSharedCommitPause
+	}
 }
 
 // SetCommitPhase selects the cycles in which the store commits if its pauses exceed platform.CyclePeriod. The members
