@@ -18,8 +18,6 @@ type alignment struct {
 	concurrencyTime time.Duration
 	// cycleTime is the start of the cycle for which operations wait, or 0 if none wait.
 	cycleTime time.Duration
-	// The current flush covers the cycles from firstCycle up to, but not including, nextCycle.
-	firstCycle, nextCycle uint64
 }
 
 // updateAlignment precedes each decision to flush.
@@ -40,9 +38,8 @@ func (l *loop) updateAlignment() {
 
 // scheduleCycle sets cycleTime. A pacer that calls for a longer interval makes the loop skip cycles.
 func (l *loop) scheduleCycle() {
-	period := (l.pacer.Interval() / 2).Truncate(platform.CyclePeriod) + platform.CyclePeriod
-	cycle, elapsed := platform.GetCycle(l.config.Runtime, period)
-	l.firstCycle, l.nextCycle = l.nextCycle, cycle+1
+	period := l.pacer.Interval().Truncate(platform.CyclePeriod) + platform.CyclePeriod
+	_, elapsed := platform.GetCycle(l.config.Runtime, period)
 	l.cycleTime = l.config.Runtime.Now() + period - elapsed
 }
 
@@ -58,9 +55,4 @@ func (l *loop) markFlushEnd() {
 			relay.peer.Send(wire.RequestHeader{Flags: wire.FlagFlushEnd}, nil, l.now)
 		}
 	}
-}
-
-// skipsQueue reports whether q belongs to the half of the groups that the next cycle flushes.
-func (l *loop) skipsQueue(q *groupQueue) bool {
-	return l.isAligned && (uint64(q.index/queuesPerGroup)+l.firstCycle)%2 >= max(l.nextCycle-l.firstCycle, 1)
 }

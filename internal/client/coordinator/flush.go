@@ -88,7 +88,7 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 		switch {
 		case isOnlyCall || queue.isUrgent():
 			queue.sendBatches(abd.PhaseQuery)
-		case l.now < queue.computeSendTime() || l.skipsQueue(queue):
+		case l.now < queue.computeSendTime():
 		case isQueryDue:
 			queue.sendBatches(abd.PhaseQuery)
 		default:

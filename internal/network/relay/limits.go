@@ -28,7 +28,7 @@ const (
 	// collectionDuration is the part of a cycle in which aligned flushes arrive. A flush of 1,000 operations takes a
 	// coordinator 0.5 to 1.5 ms. A later one waits for the next cycle, because waking every node again for it would
 	// delay the other senders.
-	collectionDuration = 1500 * time.Microsecond
+	collectionDuration = 2 * time.Millisecond
 	// redialDelay is the time between two attempts of a node to reach its relay. It adds a tenth to the default delay
 	// of a restart.
 	redialDelay = 100 * time.Millisecond
