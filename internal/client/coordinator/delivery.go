@@ -42,16 +42,7 @@ func (q *groupQueue) startDelivery(b *batch) {
 		q.transmit(b, q.getBroadcastMembers(), wire.FlagValues)
 	default:
 		// The first three of five syncs end much sooner than the last of three (journal/three-member-stores.md).
-		var spare quorum.Set
-		if l.isAligned && !q.isBulk {
-			order, healthyCount := q.health.Rank(l.now, q.getExpectedDelay(), q.group.firstMemberIndex)
-			for _, memberIndex := range order[quorum.Size:max(healthyCount, quorum.Size)] {
-				spare |= quorum.SetOf(memberIndex)
-			}
-			q.transmit(b, spare, wire.FlagDeferred)
-			b.outstanding, b.relayed = 0, 0 // A hedge sends the store again, without the flag.
-		}
-		q.transmit(b, q.getBroadcastMembers()&^spare, 0)
+		q.transmit(b, q.getBroadcastMembers(), 0)
 	}
 	q.hedgeIfShort(b)
 	b.retryDelay = q.getHedgeDelay(b.phase)

@@ -23,8 +23,7 @@ type memberSelection struct {
 func (q *groupQueue) selectMembers(entryCount int) (selection memberSelection) {
 	order, healthyCount := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
 	queriedCount, sourceCount := quorum.Size, 1
-	if q.loop.hasManyGroups && !q.loop.isAligned &&
-		!q.isBulk && entryCount <= maxRedundantEntryCount && healthyCount > quorum.Size {
+	if q.loop.hasManyGroups && !q.isBulk && entryCount <= maxRedundantEntryCount && healthyCount > quorum.Size {
 		queriedCount, sourceCount = healthyCount, 2
 	}
 	queried, zone := order[:queriedCount], q.loop.config.Zone

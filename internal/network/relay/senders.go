@@ -51,14 +51,6 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 	if header.Kind == wire.KindQuery && !node.hasQuery.Load() {
 		node.hasQuery.Store(true)
 	}
-	if header.Flags&wire.FlagDeferred != 0 {
-		const deferredCycleCount = 4
-		cycle, _ := platform.GetCycle(r.runtime, platform.CyclePeriod)
-		if (cycle+uint64(header.Target.Group))%deferredCycleCount != 0 {
-			node.conn.Send(sender.envelope, frame)
-			return nil
-		}
-	}
 	r.toNodes.send(&node.output, sender.envelope, frame)
 	sender.batchFrameCount++
 	sender.hasUnalignedFrame = sender.hasUnalignedFrame || header.Flags&wire.FlagAligned == 0

@@ -60,8 +60,6 @@ const (
 	// FlagFlushEnd tells a relay that the sender has no further request for this cycle. The frame has no other content,
 	// and gets no reply.
 	FlagFlushEnd
-	// FlagDeferred marks a store that no operation waits for.
-	FlagDeferred
 )
 
 // Target is the member that a request is for. A zero Group matches any node of Cluster, and the zero Target any node.
