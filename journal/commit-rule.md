@@ -72,3 +72,25 @@ That is 1.3 times and not 3. Merging and compaction still run on one thread at a
 
 With that lock, a query can no longer read the directory once per batch: a record could be overwritten under a newer
 placement meanwhile (R9). It reads the directory while it holds each record.
+
+## With aligned flushes
+
+A C program that writes 4 to 28 KiB with `RWF_DSYNC` to 200 files made 21,000 to 30,000 commits per second on this disk,
+and 72,000 writes without the sync. On ext4 without a journal, each commit writes the data, the inode and a flush in
+turn. One commit per node and cycle would be 40,000, so the disk limits writes whatever the CPU does.
+
+| Change | Result with 200 nodes, write p50 / p99 in ms |
+|---|---|
+| A pause of up to 15 ms in place of 5, from 25 nodes per supervisor | The syncs in the queue fell from 94 to 41. In the two quiet samples of each, p99 was 45 and 47, against 52 and 64. |
+| The members of a group commit in turn | At the full load on a busy host, four samples: 41 / 84 against 58 / 87. At a tenth of it, two samples: 33 / 48 against 31 / 39, which is worse. Later runs on a quiet host gave 26 / 35 and 22 / 27, without a comparison. |
+| A pause of 4 or 2 sync times in place of 8, 20 nodes (not kept) | 9.4 / 14 and 8.8 / 14, against 10.5 / 15. The model of 30 stores kept the disk 99% busy. |
+| A pause that grows with the square of the sync time, on the fleet (not kept) | 27 / 37 against 27 / 36, for 1.5 more cores |
+
+I kept the turns because the median at the full load decides whether 500 ingest connections keep up.
+
+A limit of 6 ms for 20 nodes per host was a mistake: it was rounded up to two cycles, and the fleet's median write then
+took 19 ms longer than its median read, instead of 15.
+
+An idle Put took 0.77 and 0.94 ms, against 0.61 and 0.72 in 0.1.0, and the same on tmpfs. After a bulk load, new files were
+only allocated, so each sync also converted an extent. A small batch now carries zeros up to 64 KiB, and the background
+fill is gone. Two alternating runs on a 2-core machine then gave 0.75 and 1.02, against 0.89 and 0.87.

@@ -56,11 +56,4 @@ The target was missed. The best run of 200 nodes on one disk carried the load wi
 500 connections with 50 writes each carry 500,000 writes per second only below 50 ms. Fixed costs still fill the machine:
 a tenth of the load takes 15 to 19 cores.
 
-Not built:
-
-- Flushes of gateways and relays at common wall-clock instants. A request waits for the last of five relays, which costs
-  about 1.7 ms per round, and aligned instants would allow half as many wakeups at the same latency.
-- A relay interval and a commit pause that follow the run-queue delay. On tmpfs, nodes commit 43,000 times per second.
-- Returning to three-member stores only while a machine is saturated.
-- Admission control for overload in batch mode. At 10 million per second offered, goodput was 5.5 million on tmpfs and
-  2.5 million on the disk, where writes also timed out.
+`aligned-flushes.md` continues from here.
