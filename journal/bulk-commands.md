@@ -42,3 +42,35 @@ idle AMD EPYC. The versions ran alternately, three times each; the table has the
 
 `GOGC=800` in the command, with 500,000 records, one run each on a busy machine, in CPU seconds: scan 0.93 to 0.75, backup
 0.69 to 0.70, import from Valkey 2.00 to 1.98. That is too little for a heap of up to nine times the live data.
+
+## 20 million names
+
+Five nodes on one 32-core virtual machine, three runs each:
+
+```sh
+cd bench && go run . --scenarios operations --records 20000000 --cores 0-31 --cores-per-job 32
+```
+
+The runs before any change (e8aecbf) were stopped at 200 s without output, so there is no baseline at this size. Those of
+3a97d0d were stopped after the scans.
+
+| 3a97d0d | Client | Gateway | Command |
+|---|---|---|---|
+| Create: p50 of one caller; rate of 256 | 0.82 to 0.85 ms; 58,000 to 61,000/s | 0.97 to 1.2 ms; 37,000 to 38,000/s | 34 to 40 ms |
+| Lookup | 0.16 to 0.17 ms; 128,000 to 136,000/s | 0.29 to 0.33 ms; 64,000 to 69,000/s | 34 to 39 ms |
+| Delete | 0.83 to 0.92 ms; 51,000 to 58,000/s | 0.87 to 0.99 ms; 37,000 to 38,000/s | 32 to 39 ms |
+| Scan | 7.5 to 11.7 s | 31 to 34 s, with `COUNT 1000` | 28 to 33 s |
+
+A build with the last two changes below, timed with the shell against `quoreg dev` after `quoreg bench --records 20000000`,
+took 21 to 25 s for `scan`, 8.4 to 12.9 s for `backup` and 24 s for `restore`.
+
+| Change | Own gain |
+|---|---|
+| A node sorts only the end of a range. A partition holds 5,000 records at this size, and each page sorted all of them. | `BenchmarkVisitRange`: 2,718 to 367 ns per record at `COUNT 100`, and 320 to 75 at `COUNT 1000` |
+| `Client.Scan` reads four ranges at once, through the scanner of the commands. | Not measured |
+| A load submits a batch while it reads the next. | Not measured. It removes a third of the reading task's samples in a profile. |
+| `scan` and `backup` run with `GOGC=800`, which had gained too little on 2 cores. | `scan`: 28 to 33 s became 21 to 25 s, on another machine and with less garbage at the nodes |
+| A command builds only its own parser. | `quoreg version`: 43 to 11 ms of CPU time. The commands of the table were not timed again. |
+
+The gateway's `SCAN` is now the slowest. Its cursor allows one page at a time, so the nodes, the gateway and the client
+take turns. The text form of `scan` quotes binary values in one task.
