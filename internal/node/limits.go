@@ -60,7 +60,7 @@ const (
 
 // Repair under load.
 const (
-	// repairSampleInterval finds missed stores within 3 s. A sample takes about 3 ms of CPU time on both sides together.
+	// repairSampleInterval finds missed stores within 3 s. A sample takes about 3 ms of CPU time in total.
 	repairSampleInterval = 2 * heartbeatInterval
 	// minRepairDeferral is the time in which drivers rewrite every record.
 	minRepairDeferral = 4 * time.Second

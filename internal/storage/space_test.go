@@ -117,7 +117,9 @@ func TestCompactionDiscardsDroppedRecords(t *testing.T) {
 	h := newHarness(t, 1)
 	h.restartStore()
 	h.requireSuccess(
-		h.store.Commit(h.makeRecord("dropped", 0, 100), func(error) { h.store.Table().DropRange(allHashes, math.MaxInt) }),
+		h.store.Commit(h.makeRecord("dropped", 0, 100), func(error) {
+			h.store.Table().DropRange(allHashes, math.MaxInt)
+		}),
 	)
 	for range 100 {
 		h.requireSuccess(h.commitRequests(h.makeRecord("owner", register.FlagSystem, 100)))

@@ -69,7 +69,8 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 func (t *Table) selectWindow(partitionIndex uint64, hashes register.HashRange, maxBytes int) register.HashRange {
 	const hashesPerPartition = 1 << partitionShift
 	meanRecordBytes := float64(t.stats.RecordBytes) / float64(t.stats.RecordCount+t.stats.TombstoneCount)
-	share := windowFillFactor * float64(maxBytes) / meanRecordBytes / float64(t.getPartition(partitionIndex).recordCount)
+	partitionBytes := meanRecordBytes * float64(t.getPartition(partitionIndex).recordCount)
+	share := windowFillFactor * float64(maxBytes) / partitionBytes
 	width := uint64(min(max(share, minWindowShare), 1) * hashesPerPartition)
 	first := max(hashes.First, partitionIndex*hashesPerPartition)
 	return register.HashRange{First: first, Last: min(hashes.Last, first+min(width-1, ^first%hashesPerPartition))}

@@ -17,7 +17,8 @@ func newDenseTable() *Table {
 	for number, recordCount := int64(1e12), 0; recordCount < denseRecordCount; number++ {
 		name = strconv.AppendInt(name[:0], number, 10)
 		if register.HashName(name)>>partitionShift == PartitionCount-1 {
-			recordCount += dense.Merge(register.AppendRecord(nil, name, register.Tag{Counter: 1}, 0, make([]byte, 100)), 1)
+			record := register.AppendRecord(nil, name, register.Tag{Counter: 1}, 0, make([]byte, 100))
+			recordCount += dense.Merge(record, 1)
 		}
 	}
 	return dense
@@ -40,7 +41,8 @@ func TestConsecutiveRangesOfOnePartitionVisitEachRecordOnce(t *testing.T) {
 			}
 		}
 		if visitedCount != denseRecordCount || len(names) != denseRecordCount {
-			t.Errorf("maxBytes=%d: %d visits of %d names, expected %d", maxBytes, visitedCount, len(names), denseRecordCount)
+			t.Errorf("maxBytes=%d: %d visits of %d names, expected %d",
+				maxBytes, visitedCount, len(names), denseRecordCount)
 		}
 	}
 }
