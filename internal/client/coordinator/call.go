@@ -74,9 +74,9 @@ type completion struct {
 // notifyCallers passes the results of completed to their callers. No lock is held.
 func notifyCallers(completed []completion) {
 	var chain wakeChain
-	for count := 0; len(completed) > 0; completed = completed[count:] {
-		call := completed[0].call
-		for count = 1; count < len(completed) && completed[count].call == call; {
+	for len(completed) > 0 {
+		call, count := completed[0].call, 1
+		for count < len(completed) && completed[count].call == call {
 			count++
 		}
 		switch {
@@ -87,6 +87,7 @@ func notifyCallers(completed []completion) {
 		default:
 			call.Done()
 		}
+		completed = completed[count:]
 	}
 	chain.wakeCallers()
 }
