@@ -73,8 +73,8 @@ Batches were slower than in 0.1.0 there, so that pair ran again on a new VM. Oth
 | `quoreg-batch --name-size 100 --value-size 1000 --bursts` | 143 (125–167) | 435 (371–492) | 4.49 |
 | `valkey-pipelined` with the same flags | 47.2 (29.1–52.5) | 181 (120–191) | 8.71 |
 
-Batches are no faster than in 0.1.0, and may be slower: the medians of all six runs are 743 and 865. The cause was not
-found. The search with such short trials is noisy: timestamped writes sustained more than plain ones although they cost
+Batches are no faster than in 0.1.0, and may be slower: the medians of all six runs are 743 and 865. The second round, below,
+confirms it. The search with such short trials is noisy: timestamped writes sustained more than plain ones although they cost
 more CPU time, and Valkey's median was 275 on one VM and 169 on the next. Against 275, batches reach 2.7 times Valkey's
 rate and the gateway 2.4 times.
 
@@ -92,7 +92,120 @@ The following ran on the same VM as the last table, with these flags in place of
 `taskset -c 0,1 quoreg demo --max-p99 20ms` took 31 to 32 s and passed four times in five. The highest p99, always after
 the restart, was 22.5, 18.6, 17.0, 14.4 and 14.0 ms. No operation failed.
 
-## Not measured
+## Second round: CPU time per operation
 
-One million records, timestamped writes through the gateway, the rate of a whole 32-core machine at p99 < 20 ms, and the
-operations on 20 million names. Blocking calls, unpipelined commands, TLS and scaling have no profile here.
+### The regression, and the tail
+
+`quoreg bench --mode batch --readers 8 --writers 8 --read-batch-size 4096 --write-batch-size 4096 --batch-delay 2ms
+--duration 4s` ran against `GOMAXPROCS=1 quoreg dev`, all on two cores, at a fixed rate. CPU time is that of both cores for
+the whole command. Each pair of rows alternated on one VM.
+
+| Version | Batches at 1,000: CPU, s | Write p50, ms | Gateway at 800: CPU, s |
+|---|---|---|---|
+| 0.1.0 (`3c3427a`) | 6.2 (6.0–6.7) | 4.4 (4.1–4.5) | 6.5 (6.1–6.6) |
+| `2c69745` | 7.4 (7.3–7.5) | 6.3 (6.2–6.6) | 6.9 (6.1–7.7) |
+| `2c69745` | 7.7 (7.3–7.9) | 7.9 (7.3–11.2) | 7.0 (6.7–7.1) |
+| `25865d4`, with changes 1 to 6 | 6.4 (6.1–6.8) | 5.3 (5.0–5.4) | 6.3 (5.6–6.4) |
+
+Batches did regress, by 19% of CPU time; for the gateway the ranges overlap. The commits between were not bisected, and
+no function had over 6% of the profile. The changes below recover about that much.
+
+The tail is a backlog that drains slowly. At 1,400 the cores are about 90% busy, and p50 is 5 to 19 ms while p99 is 30 to
+52. Three things were seen to start or prolong a backlog:
+
+- **Other tenants.** Within one search, the same gateway load took from 1.25 to 1.64 us per operation.
+- **Page faults.** A backlog grows the heaps, and fresh memory costs 3 to 12 us per page here. Runs with a bad first second
+  had 50,000 to 130,000 faults, and the quietest ones 28,000 to 46,000.
+- **Collections.** `GetMany` allocates 140 bytes per name, and a mark phase of the generator lasted 12 to 30 ms.
+
+### Profiles
+
+These are `perf record -a -g` at `2c69745` on a busy 2-core VM, in ns per operation, and about 1.8 times those of a quiet
+one. The last two rows are from after change 5.
+
+| Load | Generator and client | Gateway | Nodes |
+|---|---|---|---|
+| Batches | 910: `decideBatch` 220, kernel 210, `fillBatch` 110, the map of `PutMany` 50 | | 1,160: queries 330, kernel 290, merges 220, admission 110, rotation 65, compaction 60 |
+| Pipelined | 310 | 1,170: kernel 310, name table 100, collector 90 | 1,710 |
+| Asynchronous | 1,370: kernel 270, clock 65 | | 1,410 |
+| Blocking | 5,700: channels and scheduler 1,700, first use of each stack frame about 900, `admitCall` and `finishCall` 440 | | 1,880 |
+| Acceptance load with TLS, 10 nodes | 1,780: kernel 840 | 2,920: kernel 1,140, `crypto/tls` 450 | 2,780: kernel 800, compaction 290, rotation 150 |
+| Unpipelined | 25,000: kernel 19,000 | 27,000: kernel 20,000 | 11,000 |
+| 1 kB values | 3,040: kernel 1,390, copies 440 | | 3,810: kernel 1,690, copies 600 |
+
+On that VM, a dependent load took 8 ns within 1,024 pages, and 230 ns within 8,192 (25 with huge pages). With 64 prefetches
+at a time, a random item of one or three cache lines took 11 or 13 ns. Dependent misses therefore matter and sizes hardly
+do, so `abd.Operation` kept its size.
+
+### Changes
+
+"Side by side" means that both versions ran at once on the busy VM, so that they shared its noise. Those are single runs.
+
+| | Change | Its own gain |
+|---|---|---|
+| 1 | One table lock per 64 names, an overwrite without a second lookup, a prefetch loop whose branches do not depend on alignment, and placements stored as runs (`cd85f77`) | Lookup from 130 to 100 ns, and merge from 203 to 123 (`go test ./internal/storage/table -bench .`, 100,000 records) |
+| 2 | Tasks by value, progress inside the call, a shortcut for unanimous Gets, one check of R24 per call and turn, and blocking callers that wake and prefetch each other (`a8bc484`) | `abd` from 163 to 111 ns (`BenchmarkRounds`). Blocking client from 7.1 to 4.8 us side by side, with 3 to 5. The parts were not timed separately. |
+| 3 | Live bytes per segment, so that a dead one needs no scan, and segments of twice the size (`a9ca0ae`) | Compaction from 60 ns to under 3, and rotation from 65 to 41. Files shrank too little after deletes until `oversizeFactor` fell to 2. |
+| 4 | A pool of batches per phase (`1d8395e`) | Not measured alone |
+| 5 | Prefetching TLS state and batch buffers; huge pages for the generator's arrays (`fb1c2a1`) | Gateway 4% and generator 5% side by side, while the unchanged nodes took 3% more |
+| 6 | Prefetching the next caller's goroutine (`1426cee`) | 8% and 1% of the blocking client in two runs |
+| 7 | Gateway pools by size (`a87f718`) | RSS from 165 to 120 MB at the peak, with equal CPU time |
+
+With 200 nodes on tmpfs, changes 1 to 6 lowered gateways from 7.4 (7.2–7.5) to 6.9 (6.7–6.9) cores, and the generator from
+3.8 (3.7–4.0) to 3.6 (3.3–3.6). The aim was a third. The kernel, TLS and wakeups are two thirds of a gateway there.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Collapsing the Go heap into huge pages (`997f247`) | The same peak and the same cores with 20 nodes. Each collapse stalled the process, so write p99 at 1,000 rose from 8–16 to 34–46 ms. |
+| Interleaving the table's prefetches with the work on earlier names (`b8ee2e9`) | Nodes took 22% more. I had expected the work to hide the misses. A prefetch seems to wait for its page walk, so only adjacent ones overlap. |
+| One assembly loop for all prefetches of a chunk; loads in their place; `PREFETCHT1` | 1% less; about 20% more per lookup; 35% more. These were not committed. |
+| xxHash of short names inlined in Go | 8.8 ns against 7.6 for the library |
+| Sending a queue early only from 4,096 operations (`4f3b106`) | No difference beyond the noise |
+| Asynchronous calls without a clock reading each | Not kept: a stalled loop would lengthen their timeouts. |
+
+### Results
+
+The ratio is that of the medians. No run found a wrong answer. The gateway now has its default `GOMAXPROCS`; the earlier
+tables gave it 1.
+
+| `a87f718`, the command above | p99 < 20 ms | Peak | Ratio | Target |
+|---|---|---|---|---|
+| `valkey-pipelined` | 232 (216–292) | 510 (453–516) | | |
+| `quoreg-batch` | 1,170 (1,030–1,370) | 1,610 (1,590–1,650) | 5.0 | 6, missed |
+| `gateway-pipelined` | 859 (824–1,030) | 1,100 (1,070–1,340) | 3.7 | 5, missed |
+| `quoreg-async` | 1,070 (737–1,180) | 1,390 (1,350–1,500) | 4.6 | 4 |
+| `quoreg-single` | 430 (344–452) | 608 (585–614) | 1.85 | 2, missed |
+
+The next two tables used `--trial-duration 300ms --phase-duration 2s`.
+
+| `060a46d` | p99 < 20 ms | Peak | Ratio | Target |
+|---|---|---|---|---|
+| `quoreg-batch` | 1,130 (1,020–1,240) | 1,590 (1,250–1,760) | | |
+| With timestamps | 1,080 (1,020–1,120) | 1,550 (1,500–1,640) | 0.96 | 0.9 |
+| With TLS | 1,090 (598–1,100) | 1,200 (934–1,220) | 0.96, but 0.75 at the peak | 0.9, missed |
+| `gateway-pipelined` | 923 (840–1,040) | 1,100 (1,030–1,380) | | |
+| With TLS | 619 (488–905) | 907 (774–919) | 0.67 | 0.9, missed |
+| `valkey-single` | 32.1 (28.9–40.2) | 52.9 (31.2–56.6) | | |
+| `gateway-single` | 51.2 (45.2–59.7) | 63.9 (46.6–76.1) | 1.6 | 2, missed |
+
+| `9594ce1` | p99 < 20 ms | Peak | Ratio |
+|---|---|---|---|
+| `--records 1000000`: `valkey-pipelined` | 218 (202–274) | 414 (341–479) | |
+| `quoreg-batch` | 984 (773–1,120) | 1,380 (1,200–1,630) | 4.5 |
+| `gateway-pipelined` | 857 (359–944) | 1,200 (1,140–1,300) | 3.9 |
+| `quoreg-async` | 860 (510–1,110) | 1,320 (1,240–1,450) | 3.9 |
+| `--name-size 100 --value-size 1000 --bursts`: `valkey-pipelined` | 41.1 (27.6–59.2) | 157 (155–204) | |
+| `quoreg-batch` | 185 (161–213) | 509 (464–549) | 4.5 |
+
+From 2 cores to 8, a client gains 1.85 (1.79–1.86), a gateway 1.72 (1.59–1.86) and a node 1.17 (1.14–1.20), against a target
+of 3. They end at 3,350, 2,750 and 3,760, so something that they share, such as the disk, may be the limit.
+
+### What remains
+
+- An operation moves about 390 bytes through sockets, and TLS encrypts and decrypts each one. Without the fingerprint of
+  each entry, that would be 8% fewer. Nothing was tried for the kernel time of unpipelined commands.
+- The table's indexes are in small pages. In the trial of huge pages, nodes took about 6% less.
+- Scaling has no profile. Not measured: blocking and unpipelined calls with 1 million records, other interfaces than
+  batches with large values, and timestamped writes through the gateway.
