@@ -67,3 +67,12 @@ The second row also describes the product: a member whose first stores are slow 
 The review also read the four fixes of `second-promise-check.md` with their directed tests, and found no fault. It did
 not read the recorded check. Of the tests that changed with five-member stores, one was removed with the delayed
 acknowledgements that it covered. Another now requires five stores and completion after three replies.
+
+## After the aligned flushes
+
+A second model review followed the same five paths. It found no unused constant or function, about 25 sentences and comments
+that no longer matched the code or were easy to misread, and long lines. Those are fixed. These findings remain:
+
+- `ScanPage` can return values, but only the simulator and the fixture tests ask for them.
+- `MinRelayedGroupCount` is the threshold for redundant queries, and also for the members per relay.
+- `node/repair.go` also measures the rate of stores.

@@ -52,7 +52,7 @@ type batch struct {
 	observation
 }
 
-// batchPool is indexed by the number of names in the first command.
+// batchPool is indexed by the sizeClass of the first command.
 var batchPool sizedPool[batch]
 
 // copyBytes returns a copy of data that is valid until the batch is released.

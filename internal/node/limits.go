@@ -62,7 +62,7 @@ const (
 const (
 	// repairSampleInterval finds missed stores within 3 s. A sample takes about 3 ms of CPU time in total.
 	repairSampleInterval = 2 * heartbeatInterval
-	// minRepairDeferral is the time in which drivers rewrite every record.
+	// minRepairDeferral is the time in which the reference workload rewrites every record.
 	minRepairDeferral = 4 * time.Second
 	// minRepairPause follows each chunk. It limits the two tasks of a repair to about 25 MB/s.
 	minRepairPause = 20 * time.Millisecond

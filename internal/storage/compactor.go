@@ -13,7 +13,8 @@ type compactor struct {
 	// full holds the segments before the active one, oldest first.
 	full      []*segment
 	fullBytes int64
-	// The current pass covers full[:passSegmentCount], of passBytes in total. Each partition accounts for partitionBytes.
+	// The current pass covers full[:passSegmentCount], of passBytes in total. Each partition accounts for
+	// partitionBytes.
 	passSegmentCount          int
 	passBytes, partitionBytes int64
 	pass                      table.CompactionPass

@@ -19,10 +19,6 @@ const (
 	reserveFileName  = "reserve"
 	temporarySuffix  = ".tmp"
 	maxEnvelopeBytes = 64 << 20
-
-	// readSliceBytes is the size of one read of replay. Larger reads delay the commits of other nodes on the disk, and
-	// smaller ones make replay slow when wakeups are.
-	readSliceBytes = 256 << 10
 )
 
 var getZeroBuffer = sync.OnceValue(func() []byte { return vfs.NewAlignedBuffer(bulkSliceBytes) })

@@ -15,8 +15,8 @@ const (
 	requestOverheadBytes = 64
 	// maxBatchBytes bounds the requests that share a batch.
 	maxBatchBytes = 2 << 20
-	// In a new file, a batch of up to maxPaddedBatchBytes is written with zeros up to paddedWriteBytes, so at most every
-	// fourth sync updates metadata. For larger batches, the zeros would cost more than that saves.
+	// In a new file, a batch of up to maxPaddedBatchBytes is written with zeros up to paddedWriteBytes, so at most
+	// every fourth sync updates metadata. For larger batches, the zeros would cost more than that saves.
 	maxPaddedBatchBytes = 16 << 10
 	paddedWriteBytes    = 64 << 10
 	// maxFreeBatchCount lets one batch fill, one be written and one be merged, without allocation.
@@ -38,10 +38,13 @@ const (
 	// so maxCommitPause and two syncs of 1 ms stay within 10 ms, which is half of the latency target of a write.
 	minCommitPause = time.Millisecond
 	maxCommitPause = 5 * time.Millisecond
-	// From minSharingNodeCount nodes per supervisor, maxCommitPause would only move the wait into the queue of the disk.
-	// At maxSharedCommitPause, 200 nodes sync 13,000 times per second, and a virtual disk can do about 22,000.
+	// From minSharingNodeCount nodes per supervisor, maxCommitPause would only move the wait into the queue of the
+	// disk. At maxSharedCommitPause, 200 nodes sync 13,000 times per second, and a virtual disk can do about 22,000.
 	minSharingNodeCount  = 25
 	maxSharedCommitPause = 15 * time.Millisecond
+	// readSliceBytes is the size of one read of replay. Larger reads delay the commits of other nodes on the disk, and
+	// smaller ones make replay slow when wakeups are.
+	readSliceBytes = 256 << 10
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond
 
@@ -76,8 +79,8 @@ const (
 	capacityPercent = 80
 	// spareSegmentCount covers the active, prepared and recyclable segments at 1.5 times the size of a new one.
 	spareSegmentCount = (1 + preparedSegmentCount + minRecyclableCount) * 3 / 2
-	// reservablePercent is the share of the free capacity that queries may reserve. A write reserves at three members
-	// and is stored at five.
+	// reservablePercent is the share of the free capacity that queries may reserve. A write reserves at three to five
+	// members and is stored at five.
 	reservablePercent = 60
 	// reservationHalfLife releases the reservations of writes that have failed.
 	reservationHalfLife = time.Second

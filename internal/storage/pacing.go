@@ -34,7 +34,7 @@ func (p *commitPacer) initialize(options *Options) {
 // of a group pass consecutive numbers. If each commits in every third cycle, three of them do so in any two cycles.
 func (s *Store) SetCommitPhase(phase uint64) { s.committer.pacer.phase.Store(phase) }
 
-// scheduleCommit records the write of a batch, and returns the period in which the next one starts under load.
+// scheduleCommit records the write of a batch, and returns the earliest and latest start of the next one.
 func (p *commitPacer) scheduleCommit(runtime platform.Runtime, written writtenBatch) (earliest, latest time.Duration) {
 	pause := p.override - written.syncDuration
 	if p.override == 0 {

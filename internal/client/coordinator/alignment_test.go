@@ -33,7 +33,7 @@ func TestOnlyConcurrentCallsWaitForTheNextCycle(t *testing.T) {
 		time.Sleep(time.Millisecond - 1)
 		n.answerAll(wire.KindQuery)
 		concurrent.checkDoneCount(t, 0)
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		frames := n.takeFrames(wire.KindQuery, quorum.AllMembers)
 		if len(frames) == 0 || frames[len(frames)-1].Flags&wire.FlagAligned == 0 {
 			t.Fatalf("queries at the start of the cycle = %+v, expected some with FlagAligned", frames)

@@ -41,8 +41,8 @@ type Call struct {
 	Deadline time.Duration
 	// IsAbandoned, if set, is called between the last reply to the query of a Put or Delete and the choice of its tag
 	// (R24). hasLaterWrite reports that the query found a counter above Operation.Timestamp. If it returns true, the
-	// write fails as not applied. One result of false may cover several writes without a later write. It must not
-	// block or call the Coordinator.
+	// write fails as not applied. One result of false may cover all writes of one turn for which hasLaterWrite is
+	// false. It must not block or call the Coordinator.
 	IsAbandoned func(hasLaterWrite bool) bool
 	// ReserveResult, if set, is called once for each Get of a value above 1 KiB, before the value is copied. If it
 	// returns false, the Get fails with ErrResultLimit. It must not block or call the Coordinator.

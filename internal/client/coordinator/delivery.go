@@ -20,7 +20,7 @@ type delivery struct {
 	writeBytes int
 	// outstanding members were sent the request and have not answered it. relayed ones got it only through a relay.
 	outstanding, relayed quorum.Set
-	// overdue members were outstanding at the first retry, and have not been blamed for it yet.
+	// overdue members were outstanding at the first retry, and have not been penalized yet.
 	overdue             quorum.Set
 	isHedged, hasQuorum bool
 	retryCount          int

@@ -54,8 +54,8 @@ const (
 	// defaultMinRelayedGroupCount keeps small clusters direct. With 4 groups, relays saved no CPU time and nearly
 	// doubled the latency of reads (journal/relay.md).
 	defaultMinRelayedGroupCount = 5
-	// A relay takes over 0.5 ms to wake defaultMinAlignedMemberCount members, and they take 2.5 ms of CPU time. With 20,
-	// aligned flushes added 2 ms to the median read (journal/aligned-flushes.md).
+	// A relay takes over 0.5 ms to wake defaultMinAlignedMemberCount members, and they take 2.5 ms of CPU time. With
+	// 20, aligned flushes added 2 ms to the median read (journal/aligned-flushes.md).
 	defaultMinAlignedMemberCount = 25
 	// maxRedundantEntryCount is the size of a query above which only three members get it. The lookups of a larger one
 	// cost a member more than its wakeup does.

@@ -14,9 +14,9 @@ type memberSelection struct {
 	valueSources quorum.Set
 }
 
-// selectMembers returns the three healthiest members. While all are healthy, every coordinator selects the same three,
-// so only those wake up for queries. Different groups start at different members, which spreads the load over the
-// zones.
+// selectMembers normally returns the three healthiest members. While all are healthy, every coordinator selects the
+// same three, so only those wake up for queries. Different groups start at different members, which spreads the load
+// over the zones.
 //
 // A call on many groups would wait for the slowest of dozens of members. Its queries therefore go to every healthy
 // member, and two return values, so that no single member or relay can delay them (journal/aligned-flushes.md).

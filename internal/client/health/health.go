@@ -26,9 +26,9 @@ const (
 	maxScore    = 2 * outageScore
 )
 
-// SilenceTimeout is the time without a reply after which a member gets only occasional frames, unless a
+// silenceTimeout is the time without a reply after which a member gets only occasional frames, unless a
 // quorum needs it. A backlog of frames would keep it from being useful when it resumes.
-const SilenceTimeout = 100 * time.Millisecond
+const silenceTimeout = 100 * time.Millisecond
 
 const maxProbeInterval = 500 * time.Millisecond
 
@@ -104,9 +104,9 @@ func (m *Member) getSilence(now time.Duration) time.Duration {
 // isAvoided reports whether the member's score makes others preferable.
 func (m *Member) isAvoided(now time.Duration) bool { return m.recoveryTime-now >= avoidedScore }
 
-// IsSilent reports whether the member has not replied for SilenceTimeout beyond expectedDelay.
+// IsSilent reports whether the member has not replied for silenceTimeout beyond expectedDelay.
 func (m *Member) IsSilent(now, expectedDelay time.Duration) bool {
-	return m.getSilence(now) >= SilenceTimeout+expectedDelay
+	return m.getSilence(now) >= silenceTimeout+expectedDelay
 }
 
 // HasOutage reports whether the member is down or silent.
@@ -122,9 +122,9 @@ func (m *Member) IsResponsive(now, expectedDelay time.Duration) bool {
 // IsProbeDue reports whether a silent member is to get another frame. A paused one handles them all when it resumes,
 // so their interval grows with its silence. For one that is down, each is an attempt to connect.
 func (m *Member) IsProbeDue(now time.Duration) bool {
-	interval := SilenceTimeout
+	interval := silenceTimeout
 	if !m.isDown {
-		interval = min(max(m.getSilence(now)/2, SilenceTimeout), maxProbeInterval)
+		interval = min(max(m.getSilence(now)/2, silenceTimeout), maxProbeInterval)
 	}
 	return now-m.lastSendTime >= interval
 }

@@ -119,7 +119,7 @@ func (p *Peer) isSilenceTooLong(now time.Duration) bool {
 	if silence <= p.silenceTimeout/2 {
 		return false
 	}
-	if conn, canTell := p.conn.(platform.AcknowledgedConn); canTell && conn.IsAcknowledged() {
+	if conn, isSupported := p.conn.(platform.AcknowledgedConn); isSupported && conn.IsAcknowledged() {
 		p.acknowledgedTime = now
 	}
 	return silence > pausedSilenceTimeout || now-max(p.silenceStartTime, p.acknowledgedTime) > p.silenceTimeout

@@ -8,7 +8,7 @@ type Generation uint16
 // subtract returns the signed distance from other to g.
 func (g Generation) subtract(other Generation) int { return int(int16(g - other)) }
 
-// generationUsage holds the size of the cells of each generation, so that compaction need not search for them in vain.
+// generationUsage holds the size of the cells of each generation, so that compaction need not scan an empty generation.
 type generationUsage struct {
 	first     Generation
 	cellBytes []int64

@@ -64,8 +64,8 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 	return hashes.Last
 }
 
-// selectWindow returns the first of hashes in a nonempty partition. Their records probably have a little less than
-// maxBytes, so that only the last, small window of a visit needs sorting.
+// selectWindow returns the initial subrange of hashes in a nonempty partition. Their records probably have a little
+// less than maxBytes, so that only the last, small window of a visit needs sorting.
 func (t *Table) selectWindow(partitionIndex uint64, hashes register.HashRange, maxBytes int) register.HashRange {
 	const hashesPerPartition = 1 << partitionShift
 	meanRecordBytes := float64(t.stats.RecordBytes) / float64(t.stats.RecordCount+t.stats.TombstoneCount)
