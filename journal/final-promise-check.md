@@ -329,3 +329,62 @@ The driver's other assertions and the 13 on the gateway, `backup`, `restore` and
 The [previous list](#not-checked-at-16a065d) applies, and no run interrupted `init`. This run does not establish the 20 ms
 target: p99 was 20.1 ms for reads and 24.8 ms for writes in its first 4 s, with no fault. Later phases with two faulty members
 shared the cores with builds and the reproductions, and reached 86 ms.
+
+# Repeated check at `7be27d5`
+
+A model that wrote none of the product code read its changes since `2c69745`, which are speed work, and repeated the
+[second check](second-promise-check.md), on Linux with 2 cores. Neither found a wrong answer or a lost acknowledged write.
+**An overloaded cluster of 150 nodes served nothing for 28 s**; see [below](#150-nodes-on-2-cores).
+
+## Promises at `7be27d5`
+
+```sh
+go test ./test/faults -run TestPromises -v -promise-check
+```
+
+With five nodes per relay, that test never aligns its flushes. A second run therefore had `defaultMinAlignedMemberCount` and
+`minSharingNodeCount` set to 1 through `go build -overlay`. A temporary counter showed that 38,187 of its 40,046 flushes were
+aligned, 9,894 of them with relays selected. Each variant ran once.
+
+| Promise | Check | Default settings | Aligned |
+|---|---|---|---|
+| P1 | Every name is read from three hosts after all five were killed, as part of the history. | Passed | Passed |
+| P2, P4 | Operations in linearizable histories. An added stale read was rejected. | 287,417 | 398,002 |
+| P3 | With a quorum, only calls with a short deadline fail, and the writes that a starved gateway refuses (R24). | 2 refusals | 0 |
+| P3 | Operations that succeeded with three hosts paused | 0 of 4,672 | 0 of 4,672 |
+| P5 | The same with two stale hosts and a wiped one | 0 of 4,608 | 0 of 4,640 |
+| P6 | Operations that succeeded with two hosts paused for over 10 s | 56,950 | 68,803 |
+| Write order, errors | No abandoned write replaces a later one, and no write that was not applied is read. | Passed | Passed |
+| Scans | Go scans and `SCAN` iterations, with no repeated name and each result in the history | 178 and 120 | 304 and 156 |
+| Reclamation | Tombstones that the command reported | 1,371 | 1,807 |
+
+## 150 nodes on 2 cores
+
+```sh
+quoreg bench acceptance --nodes 150 --gateways 2 --records 4000 --rate 20000 --readers 200 --writers 32 \
+  --faults pause,kill,empty,cut,hot --duration 5s --fault-duration 5s --fault-gap 5s
+```
+
+This reaches aligned flushes under default settings: 2,090 of 3,511. No answer was wrong, all 4,001 records were read back, and
+251 sampled histories were linearizable. No operation failed while two zones were paused or down.
+
+The run failed its other criteria. The cores were saturated before any fault, with a read p99 of 355 ms. Throughput fell
+whenever 60 nodes restarted. The wiped ones took 41 s to serve, so `cut` removed a third zone. No operation succeeded from
+second 48 to 75, although `cut` lasted only from 50 to 55, and 823,360 of 1,602,003 failed in total. The gateways logged that they
+had not run for 200 ms, and TLS handshakes failed. Service resumed without intervention.
+
+## Changed tests
+
+`go test -race` passed for the root package, the coordinator, the gateway and storage.
+
+| Change | Verdict |
+|---|---|
+| Calls of `DropRange` and `Rank` | Only their signatures changed. |
+| `TestLatencyMeterReportsOnlyRecentExcess`, `TestRepliesLeaveWithTheLastAnswerOrAfterTheHold` | As strict: the same exact comparisons, for the new limits. |
+| Every other client of the simulator aligns its flushes. | No check changed. Runs with relays now query all healthy members, so the others cover queries to three. |
+| The mutations `new-tag-on-retry` and `read-joins-sent-query` | Both are still caught, as are five unchanged ones in changed files. The others apply, but were not run. |
+
+## Not checked at `7be27d5`
+
+The latencies of P6, P7 and the main job; P7's rate on one name and a partition of a minority, because both phases fell within
+the outage; power loss and torn writes on real disks; wrong clocks; `backup` and `restore` during faults; the changes in `bench/`.
