@@ -373,6 +373,14 @@ whenever 60 nodes restarted. The wiped ones took 41 s to serve, so `cut` removed
 second 48 to 75, although `cut` lasted only from 50 to 55, and 823,360 of 1,602,003 failed in total. The gateways logged that they
 had not run for 200 ms, and TLS handshakes failed. Service resumed without intervention.
 
+The servers of `2c69745` (`--server-binary`) also stopped serving: 16 seconds had no success against 29, 552,428 operations failed,
+and the wiped nodes took 19 s. One run each does not show whether that difference is real. `vmstat` showed no idle time during
+that outage, while the `CORES` column summed to as little as 0.5, so the column is unreliable on a starved machine. The
+probable cause is that handshakes which time out are repeated, and keep the cores busy. This was not profiled, and is not fixed.
+
+With `--nodes 30 --records 20000 --faults empty,cut,hot --duration 3s` and no gap, none of 662,012 operations failed and no answer
+was wrong. That covers two wiped zones, a zone that is cut off (P3) and the hot record (P7). Its p99 was 56 to 580 ms.
+
 ## Changed tests
 
 `go test -race` passed for the root package, the coordinator, the gateway and storage.
@@ -386,5 +394,5 @@ had not run for 200 ms, and TLS handshakes failed. Service resumed without inter
 
 ## Not checked at `7be27d5`
 
-The latencies of P6, P7 and the main job; P7's rate on one name and a partition of a minority, because both phases fell within
-the outage; power loss and torn writes on real disks; wrong clocks; `backup` and `restore` during faults; the changes in `bench/`.
+The latencies of P6, P7 and the main job, which these cores cannot meet; power loss and torn writes on real disks; wrong clocks;
+`backup` and `restore` during faults; the changes in `bench/`.
