@@ -61,3 +61,7 @@ machine, where every process has the same clock and waits in the same run queues
    do 1,000 nodes carry the load?
 
 The first question uses the same ten node machines and ten workers as before, because fewer tunnels cannot carry the bytes.
+
+1,000 nodes on those ten machines again dropped reads: a relay with 100 nodes was nearly always busy, and the median read
+took over 25 ms. Whether they carry the load with 40 nodes per machine, and what rate 20 million records reach, needs 25 node
+machines.
