@@ -64,3 +64,8 @@ The two commits are rewrites without the switches of the experiment, and were no
 - The disk (`commit-rule.md`). Each node commits in every third cycle, which adds about 10 ms to a write.
 - The 85,000 requests per second on 3,500 TLS connections cost the gateways and the generator about 7 cores on a busy host,
   half of that in the kernel. That alone rules out 10 cores for 20 nodes.
+- With two members down, the remaining three commit in different cycles on the disk. A read then sees their difference for
+  up to 10 ms, which probably explains its p99 of 29 ms there, against 12 on tmpfs.
+- 80 nodes that resume together handle their backlogs at once, which takes the whole machine for 50 to 200 ms.
+- One final run had two seconds of up to 114 / 162 ms early in a pause, without stolen time. I did not find the cause. The best
+  development run had 11 / 16 at 14 cores, and 12 / 18 in the pause.

@@ -65,3 +65,26 @@ The first question uses the same ten node machines and ten workers as before, be
 1,000 nodes on those ten machines again dropped reads: a relay with 100 nodes was nearly always busy, and the median read
 took over 25 ms. Whether they carry the load with 40 nodes per machine, and what rate 20 million records reach, needs 25 node
 machines.
+
+### Answers
+
+1. Queries to five members help most: p99 fell from 32 / 48 to 20 / 36 ms for the median worker. Alignment saves cores and
+   changes the tail little, even with clocks that differed by up to 39 ms (`aligned-flushes.md`). The first trial of such
+   queries, in `three-member-stores.md`, had not improved p99. Two sources of values are new.
+2. No. A failure of two members doubles p99, because it removes that redundancy. A wiped node and a hot record stayed near
+   the limit or below it, and a cut-off zone or slow disks in two of three runs. No write was lost.
+3. 1,000 nodes on 25 machines failed no operation, but a worker that fell behind set the read p99. With 20 million records,
+   neither of two runs was free of failures, and there was no third.
+
+The hosts stole 6 to 15 cores in these runs. Workers with 8 cores in place of 4 were meant to keep single workers from falling
+behind, which still happened in one of three runs. Before this work, the gateway's own timers gave this account:
+
+In a steady run with a p99 of 30 / 46 ms, the median pipeline of 50 writes took 30 ms:
+
+| Step | ms |
+|---|---|
+| The generator's batching, and the way to and from its gateway (the remainder) | 5 |
+| Waiting for the gateway's flush | 1.3 |
+| Query of one group: 2.5 in the network, and the rest in the relay, the node and their wakeups | 8.5 |
+| Waiting for the slowest of about 30 groups | 2.6 |
+| Store at the slowest group, with the next flush and the sync | 12.5 |

@@ -207,5 +207,22 @@ of 3. They end at 3,350, 2,750 and 3,760, so something that they share, such as 
 - An operation moves about 390 bytes through sockets, and TLS encrypts and decrypts each one. Without the fingerprint of
   each entry, that would be 8% fewer. Nothing was tried for the kernel time of unpipelined commands.
 - The table's indexes are in small pages. In the trial of huge pages, nodes took about 6% less.
-- Scaling has no profile. Not measured: blocking and unpipelined calls with 1 million records, other interfaces than
+- Not measured: blocking and unpipelined calls with 1 million records, other interfaces than
   batches with large values, and timestamped writes through the gateway.
+
+### Scaling
+
+On 8 cores, a profile shows the client using 4.4 of them and the gateway 3.5. Over half of that is in the event loops, and
+half of the loops' time is in socket writes and the wakeups that they cause. Three nodes used 1.8 cores in all, so
+`node-scaling` measures its closed loop and the disk, not the node.
+
+A loop is added at most every 250 ms, so trials of 300 to 500 ms end too early. These are single runs with trials of 1.5 s on
+a quiet host, in millions per second on 2 and 8 cores:
+
+| | Client | Gateway |
+|---|---|---|
+| Disk | 3.04, 7.55 | 2.89, 5.23 |
+| tmpfs | 2.70, 8.72 | 2.07, 6.04 |
+| tmpfs, with a new loop from 45% busy time in place of 75% (not kept) | 2.30, 7.46 | 2.97, 6.70 |
+
+The earlier loops gained nothing clear, and would double the frames of a large cluster sooner.
