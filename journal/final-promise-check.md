@@ -396,3 +396,15 @@ was wrong. That covers two wiped zones, a zone that is cut off (P3) and the hot 
 
 The latencies of P6, P7 and the main job, which these cores cannot meet; power loss and torn writes on real disks; wrong clocks;
 `backup` and `restore` during faults; the changes in `bench/`.
+
+## Other checks of the same code
+
+| Check | Result |
+|---|---|
+| Simulator, seeds 0 to 99,999 | No failure |
+| `scripts/mutate` | 54 of 54 caught |
+| Soak test of 30 minutes | Passed, with 6,584,994 operations in linearizable histories |
+| `quoreg demo --max-p99 20ms` on an idle 2-core machine | **0 of 5 passed.** The highest p99 was 22 to 26.5 ms. Five runs beside the simulator had 56 to 240 ms. |
+
+The earlier 4 of 5 came from two cores of another machine, so I cannot say whether the demo has regressed. In the first run, the
+median write took 9.5 ms and the median read 3.4. The commit pause of 5 to 7.5 ms is therefore the first thing to shorten.

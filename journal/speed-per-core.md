@@ -226,3 +226,7 @@ a quiet host, in millions per second on 2 and 8 cores:
 | tmpfs, with a new loop from 45% busy time in place of 75% (not kept) | 2.30, 7.46 | 2.97, 6.70 |
 
 The earlier loops gained nothing clear, and would double the frames of a large cluster sooner.
+
+For unpipelined commands I tried a flush interval of 24 times its cost, up to 3 ms, to save wakeups of the nodes. Peaks were
+31.5, 27.8 and 30.8, against 28.0, 30.1 and 24.3. The simulator loaded the other cores meanwhile, so this shows nothing, and
+the change was not kept.
