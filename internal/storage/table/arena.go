@@ -2,7 +2,6 @@ package table
 
 import (
 	"math/bits"
-	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -49,10 +48,7 @@ type arena struct {
 	classes         map[int]*sizeClass
 	mappings        map[uint32]*hugePage
 	occupiedBytes   int64
-
-	// spare is a huge page that reserveHugePage mapped without the lock. needsSpare is set once a huge page is in use.
-	spare      atomic.Pointer[hugePage]
-	needsSpare atomic.Bool
+	pageSource
 }
 
 func (a *arena) getCell(location *slot) []byte {
@@ -95,7 +91,7 @@ func (a *arena) allocateCell(location *slot, recordBytes int) {
 	if class.cellsPerPage == 1 || class.cellCount*cellBytes <= hugePageBytes/2 {
 		last.content = make([]byte, max(cellBytes, 2*len(previous)))
 	} else {
-		a.mappings[location.pageNumber] = a.takeHugePage()
+		a.mappings[location.pageNumber] = a.takePage()
 		last.content = a.mappings[location.pageNumber].content
 	}
 	copy(last.content, previous)
@@ -144,24 +140,8 @@ func (a *arena) releaseLastCell(location *slot) {
 	}
 	last.content, class.pageNumbers = nil, class.pageNumbers[:len(class.pageNumbers)-1]
 	a.freePageNumbers = append(a.freePageNumbers, location.pageNumber)
-	if mapping := a.mappings[location.pageNumber]; mapping != nil && !a.spare.CompareAndSwap(nil, mapping) {
-		mapping.unmap()
+	if mapping := a.mappings[location.pageNumber]; mapping != nil {
+		a.releasePage(mapping)
 	}
 	delete(a.mappings, location.pageNumber)
-}
-
-func (a *arena) takeHugePage() *hugePage {
-	a.needsSpare.Store(true)
-	if spare := a.spare.Swap(nil); spare != nil {
-		return spare
-	}
-	return mapHugePage()
-}
-
-// reserveHugePage maps the next huge page in advance. The caller does not hold the lock, so readers do not wait for
-// the page faults.
-func (a *arena) reserveHugePage() {
-	if a.needsSpare.Load() && a.spare.Load() == nil {
-		a.spare.Store(mapHugePage())
-	}
 }

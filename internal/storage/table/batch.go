@@ -118,7 +118,7 @@ func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 	var chunk [chunkLength]register.Record
 	prefetch.Slice(records[:min(len(records), inputPrefetchBytes)])
 	for len(records) > 0 {
-		t.arena.reserveHugePage()
+		t.arena.reservePage()
 		t.mutex.Lock()
 		for unlockLength := max(0, len(records)-maxLockedBytes); len(records) > unlockLength; {
 			length := 0

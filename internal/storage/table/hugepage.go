@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -45,4 +46,33 @@ func (p *hugePage) unmap() {
 
 func releaseMapping(mapping []byte) {
 	_ = unix.Munmap(mapping) // It fails only at the limit on mappings, which leaks the page.
+}
+
+// pageSource provides the huge pages of a table. A page that was released before is not zeroed.
+type pageSource struct {
+	// spare is a page that reservePage mapped without the lock. needsSpare is set once a page is in use.
+	spare      atomic.Pointer[hugePage]
+	needsSpare atomic.Bool
+}
+
+func (s *pageSource) takePage() *hugePage {
+	s.needsSpare.Store(true)
+	if spare := s.spare.Swap(nil); spare != nil {
+		return spare
+	}
+	return mapHugePage()
+}
+
+func (s *pageSource) releasePage(released *hugePage) {
+	if !s.spare.CompareAndSwap(nil, released) {
+		released.unmap()
+	}
+}
+
+// reservePage maps the next page in advance. The caller does not hold the lock, so readers do not wait for the page
+// faults.
+func (s *pageSource) reservePage() {
+	if s.needsSpare.Load() && s.spare.Load() == nil {
+		s.spare.Store(mapHugePage())
+	}
 }

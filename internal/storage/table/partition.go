@@ -32,6 +32,8 @@ type partition struct {
 	slots       []slot
 	digest      uint64
 	recordCount int
+	// poolIndex is the position of slots in their indexClass.
+	poolIndex int
 }
 
 // getSlot returns the slot at position modulo the slot count.
@@ -72,7 +74,7 @@ func (p *partition) findByLocation(hash uint64, location *slot) *slot {
 	return p.getSlot(position)
 }
 
-// insert claims a slot for hash. The caller has called resizeFor, and sets the location.
+// insert claims a slot for hash. The caller has called resizeIndex, and sets the location.
 func (p *partition) insert(hash uint64) *slot {
 	position := hash
 	for !p.getSlot(position).isEmpty() {
@@ -96,20 +98,24 @@ func (p *partition) removeAt(position uint64) {
 	p.recordCount--
 }
 
-// resizeFor keeps the load factor at recordCount records from 1/8 to 2/3, and returns the change in bytes.
-func (p *partition) resizeFor(recordCount int) (addedBytes int64) {
-	if 3*recordCount <= 2*len(p.slots) && 8*recordCount >= len(p.slots) {
-		return 0
+// resizeIndex keeps the load factor of owner at recordCount records from 1/8 to 2/3. It invalidates the slot pointers
+// of all partitions.
+func (t *Table) resizeIndex(owner *partition, recordCount int) {
+	if 3*recordCount <= 2*len(owner.slots) && 8*recordCount >= len(owner.slots) {
+		return
 	}
-	previous := partition{slots: p.slots}
-	p.slots, p.recordCount = nil, 0
+	previous := *owner
+	owner.slots, owner.recordCount = nil, 0
 	if recordCount > 0 {
-		p.slots = make([]slot, 1<<bits.Len(uint(3*recordCount/2)))
+		t.indexes.allocateSlots(owner, 1<<bits.Len(uint(3*recordCount/2)), &t.arena.pageSource)
 	}
 	for occupied := range previous.occupiedSlots {
-		*p.insert(occupied.hash) = *occupied
+		*owner.insert(occupied.hash) = *occupied
 	}
-	return int64(len(p.slots)-len(previous.slots)) * slotBytes
+	if previous.slots != nil {
+		t.indexes.freeSlots(previous, &t.arena.pageSource)
+	}
+	t.stats.MemoryBytes += int64(len(owner.slots)-len(previous.slots)) * slotBytes
 }
 
 // occupiedSlots iterates over the slots that hold a record.

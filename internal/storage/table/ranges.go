@@ -124,5 +124,5 @@ func (t *Table) dropFromPartition(partitionIndex uint64, shouldDrop func(*slot) 
 			owner.removeAt(uint64(position))
 		}
 	}
-	t.stats.MemoryBytes += owner.resizeFor(owner.recordCount)
+	t.resizeIndex(owner, owner.recordCount)
 }

@@ -54,6 +54,7 @@ type Table struct {
 	digest      uint64
 	stats       Stats
 	arena       arena
+	indexes     indexPool
 	generations generationUsage
 	groups      [PartitionCount/partitionsPerGroup + 1][]partition
 
@@ -173,7 +174,7 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	owner := t.getPartition(partitionIndex)
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
 	if found == nil {
-		t.stats.MemoryBytes += owner.resizeFor(owner.recordCount + 1)
+		t.resizeIndex(owner, owner.recordCount+1)
 		found = owner.insert(hash)
 		t.allocateCell(found, len(record), generation)
 	} else {
