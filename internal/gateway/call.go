@@ -63,7 +63,9 @@ func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, ti
 // notifyConnection is the coordinator.Call.Done of c.
 func (c *call) notifyConnection() {
 	owner := c.connection
-	owner.server.dispatcher.activeCallCount.Add(-1)
+	if !c.isWrite {
+		owner.server.dispatcher.readCallCount.Add(-1)
+	}
 	for {
 		c.nextEnded = owner.endedCalls.Load()
 		if owner.endedCalls.CompareAndSwap(c.nextEnded, c) {

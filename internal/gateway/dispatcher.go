@@ -33,10 +33,10 @@ const (
 // dispatcher gives turns to the connections that have events. It works in rounds: it polls all sockets with one system
 // call and serves every ready connection, so that a moderate load wakes one thread for many requests.
 type dispatcher struct {
-	poller          *poller
-	signal          platform.Signal
-	activeCallCount atomic.Int64
-	workers         workerPolicy
+	poller        *poller
+	signal        platform.Signal
+	readCallCount atomic.Int64
+	workers       workerPolicy
 
 	mutex sync.Mutex
 	queue []*connection
@@ -126,7 +126,7 @@ func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {
 	switch {
 	case len(d.queue) > 0 || d.isStopped:
 		d.state = notWaiting
-	case d.activeCallCount.Load() >= busyCallCount:
+	case d.readCallCount.Load() >= busyCallCount:
 		d.state = waitingForCalls
 	default:
 		d.state = waitingForSockets

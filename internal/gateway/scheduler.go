@@ -190,7 +190,9 @@ func (c *connection) submitCalls() {
 		}
 		c.openCalls[index] = nil
 		c.callCount++
-		c.server.dispatcher.activeCallCount.Add(1)
+		if !open.isWrite {
+			c.server.dispatcher.readCallCount.Add(1)
+		}
 		c.server.config.Backend.Submit(&open.Call)
 	}
 	c.openCalls = c.openCalls[:0]

@@ -71,7 +71,7 @@ func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime 
 	switch {
 	case dueTime <= now && (bulkDueTime > now || !c.isBulkTurn):
 		c.isBulkTurn = true
-		return popBatch(&queue.batches), 0
+		return queue.takeBatch(), 0
 	case bulkDueTime > now:
 		return nil, min(dueTime, bulkDueTime)
 	case len(queue.bulkBatches) > 0:
@@ -126,6 +126,9 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	queue := &c.store.queue
+	if !written.isBulk {
+		queue.closedLoop.recordCommit(written.recordCount, len(queue.batches) > 0)
+	}
 	if earliestStartTime > written.endTime && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
 		queue.earliestStartTime, queue.latestStartTime = earliestStartTime, latestStartTime
 	}

@@ -52,6 +52,34 @@ func (p *commitPacer) scheduleCommit(runtime platform.Runtime, written writtenBa
 	return earliest, earliest + platform.CyclePeriod
 }
 
+// closedLoopDetector ends a pause when all writers wait for the batch, because no further request can then arrive.
+// It takes the size of a batch that the timer had to start as the number of writers, for as long as commits confirm it.
+type closedLoopDetector struct {
+	writerCount int
+	// remainingMismatchCount is 0 while the number of writers is unknown.
+	remainingMismatchCount int
+}
+
+func (d *closedLoopDetector) recordTimeout(recordCount int) {
+	d.writerCount, d.remainingMismatchCount = recordCount, maxMismatchCount
+}
+
+// recordCommit follows the sync of recordCount records. hasSuccessor reports that a request arrived during that sync.
+func (d *closedLoopDetector) recordCommit(recordCount int, hasSuccessor bool) {
+	switch {
+	case d.remainingMismatchCount == 0:
+	case recordCount == d.writerCount && !hasSuccessor:
+		d.remainingMismatchCount = maxMismatchCount
+	default:
+		d.remainingMismatchCount--
+	}
+}
+
+// isComplete reports whether a batch of recordCount records probably has those of all writers.
+func (d *closedLoopDetector) isComplete(recordCount int) bool {
+	return d.remainingMismatchCount > 0 && recordCount >= d.writerCount
+}
+
 // computeBulkPause returns the time from the end of a bulk write to the start of the next.
 func computeBulkPause(duration time.Duration, byteCount int) time.Duration {
 	queueingDelay := max(0, subtractTransferTime(duration, byteCount)-nominalSyncDuration)

@@ -17,6 +17,8 @@ type flushState struct {
 	readyQueues []*groupQueue
 	// hasUrgentQueue reports that one of them would gain nothing from waiting for the next flush.
 	hasUrgentQueue bool
+	// isFlushScheduled reports that operations wait for getNextFlushTime.
+	isFlushScheduled bool
 	// nextQueryTime is the earliest flush of new operations by Config.BatchInterval.
 	nextQueryTime      time.Duration
 	inFlightQueryCount int
@@ -33,9 +35,16 @@ type flushState struct {
 // flushQueues sends what is due, and returns the time of the next flush, or never if nothing waits for one.
 func (l *loop) flushQueues() (flushTime time.Duration) {
 	l.updateAlignment()
+	hasIntervalEnded := l.now >= l.getNextFlushTime()
+	if hasIntervalEnded && l.isFlushScheduled {
+		l.awaitedCallCount.Store(l.callCount.Load())
+	} else if !l.isLoaded() || l.now-l.concurrencyTime > concurrencyLifetime {
+		l.awaitedCallCount.Store(0)
+	}
 	// The only call has nothing to be batched with. Without load, the round trip of a query is a sufficient interval.
-	isOnlyCall := len(l.calls) == 1 && !l.isAligned
-	isDue := isOnlyCall || l.now >= l.getNextFlushTime() || (!l.isLoaded() && l.inFlightQueryCount == 0)
+	isOnlyCall := len(l.calls) == 1 && !l.isAligned && l.awaitedCallCount.Load() <= 1
+	isDue := isOnlyCall || hasIntervalEnded ||
+		(l.inFlightQueryCount == 0 && (!l.isLoaded() || l.areAllCallersWaiting()))
 	if isDue && len(l.readyQueues) > 0 {
 		l.flushAllQueues(isOnlyCall)
 	} else if l.hasUrgentQueue {
@@ -59,7 +68,8 @@ func (l *loop) flushQueues() (flushTime time.Duration) {
 	} else if len(l.readyQueues) > 0 {
 		flushTime = l.getNextFlushTime()
 	}
-	l.publishFlushSchedule(flushTime == l.getNextFlushTime() && l.isLoaded())
+	l.isFlushScheduled = flushTime == l.getNextFlushTime() && l.isLoaded()
+	l.publishFlushSchedule(l.isFlushScheduled)
 	return flushTime
 }
 
@@ -72,6 +82,10 @@ func (l *loop) getNextFlushTime() time.Duration {
 
 // isLoaded reports whether new operations wait for getNextFlushTime even if no query is in flight.
 func (l *loop) isLoaded() bool { return l.isAligned || l.pacer.IsLoaded() }
+
+func (l *loop) areAllCallersWaiting() bool {
+	return !l.isAligned && l.callCount.Load()-int64(len(l.completions)) == l.awaitedCallCount.Load()
+}
 
 // flushAllQueues sends the batches of all groups, and measures what that costs.
 func (l *loop) flushAllQueues(isOnlyCall bool) {

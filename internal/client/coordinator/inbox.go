@@ -62,17 +62,21 @@ func (l *loop) beginSubmission(operationCount int) error {
 // necessary.
 func (l *loop) endSubmission(operationCount int) {
 	in := &l.inbox
-	previousCount, wasStarted, isOnlyCall := in.operationCount, in.isStarted, l.callCount.Add(1) == 1
+	previousCount, wasStarted := in.operationCount, in.isStarted
+	callCount, awaitedCount := l.callCount.Add(1), l.awaitedCallCount.Load()
+	if awaitedCount != 0 && callCount > awaitedCount {
+		l.awaitedCallCount.Store(0)
+	}
 	in.isStarted = true
 	in.operationCount += operationCount
-	needsWakeup := (previousCount == 0 && !in.isFlushScheduled) ||
+	needsWakeup := (previousCount == 0 && !in.isFlushScheduled) || callCount == awaitedCount ||
 		(previousCount < fullQueueLength && in.operationCount >= fullQueueLength)
 	in.mutex.Unlock()
 
 	switch {
 	case !wasStarted:
 		l.config.Runtime.Go(l.run)
-	case isOnlyCall:
+	case callCount == 1 && awaitedCount <= 1:
 		l.tryTurn(false)
 	case needsWakeup:
 		l.signal.Notify()

@@ -80,7 +80,8 @@ const (
 	probeInterval = 2 * time.Second
 	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
 	relayProbeInterval = 250 * time.Millisecond
-	// concurrencyLifetime is the time after which a loop with one call at a time stops waiting for cycles.
+	// concurrencyLifetime is the time after which a loop with one call at a time stops waiting for cycles or for
+	// other callers.
 	concurrencyLifetime = 20 * time.Millisecond
 	// syncRetryDelay separates a failed directory sync from the next.
 	syncRetryDelay = 100 * time.Millisecond

@@ -21,7 +21,10 @@ type loop struct {
 	inbox       inbox
 	replyInbox  replyInbox
 	callCount   atomic.Int64 // Calls of Submit and SubmitAsync that have not ended.
-	isFull      atomic.Bool
+	// awaitedCallCount is callCount at the last flush that waited for its timer, or 0 once callCount has exceeded that.
+	// If callCount returns to it, all callers are probably waiting, so a later flush would not be larger.
+	awaitedCallCount atomic.Int64
+	isFull           atomic.Bool
 
 	// mutex is held for a turn, and guards the remaining fields. The data path never waits for it.
 	mutex sync.Mutex
