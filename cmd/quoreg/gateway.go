@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
@@ -18,15 +16,20 @@ import (
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/metrics"
+	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // gatewayDrainMargin is the time that clients get at shutdown, beyond --timeout, to read their last replies.
 const gatewayDrainMargin = 3 * time.Second
 
-// gatewayTLSGCPercent keeps the garbage of TLS handshakes from doubling the memory of each connection. Commands with
-// values up to 1 KiB allocate nothing, so they cause no additional collections. GOGC overrides it.
-const gatewayTLSGCPercent = 50
+const (
+	// gatewayGCPercent keeps the garbage of TLS handshakes from doubling the memory of each connection. Commands with
+	// values up to 1 KiB allocate nothing, so they cause no additional collections.
+	gatewayGCPercent = 50
+	// gatewayMinGarbageBytes is the garbage of about 30 SCAN pages of 1,000 names.
+	gatewayMinGarbageBytes = 16 << 20
+)
 
 // minIntervalsPerTimeout lets a command wait for a batch of each group of a moving shard, repeat one query, and finish.
 const minIntervalsPerTimeout = 4
@@ -79,9 +82,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if credentials != nil && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gatewayTLSGCPercent)
-	}
+	process.ConfigureCollector(gatewayGCPercent, gatewayMinGarbageBytes)
 	runtime, err := platform.NewPreciseSystem()
 	if err != nil {
 		return err

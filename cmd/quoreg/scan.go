@@ -6,11 +6,11 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime/debug"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/admin/jsonlines"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 const (
@@ -48,9 +48,7 @@ func (c *scanCommand) Run(ctx context.Context) error {
 
 // prepareScan returns the names that begin with prefix. It applies scanGCPercent to the process unless GOGC is set.
 func prepareScan(cluster *coordinator.Coordinator, prefix string) bulk.Source {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(scanGCPercent)
-	}
+	process.ConfigureCollector(scanGCPercent, 0)
 	return bulk.NewClusterSource(cluster, prefix)
 }
 

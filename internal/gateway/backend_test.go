@@ -13,6 +13,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -110,7 +111,8 @@ func (b *memoryBackend) ScanPage(_ context.Context, request coordinator.ScanRequ
 	defer b.mutex.Unlock()
 	for name := range b.values {
 		if strings.HasPrefix(name, request.Prefix) {
-			page.Entries = append(page.Entries, coordinator.Entry{Name: name})
+			record := register.AppendRecord(nil, name, register.Tag{}, 0, nil)
+			page.Entries = append(page.Entries, transfer.Entry{Record: record})
 		}
 	}
 	return page, injectedErrors[request.Prefix]

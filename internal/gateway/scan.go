@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/gateway/glob"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -46,14 +47,19 @@ func (c *connection) handleScan(arguments []string) ([]byte, error) {
 			return nil, err
 		}
 	}
-	var names []string
-	for _, entry := range page.Entries {
-		if glob.Match(options.pattern, entry.Name) && c.user.CanAccess(entry.Name) {
-			names = append(names, entry.Name)
-		}
+	nameBytes := 0
+	entries := slices.DeleteFunc(page.Entries, func(entry transfer.Entry) bool {
+		name := string(entry.Record.Name())
+		nameBytes += len(name)
+		return !glob.Match(options.pattern, name) || !c.user.CanAccess(name)
+	})
+	reply := resp.AppendArrayHeader(make([]byte, 0, nameBytes+len(entries)*len("$1024\r\n\r\n")), 2)
+	reply = resp.AppendBulk(reply, strconv.FormatUint(page.NextCursor>>cursorShift, 10))
+	reply = resp.AppendArrayHeader(reply, len(entries))
+	for _, entry := range entries {
+		reply = resp.AppendBulk(reply, entry.Record.Name())
 	}
-	reply := resp.AppendBulk(resp.AppendArrayHeader(nil, 2), strconv.FormatUint(page.NextCursor>>cursorShift, 10))
-	return resp.AppendBulkArray(reply, names...), nil
+	return reply, nil
 }
 
 func parseScanOptions(arguments []string) (scanOptions, error) {

@@ -155,10 +155,7 @@ func (s *Store) CommitBulk(records []byte, done func(error)) error {
 }
 
 func (s *Store) enqueueRequest(records []byte, class priority, done func(error)) error {
-	now, recordCount := s.runtime.Now(), 0
-	for range register.Records(records) {
-		recordCount++
-	}
+	now, recordCount := s.runtime.Now(), register.CountRecords(records)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)

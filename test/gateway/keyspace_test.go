@@ -80,7 +80,7 @@ func TestF31NamesThatShareACursorAreInOnePage(t *testing.T) {
 		page, err := scanner.ScanPage(t.Context(), request)
 		testkit.RequireNoError(t, err)
 		for _, entry := range page.Entries {
-			names = append(names, entry.Name)
+			names = append(names, string(entry.Record.Name()))
 		}
 		return names, page.NextCursor >> zeroBits
 	})

@@ -8,14 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/admin/bulk"
-	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-var smallEntries = []coordinator.Entry{{Name: "driver/1", Value: []byte("north")}, {Name: "\x00\xff\n"}}
+var smallEntries = []quoreg.Entry{{Name: "driver/1", Value: []byte("north")}, {Name: "\x00\xff\n"}}
 
-func encodeEntries(t *testing.T, entries []coordinator.Entry) ([]byte, Summary) {
+func encodeEntries(t *testing.T, entries []quoreg.Entry) ([]byte, Summary) {
 	var file bytes.Buffer
 	summary, err := Write(t.Context(), &file, func(_ context.Context, visit bulk.Visitor, _ func(float64)) (err error) {
 		for _, entry := range entries {
@@ -29,19 +29,19 @@ func encodeEntries(t *testing.T, entries []coordinator.Entry) ([]byte, Summary) 
 	return file.Bytes(), summary
 }
 
-func decodeEntries(file []byte) (entries []coordinator.Entry, summary Summary, err error) {
+func decodeEntries(file []byte) (entries []quoreg.Entry, summary Summary, err error) {
 	summary, err = decode(bytes.NewReader(file), func(name, value []byte) error {
-		entries = append(entries, coordinator.Entry{Name: string(name), Value: bytes.Clone(value)})
+		entries = append(entries, quoreg.Entry{Name: string(name), Value: bytes.Clone(value)})
 		return nil
 	})
 	return entries, summary, err
 }
 
 func TestEntriesRoundTrip(t *testing.T) {
-	largest := coordinator.Entry{
+	largest := quoreg.Entry{
 		Name: strings.Repeat("n", register.MaxNameBytes), Value: make([]byte, register.MaxValueBytes),
 	}
-	for _, expected := range [][]coordinator.Entry{nil, smallEntries, {largest}} {
+	for _, expected := range [][]quoreg.Entry{nil, smallEntries, {largest}} {
 		file, written := encodeEntries(t, expected)
 		actual, read, err := decodeEntries(file)
 		if err != nil || read != written || read.FileBytes != int64(len(file)) ||
@@ -49,7 +49,7 @@ func TestEntriesRoundTrip(t *testing.T) {
 			t.Fatalf("decode of %d bytes with %d entries = %+v, %v, expected %+v",
 				len(file), len(expected), read, err, written)
 		}
-		if !slices.EqualFunc(actual, expected, func(a, b coordinator.Entry) bool {
+		if !slices.EqualFunc(actual, expected, func(a, b quoreg.Entry) bool {
 			return a.Name == b.Name && bytes.Equal(a.Value, b.Value)
 		}) {
 			t.Errorf("decoded entries differ from the %d encoded ones", len(expected))

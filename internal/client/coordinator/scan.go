@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -12,12 +11,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
-
-// Entry is a name with its value.
-type Entry struct {
-	Name  string
-	Value []byte
-}
 
 // ScanRequest selects one page of a scan.
 type ScanRequest struct {
@@ -33,16 +26,14 @@ type ScanRequest struct {
 
 // ScanPage is a part of a scan.
 type ScanPage struct {
-	Entries []Entry
+	// Entries holds no tombstone.
+	Entries []transfer.Entry
 	// NextCursor is 0 after the last page.
 	NextCursor uint64
 }
 
 // ScanPage returns the existing names in one range of name hashes, each read linearizably (R5).
 func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPage, error) {
-	if err := register.ValidateNameLength(max(len(request.Prefix), 1)); err != nil {
-		return ScanPage{}, err
-	}
 	page, pageBytes := ScanPage{NextCursor: request.Cursor}, 0
 	listing := wire.TransferRequest{Prefix: []byte(request.Prefix), OmitValues: request.OmitValues}
 	listing.MaxBytes = min(max(request.MinEntryCount, 1), register.MaxNamesPerRequest) * typicalRecordBytes
@@ -52,11 +43,11 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 		if err != nil {
 			return ScanPage{}, err
 		}
+		page.Entries = slices.Grow(page.Entries, len(chunk.Entries))
 		for _, entry := range chunk.Entries {
-			if record := entry.Record; !record.IsTombstone() {
-				page.Entries = append(page.Entries,
-					Entry{Name: string(record.Name()), Value: bytes.Clone(record.Value())})
-				pageBytes += typicalRecordBytes + len(record.Name()) + len(record.Value())
+			if !entry.Record.IsTombstone() {
+				page.Entries = append(page.Entries, entry)
+				pageBytes += typicalRecordBytes + len(entry.Record)
 			}
 		}
 		page.NextCursor = chunk.LastHash + 1
@@ -75,13 +66,16 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 
 // truncateAt leaves the names with a hash of at least cursor to the next page.
 func (p *ScanPage) truncateAt(cursor uint64) {
-	isExcluded := func(entry Entry) bool { return register.HashNameString(entry.Name) >= cursor }
+	isExcluded := func(entry transfer.Entry) bool { return entry.Hash >= cursor }
 	p.Entries = slices.DeleteFunc(p.Entries, isExcluded)
 	p.NextCursor = cursor
 }
 
 // ReadChunk returns the values and tombstones at the start of request.Hashes, each read linearizably (R5, R27).
 func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferRequest) (transfer.Chunk, error) {
+	if err := register.ValidateNameLength(max(len(request.Prefix), 1)); err != nil {
+		return transfer.Chunk{}, err
+	}
 	for {
 		current := c.client.Directory()
 		shard := current.GetShard(request.Hashes.First)

@@ -32,10 +32,6 @@ type Page struct {
 // ReadPages iterates over the names that begin with prefix, each read linearizably (R5). An error ends the iteration.
 func ReadPages(ctx context.Context, source *coordinator.Coordinator, prefix string) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		if err := register.ValidateNameLength(max(len(prefix), 1)); err != nil {
-			yield(Page{}, err)
-			return
-		}
 		ctx, cancel := context.WithCancel(ctx)
 		tasks, ctx := errgroup.WithContext(ctx)
 		pages := make(chan Page)

@@ -35,7 +35,11 @@ func (p replyPayloads) compareCopies(a, b recordCopy) int {
 
 // mergeEntries returns one Entry for each name within hashes, in ascending order of hash.
 func (p replyPayloads) mergeEntries(hashes register.HashRange, fence uint64) []Entry {
-	var copies []recordCopy
+	recordCount := 0
+	for _, payload := range p {
+		recordCount += register.CountRecords(payload)
+	}
+	copies := make([]recordCopy, 0, recordCount)
 	for replyIndex, payload := range p {
 		offset := 0
 		for record := range register.Records(payload) {
@@ -43,9 +47,6 @@ func (p replyPayloads) mergeEntries(hashes register.HashRange, fence uint64) []E
 				copies = append(copies, recordCopy{hash: hash, replyIndex: uint32(replyIndex), offset: uint32(offset)})
 			}
 			offset += len(record)
-		}
-		if replyIndex == 0 {
-			copies = slices.Grow(copies, (quorum.Size-1)*len(copies))
 		}
 	}
 	copies = p.sortCopies(copies, hashes)

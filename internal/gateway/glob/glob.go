@@ -16,7 +16,7 @@ func GetLiteralPrefix(pattern string) string {
 func Match(pattern, name string) bool {
 	var hasStar bool
 	var patternAfterStar, nameAfterStar string
-	for name != "" {
+	for name != "" && pattern != "*" {
 		if strings.HasPrefix(pattern, "*") {
 			pattern = pattern[1:]
 			hasStar, patternAfterStar, nameAfterStar = true, pattern, name

@@ -99,6 +99,14 @@ func Records(records []byte) iter.Seq[Record] {
 	}
 }
 
+// CountRecords returns the number of concatenated, valid records.
+func CountRecords(records []byte) (recordCount int) {
+	for range Records(records) {
+		recordCount++
+	}
+	return recordCount
+}
+
 // ValidateRecords checks that records is a concatenation of complete records within the limits, and counts them.
 func ValidateRecords(records []byte) (recordCount int, err error) {
 	return ValidateRecordsWithFlags(records, FlagTombstone|FlagSystem|FlagMarked)

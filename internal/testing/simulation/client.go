@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
@@ -134,9 +135,11 @@ func (c *client) scanPage(request coordinator.ScanRequest) (nextCursor uint64, e
 		if request.OmitValues {
 			read.kind = coordinator.KindExists
 		}
-		index := slices.IndexFunc(page.Entries, func(entry coordinator.Entry) bool { return entry.Name == name })
+		index := slices.IndexFunc(page.Entries, func(entry transfer.Entry) bool {
+			return string(entry.Record.Name()) == name
+		})
 		if index >= 0 {
-			result.Found, result.Value = true, page.Entries[index].Value
+			result.Found, result.Value = true, page.Entries[index].Record.Value()
 			page.Entries = slices.Delete(page.Entries, index, index+1)
 		}
 		log.recordStart(read, c.id, startTime)
@@ -144,7 +147,7 @@ func (c *client) scanPage(request coordinator.ScanRequest) (nextCursor uint64, e
 	}
 	for _, entry := range page.Entries {
 		c.cluster.Fail(fmt.Errorf("%w: scan listed %q twice or outside the range of its page",
-			errWrongAnswer, entry.Name))
+			errWrongAnswer, entry.Record.Name()))
 	}
 	return page.NextCursor, nil
 }
