@@ -99,11 +99,11 @@ func (n *testNode) encodeHeader(kind wire.Kind, flags wire.Flags) []byte {
 
 // encodeQuery returns a frame that asks for the values of names under the current placement.
 func (n *testNode) encodeQuery(flags wire.Flags, names ...string) []byte {
-	writer := wire.QueryWriter{Body: n.encodeHeader(wire.KindQuery, flags)}
+	frame := n.encodeHeader(wire.KindQuery, flags)
 	for _, name := range names {
-		writer.AppendQuery(name, register.HashNameString(name), n.replica.Directory().GetFingerprint(0), 1, true)
+		frame = wire.AppendQuery(frame, name, n.replica.Directory().GetFingerprint(0), 1, true)
 	}
-	return writer.Body
+	return frame
 }
 
 // encodeStore returns a frame that stores value at counter for each of names, under the current placement.

@@ -16,8 +16,6 @@ type queryScratch struct {
 	answers []byte
 	// replacedBytes is the size of the records of the entries that need no value, as those of writes do not.
 	replacedBytes int
-	// fingerprint is that of the last answered entry.
-	fingerprint uint64
 }
 
 var queryScratchPool = sync.Pool{New: func() any { return new(queryScratch) }}
@@ -29,7 +27,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	}
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
-	scratch.answers, scratch.replacedBytes, scratch.fingerprint = scratch.answers[:0], 0, 0
+	scratch.answers, scratch.replacedBytes = scratch.answers[:0], 0
 	entryCount := 0
 	for len(body) > 0 {
 		count := 0
@@ -41,7 +39,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 					wire.ErrMalformed, entryCount, wire.MaxBatchEntries)
 			}
 			body, scratch.queries[count] = remaining, query
-			scratch.keys[count] = table.Key{Hash: query.Hash(), Name: query.Name()}
+			scratch.keys[count] = table.Key{Hash: register.HashName(query.Name()), Name: query.Name()}
 		}
 		n.answerQueries(scratch, count, r.header.Flags)
 		n.hotNames.sample(scratch.queries[:count], n.config.Runtime)
@@ -66,13 +64,12 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 	answers, needsValues := scratch.answers, flags&wire.FlagValues != 0
 	reader.VisitBatch(scratch.keys[:count], needsValues, func(index int, record register.Record) {
 		query, answerFlags := scratch.queries[index], wire.AnswerExists
-		scratch.fingerprint = query.GetFingerprint(scratch.fingerprint)
 		if !query.NeedsValue() {
 			scratch.replacedBytes += len(record)
 		}
 		// The record cannot change during this call, so the directory that is read here is of the same instant (R9).
 		switch {
-		case n.replica.Directory().GetFingerprint(scratch.keys[index].Hash) != scratch.fingerprint:
+		case n.replica.Directory().GetFingerprint(scratch.keys[index].Hash) != query.Fingerprint():
 			answers = wire.AppendAnswer(answers, register.Version{}, wire.AnswerMismatch, nil)
 			return
 		case record == nil:

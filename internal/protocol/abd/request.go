@@ -61,12 +61,11 @@ func (b *RequestBuilder) Add(operation *Operation) (entryIndex int) {
 func (b *RequestBuilder) AppendBody(body []byte) []byte {
 	defer clear(b.entries) // The operations return to their callers.
 	if b.phase != PhaseStore {
-		writer := wire.QueryWriter{Body: body}
 		for _, shared := range b.entries {
 			o := shared.representative
-			writer.AppendQuery(o.Name, o.hash, o.placement.Fingerprint, shared.operationCount, o.asksForValue())
+			body = wire.AppendQuery(body, o.Name, o.placement.Fingerprint, shared.operationCount, o.asksForValue())
 		}
-		return writer.Body
+		return body
 	}
 	body = wire.AppendStorePrefix(body, len(b.entries), func(index int) uint64 {
 		return b.entries[index].representative.placement.Fingerprint

@@ -18,9 +18,7 @@ func FuzzParseFrame(f *testing.F) {
 	changed := directory.New(manifest).Merge([]directory.Register{directory.NewTargetRegister(1, directory.Assignment{Group: 9, Tag: tag})})
 	f.Add(RequestHeader{Kind: KindQuery, ID: 1}.Append(nil))
 	f.Add((&ReplyHeader{Kind: KindStore, ID: 1}).Append(nil))
-	var seed QueryWriter
-	seed.AppendQuery("driver/1", 3, 7, 1, true)
-	f.Add(seed.Body)
+	f.Add(AppendQuery(nil, "driver/1", 7, 1, true))
 	f.Add(AppendAnswer(nil, register.Version{Tag: tag, Mark: tag.Counter + 1}, AnswerExists|AnswerHasValue, []byte("value")))
 	f.Add(register.AppendRecord(AppendStorePrefix(nil, 1, func(int) uint64 { return 7 }), "driver/1", tag, 0, []byte("value")))
 	f.Add(EncodeControl(JoinRequest{Force: []string{"a"}}, nil))
@@ -39,12 +37,7 @@ func FuzzParseFrame(f *testing.F) {
 			check("ParseReply", append(header.Append(nil), body...))
 		}
 		if query, remaining, isValid := CutQuery(input); isValid {
-			writer := QueryWriter{}
-			if query.getLengthField()&hasFingerprintBit != 0 {
-				writer.fingerprint = ^query.GetFingerprint(0)
-			}
-			writer.AppendQuery(string(query.Name()), query.Hash(), query.GetFingerprint(0), query.OperationCount(), query.NeedsValue())
-			check("CutQuery", append(writer.Body, remaining...))
+			check("CutQuery", append(AppendQuery(nil, string(query.Name()), query.Fingerprint(), query.OperationCount(), query.NeedsValue()), remaining...))
 		}
 		if offsets, err := AppendAnswerOffsets(nil, input, 1); err == nil {
 			answer := Answer(input[offsets[0]:offsets[1]])

@@ -18,76 +18,44 @@ const (
 
 	queryHeaderBytes  = 12
 	answerHeaderBytes = register.TagBytes + 4
-	fingerprintBytes  = 8
 	needsValueBit     = 1 << 15
-	hasFingerprintBit = 1 << 14
 )
 
 // Query is one entry of a query request:
 //
-//	name hash (8) | operation count (2) | name length and two flags (2) | name | placement fingerprint (8), if flagged
-//
-// An entry omits the fingerprint if it equals that of the previous entry, which is 0 for the first.
+//	placement fingerprint (8) | operation count (2) | name length, with NeedsValue in the top bit (2) | name
 type Query []byte
 
-// QueryWriter encodes the entries of one request.
-type QueryWriter struct {
-	Body        []byte
-	fingerprint uint64
-}
-
-// AppendQuery appends one Query to w.Body. hash is register.HashName of name.
-func (w *QueryWriter) AppendQuery(name string, hash, fingerprint uint64, operationCount int, needsValue bool) {
+// AppendQuery appends one Query to body.
+func AppendQuery(body []byte, name string, fingerprint uint64, operationCount int, needsValue bool) []byte {
 	lengthField := uint32(len(name))
 	if needsValue {
 		lengthField |= needsValueBit
 	}
-	if fingerprint != w.fingerprint {
-		lengthField |= hasFingerprintBit
-	}
-	body := binary.LittleEndian.AppendUint64(w.Body, hash)
+	body = binary.LittleEndian.AppendUint64(body, fingerprint)
 	body = binary.LittleEndian.AppendUint32(body, uint32(min(operationCount, math.MaxUint16))|lengthField<<16)
-	w.Body = append(body, name...)
-	if fingerprint != w.fingerprint {
-		w.Body, w.fingerprint = binary.LittleEndian.AppendUint64(w.Body, fingerprint), fingerprint
-	}
+	return append(body, name...)
 }
 
-// Hash returns the hash that the coordinator computed for the name. With a wrong one, the name is not found.
-func (q Query) Hash() uint64 { return binary.LittleEndian.Uint64(q) }
-
-// GetFingerprint returns the coordinator's placement of the name's shard (R9), given that of the previous entry.
-func (q Query) GetFingerprint(previous uint64) uint64 {
-	if q.getLengthField()&hasFingerprintBit == 0 {
-		return previous
-	}
-	return binary.LittleEndian.Uint64(q[q.getNameEnd():])
-}
-
-func (q Query) getLengthField() uint16 { return binary.LittleEndian.Uint16(q[10:]) }
-
-func (q Query) getNameEnd() int { return queryHeaderBytes + int(q.getLengthField()%hasFingerprintBit) }
+// Fingerprint returns the coordinator's placement of the name's shard (R9).
+func (q Query) Fingerprint() uint64 { return binary.LittleEndian.Uint64(q) }
 
 // OperationCount returns the number of operations that share the entry (R7).
 func (q Query) OperationCount() int { return int(binary.LittleEndian.Uint16(q[8:])) }
 
 // NeedsValue reports whether a request with FlagValues asks for this value.
-func (q Query) NeedsValue() bool { return q.getLengthField()&needsValueBit != 0 }
+func (q Query) NeedsValue() bool { return binary.LittleEndian.Uint16(q[10:])&needsValueBit != 0 }
 
 // Name returns the name. It aliases q.
-func (q Query) Name() []byte { return q[queryHeaderBytes:q.getNameEnd()] }
+func (q Query) Name() []byte { return q[queryHeaderBytes:] }
 
 // CutQuery splits body after its first Query.
 func CutQuery(body []byte) (query Query, remaining []byte, isValid bool) {
 	if len(body) < queryHeaderBytes {
 		return nil, nil, false
 	}
-	nameEnd := Query(body).getNameEnd()
-	size := nameEnd
-	if Query(body).getLengthField()&hasFingerprintBit != 0 {
-		size += fingerprintBytes
-	}
-	if size > len(body) || nameEnd > queryHeaderBytes+register.MaxNameBytes {
+	size := queryHeaderBytes + int(binary.LittleEndian.Uint16(body[10:])&^needsValueBit)
+	if size > len(body) || size > queryHeaderBytes+register.MaxNameBytes {
 		return nil, nil, false
 	}
 	return body[:size], body[size:], true
