@@ -11,8 +11,8 @@ const (
 	scalingInterval = 100 * time.Millisecond
 	// The processor count doubles after one interval at growUtilization. It falls by a quarter, and at least by one,
 	// after shrinkIntervalCount intervals in which the remaining processors would have stayed below shrinkUtilization.
-	growUtilization     = 0.8
-	shrinkUtilization   = 0.6
+	growUtilization     = 0.7
+	shrinkUtilization   = 0.55
 	shrinkIntervalCount = 3
 )
 
