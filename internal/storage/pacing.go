@@ -56,28 +56,28 @@ func (p *commitPacer) scheduleCommit(runtime platform.Runtime, written writtenBa
 // It takes the size of a batch that the timer had to start as the number of writers, for as long as commits confirm it.
 type closedLoopDetector struct {
 	writerCount int
-	// remainingMismatchCount is 0 while the number of writers is unknown.
-	remainingMismatchCount int
+	// score rises with each commit that confirms writerCount, and falls with any other. At 0, writerCount is unknown.
+	score int
 }
 
 func (d *closedLoopDetector) recordTimeout(recordCount int) {
-	d.writerCount, d.remainingMismatchCount = recordCount, maxMismatchCount
+	d.writerCount, d.score = recordCount, max(d.score, 1)
 }
 
 // recordCommit follows the sync of recordCount records. hasSuccessor reports that a request arrived during that sync.
 func (d *closedLoopDetector) recordCommit(recordCount int, hasSuccessor bool) {
 	switch {
-	case d.remainingMismatchCount == 0:
+	case d.score == 0:
 	case recordCount == d.writerCount && !hasSuccessor:
-		d.remainingMismatchCount = maxMismatchCount
+		d.score = min(d.score+1, maxClosedLoopScore)
 	default:
-		d.remainingMismatchCount--
+		d.score--
 	}
 }
 
 // isComplete reports whether a batch of recordCount records probably has those of all writers.
 func (d *closedLoopDetector) isComplete(recordCount int) bool {
-	return d.remainingMismatchCount > 0 && recordCount >= d.writerCount
+	return d.score > 0 && recordCount >= d.writerCount
 }
 
 // computeBulkPause returns the time from the end of a bulk write to the start of the next.

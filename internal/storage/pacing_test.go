@@ -84,6 +84,29 @@ func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 	})
 }
 
+func TestBlockedWritersDoNotWaitForThePause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writerCount, writeCount, roundTrip = 4, 100, 200 * time.Microsecond
+		disk := sharedDisk{serviceTime: time.Millisecond}
+		h := disk.startStore(t, 1)
+		startTime := time.Now()
+		for range writeCount {
+			h.sendRequests(h.store.Commit, roundTrip/writerCount, roundTrip)
+		}
+		expected := (roundTrip + disk.serviceTime) * 11 / 10
+		if actual := time.Since(startTime) / writeCount; actual > expected {
+			t.Errorf("mean latency of %d blocking writers = %v, expected at most %v", writerCount, actual, expected)
+		}
+
+		const duration = 200 * time.Millisecond
+		initialCount := h.store.Stats().CommitCount
+		h.sendRequests(h.store.Commit, roundTrip, duration)
+		if actual := duration / time.Duration(h.store.Stats().CommitCount-initialCount); actual < maxCommitPause*4/5 {
+			t.Errorf("mean commit interval in a subsequent open loop = %v, expected about %v", actual, maxCommitPause)
+		}
+	})
+}
+
 func TestDeferredRequestsShareSyncsAndDelayNoOtherRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := sharedDisk{serviceTime: 100 * time.Microsecond}

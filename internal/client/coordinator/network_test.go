@@ -27,6 +27,8 @@ type scriptedNetwork struct {
 	directory   atomic.Pointer[directory.Directory]
 	// serveFrame, if set before the first call, gets each query and store on a new goroutine.
 	serveFrame func(sentFrame)
+	// flushDuration, if set before the first call, is the time that flushing one connection takes.
+	flushDuration time.Duration
 
 	mutex  sync.Mutex
 	frames []sentFrame
@@ -69,7 +71,7 @@ func (n *scriptedNetwork) Dial(_ string, handler platform.Handler) platform.Conn
 	return &scriptedConn{network: n, handler: handler}
 }
 
-func (*scriptedConn) Flush()              {}
+func (c *scriptedConn) Flush()            { time.Sleep(c.network.flushDuration) }
 func (*scriptedConn) Close()              {}
 func (*scriptedConn) Role() platform.Role { return platform.RoleNode }
 

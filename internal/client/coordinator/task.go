@@ -84,8 +84,8 @@ func (l *loop) admitCall(call *Call) {
 		queue := l.getQueueOfGroup(current.ownerIndex, operation.IsBulk())
 		if queue.queuedBytes >= l.routes.groupLimitBytes {
 			l.stats.OverloadCount++
-			l.stats.ErrorCount++
 			operation.Fail(errQueueFull)
+			queue.countResult(&admitted)
 			l.releaseTask(&admitted)
 			continue
 		}

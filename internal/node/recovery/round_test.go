@@ -1,0 +1,29 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+func TestChunksAreSpacedOnlyWhilePeersAreLoaded(t *testing.T) {
+	const shortDelay = 100 * time.Microsecond
+	for _, testCase := range []struct {
+		chunk    wire.TransferReply
+		expected time.Duration
+	}{
+		{wire.TransferReply{}, 0},
+		{wire.TransferReply{StoreDelay: shortDelay}, transfer.ComputePause(shortDelay)},
+		{wire.TransferReply{StoreDelay: time.Second}, maxChunkInterval},
+		{wire.TransferReply{IsBusy: true}, maxChunkInterval},
+	} {
+		r := newTestRound("USSSS")
+		for index := range time.Duration(3) {
+			if actual, expected := r.scheduleChunk(startTime, testCase.chunk), index*testCase.expected; actual != expected {
+				t.Errorf("pause before chunk %d of %+v = %v, expected %v", index, testCase.chunk, actual, expected)
+			}
+		}
+	}
+}
