@@ -8,7 +8,10 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
+
+const callsPerSession = 300
 
 // addMedianLatency makes callCount consecutive calls, with pause before each, and adds their p50 in milliseconds.
 func (e *experiment) addMedianLatency(
@@ -30,7 +33,6 @@ func (e *experiment) addMedianLatency(
 // measureIdleLatency times one caller, back to back and with pauses. It is closed-loop, because the timer resolution
 // of an open loop would exceed the latency of a read.
 func (e *experiment) measureIdleLatency(ctx context.Context) error {
-	const callCount = 300
 	session, err := e.getTarget(e.result.Tuning).OpenSession(ctx, 0)
 	if err != nil {
 		return err
@@ -41,27 +43,35 @@ func (e *experiment) measureIdleLatency(ctx context.Context) error {
 		prefix string
 		pause  time.Duration
 	}{{"", 0}, {"spaced_", 5 * time.Millisecond}} {
-		entries := make([]quoreg.Entry, callCount)
-		for index := range entries {
-			entries[index] = quoreg.Entry{
-				Name: fmt.Sprint("idle/", variant.prefix, index), Value: fmt.Appendf(nil, "%100d", index),
-			}
-		}
-		putEntry := func(index int) error { return session.Write(entries[index : index+1])[0] }
-		getEntry := func(index int) error {
-			result := session.Read([]string{entries[index].Name})[0]
-			if result.Err == nil && !bytes.Equal(result.Value, entries[index].Value) {
-				return fmt.Errorf("name %q has value %q, expected %q", entries[index].Name, result.Value,
-					entries[index].Value)
-			}
-			return result.Err
-		}
-		if err := e.addMedianLatency(variant.prefix+"put_ms", callCount, variant.pause, putEntry); err != nil {
+		entries := buildEntries("idle/"+variant.prefix, callsPerSession)
+		runPut := func(index int) error { return putEntry(session, entries[index]) }
+		runGet := func(index int) error { return checkEntry(session, entries[index]) }
+		if err := e.addMedianLatency(variant.prefix+"put_ms", len(entries), variant.pause, runPut); err != nil {
 			return err
 		}
-		if err := e.addMedianLatency(variant.prefix+"get_ms", callCount, variant.pause, getEntry); err != nil {
+		if err := e.addMedianLatency(variant.prefix+"get_ms", len(entries), variant.pause, runGet); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func buildEntries(prefix string, entryCount int) []quoreg.Entry {
+	entries := make([]quoreg.Entry, entryCount)
+	for index := range entries {
+		entries[index] = quoreg.Entry{Name: fmt.Sprint(prefix, index), Value: fmt.Appendf(nil, "%100d", index)}
+	}
+	return entries
+}
+
+func putEntry(session target.Session, entry quoreg.Entry) error {
+	return session.Write([]quoreg.Entry{entry})[0]
+}
+
+func checkEntry(session target.Session, expected quoreg.Entry) error {
+	result := session.Read([]string{expected.Name})[0]
+	if result.Err == nil && !bytes.Equal(result.Value, expected.Value) {
+		return fmt.Errorf("name %q has value %q, expected %q", expected.Name, result.Value, expected.Value)
+	}
+	return result.Err
 }

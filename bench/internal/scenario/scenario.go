@@ -45,6 +45,10 @@ var Scenarios = map[string]Scenario{
 		measure:        (*experiment).measureIdleLatency,
 		DefaultSystems: []string{"quoreg-single", "gateway-single", "valkey-single", "etcd-single"},
 	},
+	"callers": {
+		measure:        (*experiment).measureBlockingCallers,
+		DefaultSystems: []string{"quoreg-single", "gateway-single", "valkey-single"},
+	},
 	"operations":   newQuoregScenario((*experiment).measureOperations),
 	"pause":        {measure: (*experiment).measureFollowerPause, DefaultSystems: batchSystems, NeedsRate: true},
 	"pause-leader": {measure: (*experiment).measureLeaderPause, DefaultSystems: batchSystems, NeedsRate: true},
