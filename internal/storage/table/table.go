@@ -47,7 +47,8 @@ type Table struct {
 	mutex sync.RWMutex
 	// After mutex, tryOverwrite requires cellMutex and every other change layoutMutex. A Reader holds layoutMutex, and
 	// cellMutex only once the cells are in the cache, so the cache misses of queries and overwrites run in parallel.
-	layoutMutex, cellMutex sync.RWMutex
+	layoutMutex sync.RWMutex
+	cellMutex   spinMutex
 	// hasLayoutLock is guarded by mutex.
 	hasLayoutLock bool
 
