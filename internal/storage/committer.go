@@ -71,8 +71,7 @@ func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime 
 	switch {
 	case dueTime <= now && (bulkDueTime > now || !c.isBulkTurn):
 		c.isBulkTurn = true
-		c.pacer.recordStart(now, now-queue.lastArrivalTime)
-		return popBatch(&queue.batches), 0
+		return queue.takeBatch(), 0
 	case bulkDueTime > now:
 		return nil, min(dueTime, bulkDueTime)
 	case len(queue.bulkBatches) > 0:
@@ -127,8 +126,10 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	queue := &c.store.queue
-	if earliestStartTime > written.endTime && !c.pacer.isSuspended(written.endTime) &&
-		(len(written.callbacks) > 1 || len(queue.batches) > 0) {
+	if !written.isBulk {
+		queue.closedLoop.recordCommit(written.recordCount, len(queue.batches) > 0)
+	}
+	if earliestStartTime > written.endTime && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
 		queue.earliestStartTime, queue.latestStartTime = earliestStartTime, latestStartTime
 	}
 	return queue.getDueTime() <= written.endTime || (len(queue.bulkBatches) > 0 && c.nextBulkTime <= written.endTime)

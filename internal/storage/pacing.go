@@ -21,8 +21,6 @@ type commitPacer struct {
 	meanPause, maxPause time.Duration
 	// phase is the argument of Store.SetCommitPhase.
 	phase atomic.Uint64
-	// Pauses are suspended until resumeTime. The last suspension lasted for suspension.
-	resumeTime, suspension time.Duration
 }
 
 func (p *commitPacer) initialize(options *Options) {
@@ -54,22 +52,33 @@ func (p *commitPacer) scheduleCommit(runtime platform.Runtime, written writtenBa
 	return earliest, earliest + platform.CyclePeriod
 }
 
-// recordStart records the start of a batch whose last request arrived idleTime ago. If no request arrived for a whole
-// pause, the writers were all waiting for that batch, and the pause only delayed them. Pauses are then suspended, for
-// twice as long each time that this repeats.
-func (p *commitPacer) recordStart(now, idleTime time.Duration) {
-	if p.override != 0 || p.meanPause > maxCommitPause || idleTime < max(p.meanPause, minCommitPause)*3/4 {
-		return
-	}
-	if now-p.resumeTime > 4*idleTime {
-		p.suspension = 0
-	} else {
-		p.suspension = min(max(4*p.suspension, idleTime), maxSuspension)
-	}
-	p.resumeTime = now + p.suspension
+// closedLoopDetector ends a pause when all writers wait for the batch, because no further request can then arrive.
+// It takes the size of a batch that the timer had to start as the number of writers, for as long as commits confirm it.
+type closedLoopDetector struct {
+	writerCount int
+	// score rises with each commit that confirms writerCount, and falls with any other. At 0, writerCount is unknown.
+	score int
 }
 
-func (p *commitPacer) isSuspended(now time.Duration) bool { return now < p.resumeTime }
+func (d *closedLoopDetector) recordTimeout(recordCount int) {
+	d.writerCount, d.score = recordCount, max(d.score, 1)
+}
+
+// recordCommit follows the sync of recordCount records. hasSuccessor reports that a request arrived during that sync.
+func (d *closedLoopDetector) recordCommit(recordCount int, hasSuccessor bool) {
+	switch {
+	case d.score == 0:
+	case recordCount == d.writerCount && !hasSuccessor:
+		d.score = min(d.score+1, maxClosedLoopScore)
+	default:
+		d.score--
+	}
+}
+
+// isComplete reports whether a batch of recordCount records probably has those of all writers.
+func (d *closedLoopDetector) isComplete(recordCount int) bool {
+	return d.score > 0 && recordCount >= d.writerCount
+}
 
 // computeBulkPause returns the time from the end of a bulk write to the start of the next.
 func computeBulkPause(duration time.Duration, byteCount int) time.Duration {

@@ -24,6 +24,8 @@ type commitBatch struct {
 	// buffer is aligned, and holds batchHeaderBytes followed by the records.
 	buffer    []byte
 	callbacks []func(error)
+	// recordCount counts the records of the requests.
+	recordCount int
 	// chargedBytes and growthBytes are the shares of the batch in the totals of batchQueue.
 	chargedBytes, growthBytes int64
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
@@ -50,9 +52,16 @@ type batchQueue struct {
 	// The first request after earliestStartTime starts the next commit, because the process is awake then anyway.
 	// Without one, a timer starts it at latestStartTime.
 	earliestStartTime, latestStartTime time.Duration
-	// lastArrivalTime is the time of the last request with priorityNormal.
-	lastArrivalTime    time.Duration
-	isCommitterWaiting bool
+	closedLoop                         closedLoopDetector
+	isCommitterWaiting                 bool
+}
+
+// takeBatch removes batches[0], which is due.
+func (q *batchQueue) takeBatch() *commitBatch {
+	if q.latestStartTime != 0 && q.getDueTime() == q.latestStartTime {
+		q.closedLoop.recordTimeout(q.batches[0].recordCount)
+	}
+	return popBatch(&q.batches)
 }
 
 // getDueTime returns the time at which the committer takes batches[0].
@@ -62,6 +71,8 @@ func (q *batchQueue) getDueTime() time.Duration {
 		return platform.NoTimeout
 	case len(q.batches) > 1 || len(q.batches[0].buffer) >= efficientBatchBytes:
 		return 0
+	case q.closedLoop.isComplete(q.batches[0].recordCount):
+		return q.batches[0].dueTime
 	}
 	return max(q.batches[0].dueTime, q.latestStartTime)
 }
@@ -144,7 +155,7 @@ func (s *Store) CommitBulk(records []byte, done func(error)) error {
 }
 
 func (s *Store) enqueueRequest(records []byte, class priority, done func(error)) error {
-	now := s.runtime.Now()
+	now, recordCount := s.runtime.Now(), register.CountRecords(records)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
@@ -165,13 +176,11 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 		last.dueTime = now + deferredCommitDelay
 	}
 	last.callbacks = append(last.callbacks, done)
+	last.recordCount += recordCount
 	last.chargedBytes += chargedBytes
 	last.growthBytes += growthBytes
 	queue.chargedBytes += chargedBytes
 	queue.growthBytes += growthBytes
-	if class == priorityNormal {
-		queue.lastArrivalTime = now
-	}
 	if now >= queue.earliestStartTime {
 		queue.latestStartTime = 0
 	}
