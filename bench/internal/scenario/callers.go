@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/testing/loadgen/target"
 )
 
@@ -24,10 +23,15 @@ func (e *experiment) measureBlockingCallers(ctx context.Context) error {
 			sessions = append(sessions, session)
 		}
 		entries := buildEntries(fmt.Sprint("callers/", callerCount, "/"), callsPerSession*callerCount)
-		err := e.addCallRate(fmt.Sprint("put_", callerCount), sessions, entries, putEntry)
-		if err == nil {
-			err = e.addCallRate(fmt.Sprint("get_", callerCount), sessions, entries, checkEntry)
+		err := e.addCallRate(fmt.Sprint("put_", callerCount), callerCount, len(entries), func(index int) error {
+			return putEntry(sessions[index%callerCount], entries[index])
+		})
+		if err != nil {
+			return err
 		}
+		err = e.addCallRate(fmt.Sprint("get_", callerCount), callerCount, len(entries), func(index int) error {
+			return checkEntry(sessions[index%callerCount], entries[index])
+		})
 		if err != nil {
 			return err
 		}
@@ -35,23 +39,22 @@ func (e *experiment) measureBlockingCallers(ctx context.Context) error {
 	return nil
 }
 
-// addCallRate divides entries among sessions, and adds the number of calls per second.
-func (e *experiment) addCallRate(
-	metricName string, sessions []target.Session, entries []quoreg.Entry, call func(target.Session, quoreg.Entry) error,
-) error {
-	var callers errgroup.Group
+// addCallRate makes callCount calls, and adds their number per second. Calls whose indexes are equal modulo callerCount
+// are consecutive.
+func (e *experiment) addCallRate(metricName string, callerCount, callCount int, call func(index int) error) error {
 	startTime := time.Now()
-	for index, session := range sessions {
-		callers.Go(func() error {
-			for _, entry := range entries[index*callsPerSession:][:callsPerSession] {
-				if err := call(session, entry); err != nil {
-					return fmt.Errorf("%s: %w", metricName, err)
-				}
+	var callers errgroup.Group
+	for callerIndex := range callerCount {
+		callers.Go(func() (err error) {
+			for index := callerIndex; index < callCount && err == nil; index += callerCount {
+				err = call(index)
 			}
-			return nil
+			return err
 		})
 	}
-	err := callers.Wait()
-	e.result.AddMetric(metricName, float64(len(entries))/time.Since(startTime).Seconds())
-	return err
+	if err := callers.Wait(); err != nil {
+		return fmt.Errorf("%s: %w", metricName, err)
+	}
+	e.result.AddMetric(metricName, float64(callCount)/time.Since(startTime).Seconds())
+	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/platform/process"
@@ -156,20 +155,10 @@ func (e *experiment) measureAccessPath(path accessPath) error {
 		if path.concurrentCount == 0 {
 			continue
 		}
-		startTime := time.Now()
-		var callers errgroup.Group
-		for callerIndex := range concurrentCallerCount {
-			callers.Go(func() (err error) {
-				for index := callerIndex; index < path.concurrentCount && err == nil; index += concurrentCallerCount {
-					err = call(path.sequentialCount + index)
-				}
-				return err
-			})
+		callLater := func(index int) error { return call(path.sequentialCount + index) }
+		if err := e.addCallRate(metricName+"/s", concurrentCallerCount, path.concurrentCount, callLater); err != nil {
+			return err
 		}
-		if err := callers.Wait(); err != nil {
-			return fmt.Errorf("concurrent %s: %w", operation, err)
-		}
-		e.result.AddMetric(metricName+"/s", float64(path.concurrentCount)/time.Since(startTime).Seconds())
 	}
 	startTime := time.Now()
 	nameCount, err := path.countNames()
