@@ -17,8 +17,6 @@ type flushState struct {
 	readyQueues []*groupQueue
 	// hasUrgentQueue reports that one of them would gain nothing from waiting for the next flush.
 	hasUrgentQueue bool
-	// isFlushScheduled reports that operations wait for getNextFlushTime.
-	isFlushScheduled bool
 	// nextQueryTime is the earliest flush of new operations by Config.BatchInterval.
 	nextQueryTime      time.Duration
 	inFlightQueryCount int
@@ -36,11 +34,7 @@ type flushState struct {
 func (l *loop) flushQueues() (flushTime time.Duration) {
 	l.updateAlignment()
 	hasIntervalEnded := l.now >= l.getNextFlushTime()
-	if hasIntervalEnded && l.isFlushScheduled {
-		l.awaitedCallCount.Store(l.callCount.Load())
-	} else if !l.isLoaded() || l.now-l.concurrencyTime > concurrencyLifetime {
-		l.awaitedCallCount.Store(0)
-	}
+	l.updateAwaitedCallCount(hasIntervalEnded)
 	// The only call has nothing to be batched with. Without load, the round trip of a query is a sufficient interval.
 	isOnlyCall := len(l.calls) == 1 && !l.isAligned && l.awaitedCallCount.Load() <= 1
 	isDue := isOnlyCall || hasIntervalEnded ||
@@ -68,8 +62,7 @@ func (l *loop) flushQueues() (flushTime time.Duration) {
 	} else if len(l.readyQueues) > 0 {
 		flushTime = l.getNextFlushTime()
 	}
-	l.isFlushScheduled = flushTime == l.getNextFlushTime() && l.isLoaded()
-	l.publishFlushSchedule(l.isFlushScheduled)
+	l.publishFlushSchedule(flushTime == l.getNextFlushTime() && l.isLoaded())
 	return flushTime
 }
 
@@ -83,6 +76,16 @@ func (l *loop) getNextFlushTime() time.Duration {
 // isLoaded reports whether new operations wait for getNextFlushTime even if no query is in flight.
 func (l *loop) isLoaded() bool { return l.isAligned || l.pacer.IsLoaded() }
 
+// updateAwaitedCallCount precedes each decision to flush.
+func (l *loop) updateAwaitedCallCount(hasIntervalEnded bool) {
+	if hasIntervalEnded && l.inbox.isFlushScheduled {
+		l.awaitedCallCount.Store(l.callCount.Load())
+	} else if !l.isLoaded() || l.now-l.concurrencyTime > concurrencyLifetime {
+		l.awaitedCallCount.Store(0)
+	}
+}
+
+// areAllCallersWaiting does not count the calls that have ended in this turn, whose callers are about to return.
 func (l *loop) areAllCallersWaiting() bool {
 	return !l.isAligned && l.callCount.Load()-int64(len(l.completions)) == l.awaitedCallCount.Load()
 }

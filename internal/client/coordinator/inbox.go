@@ -22,6 +22,7 @@ type inbox struct {
 	// openCalls holds, for each group index, the element of input.calls that SubmitAsync last used, or nil.
 	openCalls []*sharedCall
 	// isFlushScheduled reports that the loop has a timer for its next flush, so a new call need not wake it.
+	// Only a turn changes it, so a turn may read it without the mutex.
 	isFlushScheduled    bool
 	isStarted, isClosed bool
 }

@@ -148,12 +148,13 @@ func (l *loop) completeCalls(completed []completion) {
 	clear(completed)
 }
 
-// adjustLoopCount lets the last active loop, whose share of the calls equals that of the others, add or remove one.
+// adjustLoopCount lets the last active loop, whose share of the calls equals that of the others, double their number
+// or remove itself.
 func (l *loop) adjustLoopCount(busyPercent int) {
-	count := uint32(l.index + 1)
+	count, maxCount := uint32(l.index+1), uint32(min(runtime.GOMAXPROCS(0)/processorsPerLoop, maxLoopCount))
 	switch {
-	case busyPercent >= addLoopPercent && int(count) < min(runtime.GOMAXPROCS(0)/processorsPerLoop, maxLoopCount):
-		l.coordinator.activeLoopCount.CompareAndSwap(count, count+1)
+	case busyPercent >= addLoopPercent && count < maxCount:
+		l.coordinator.activeLoopCount.CompareAndSwap(count, min(2*count, maxCount))
 	case busyPercent < removeLoopPercent && int(count) > l.config.MinLoopCount:
 		l.coordinator.activeLoopCount.CompareAndSwap(count, count-1)
 	}
