@@ -18,7 +18,7 @@ type chunk struct {
 }
 
 // chunkPool lets a connection without a backlog hold no buffer.
-var chunkPool = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, 4*ChunkBytes)} }}
+var chunkPool = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, ChunkBytes)} }}
 
 // backlog is a queue of unsent bytes.
 type backlog struct {
@@ -37,10 +37,10 @@ func (b *backlog) appendBytes(data []byte) error {
 	}
 	b.byteCount.Add(int64(len(data)))
 	for len(data) > 0 {
-		if b.first == nil || len(b.last.data) == cap(b.last.data) {
+		if b.first == nil || len(b.last.data) == ChunkBytes {
 			b.appendChunk()
 		}
-		byteCount := min(len(data), cap(b.last.data)-len(b.last.data))
+		byteCount := min(len(data), ChunkBytes-len(b.last.data))
 		b.last.data = append(b.last.data, data[:byteCount]...)
 		data = data[byteCount:]
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"syscall"
 )
 
@@ -42,7 +41,6 @@ func (s *Stream) SetDescriptor(descriptor uintptr) {
 	s.socket.descriptor = descriptor
 	s.socket.writeDescriptor = descriptor
 	s.socket.hasDescriptor = true
-	s.socket.readsAhead = s.tlsConn != nil
 }
 
 // SetWriteDescriptor follows SetDescriptor for a connection that may have a socket for each direction.
@@ -118,37 +116,12 @@ type socket struct {
 	isPeerClosed     bool
 	backlog          backlog
 
-	readsAhead bool
-	input      *[256 << 10]byte
-	unread     []byte
-
 	recordsArrivalTimes bool
 	arrivalTime         uint64
 }
 
-var inputPool = sync.Pool{New: func() any { return new([256 << 10]byte) }}
-
-// Read reads ahead of crypto/tls, whose buffer holds about two records.
-func (s *socket) Read(buffer []byte) (byteCount int, err error) {
-	if !s.readsAhead {
-		return s.readSocket(buffer)
-	}
-	if s.input == nil {
-		s.input, _ = inputPool.Get().(*[256 << 10]byte)
-		byteCount, err = s.readSocket(s.input[:])
-		s.unread = s.input[:byteCount]
-	}
-	byteCount = copy(buffer, s.unread)
-	s.unread = s.unread[byteCount:]
-	if len(s.unread) == 0 {
-		inputPool.Put(s.input)
-		s.input, s.unread = nil, nil
-	}
-	return byteCount, err
-}
-
-// readSocket takes a short read as proof that the socket is empty, which saves the read that would return EAGAIN.
-func (s *socket) readSocket(buffer []byte) (int, error) {
+// Read takes a short read as proof that the socket is empty, which saves the read that would return EAGAIN.
+func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.hasDescriptor {
 		return s.Conn.Read(buffer)
 	}
