@@ -79,8 +79,8 @@ const (
 
 // Limits of the dispatcher.
 const (
-	// busyCallCount is the number of read calls in progress from which a new request wakes no thread. One of these calls
-	// ends soon, and the dispatcher then reads all requests that have arrived. A write may be waiting for those requests.
+	// busyCallCount is the number of read calls in progress from which a new request wakes no thread. One of them ends
+	// soon, and the dispatcher then reads all requests that have arrived. A write may be waiting for those requests.
 	busyCallCount = 8
 	// maxPollDelay bounds the time for which such a request waits.
 	maxPollDelay = time.Millisecond

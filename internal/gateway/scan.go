@@ -21,6 +21,9 @@ const (
 	cursorShift = 64 - cursorBits
 	// maxPatternBytes allows every byte of a name to be escaped, and bounds the cost of one match.
 	maxPatternBytes = 2 * register.MaxNameBytes
+	// A reply has at most maxScanHeaderBytes before its names, and maxNameFramingBytes around each.
+	maxScanHeaderBytes  = 40
+	maxNameFramingBytes = len("$1024\r\n\r\n")
 )
 
 type scanOptions struct {
@@ -47,13 +50,13 @@ func (c *connection) handleScan(arguments []string) ([]byte, error) {
 			return nil, err
 		}
 	}
-	nameBytes := 0
+	replyBytes := maxScanHeaderBytes
 	entries := slices.DeleteFunc(page.Entries, func(entry transfer.Entry) bool {
 		name := string(entry.Record.Name())
-		nameBytes += len(name)
+		replyBytes += maxNameFramingBytes + len(name)
 		return !glob.Match(options.pattern, name) || !c.user.CanAccess(name)
 	})
-	reply := resp.AppendArrayHeader(make([]byte, 0, nameBytes+len(entries)*len("$1024\r\n\r\n")), 2)
+	reply := resp.AppendArrayHeader(make([]byte, 0, replyBytes), 2)
 	reply = resp.AppendBulk(reply, strconv.FormatUint(page.NextCursor>>cursorShift, 10))
 	reply = resp.AppendArrayHeader(reply, len(entries))
 	for _, entry := range entries {

@@ -42,8 +42,8 @@ const (
 	// disk. At maxSharedCommitPause, 200 nodes sync 13,000 times per second, and a virtual disk can do about 22,000.
 	minSharingNodeCount  = 25
 	maxSharedCommitPause = 15 * time.Millisecond
-	// maxClosedLoopScore is the number of consecutive commits that refute a long closed loop. A few occur whenever the
-	// writers get their three acknowledgements from other members.
+	// Pauses resume after at most maxClosedLoopScore consecutive commits that do not hold one record per writer. A few
+	// such commits occur whenever the writers get their three acknowledgements from other members.
 	maxClosedLoopScore = 8
 	// readSliceBytes is the size of one read of replay. Larger reads delay the commits of other nodes on the disk, and
 	// smaller ones make replay slow when wakeups are.

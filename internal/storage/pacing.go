@@ -53,15 +53,23 @@ func (p *commitPacer) scheduleCommit(runtime platform.Runtime, written writtenBa
 }
 
 // closedLoopDetector ends a pause when all writers wait for the batch, because no further request can then arrive.
-// It takes the size of a batch that the timer had to start as the number of writers, for as long as commits confirm it.
+// It takes the size of two batches that the timer had to start as the number of writers, while commits confirm it.
 type closedLoopDetector struct {
 	writerCount int
 	// score rises with each commit that confirms writerCount, and falls with any other. At 0, writerCount is unknown.
 	score int
 }
 
+// recordTimeout records a batch that the timer has started. At a low rate, an open loop causes some too, but they
+// rarely repeat a size other than 1.
 func (d *closedLoopDetector) recordTimeout(recordCount int) {
-	d.writerCount, d.score = recordCount, max(d.score, 1)
+	switch recordCount {
+	case 0, 1:
+		d.score = 0
+	case d.writerCount:
+		d.score = max(d.score, 1)
+	}
+	d.writerCount = recordCount
 }
 
 // recordCommit follows the sync of recordCount records. hasSuccessor reports that a request arrived during that sync.

@@ -86,7 +86,7 @@ func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 
 func TestBlockedWritersDoNotWaitForThePause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const writerCount, writeCount, roundTrip = 4, 100, 200 * time.Microsecond
+		const writerCount, writeCount, roundTrip = 4, 200, 200 * time.Microsecond
 		disk := sharedDisk{serviceTime: time.Millisecond}
 		h := disk.startStore(t, 1)
 		startTime := time.Now()
@@ -103,6 +103,22 @@ func TestBlockedWritersDoNotWaitForThePause(t *testing.T) {
 		h.sendRequests(h.store.Commit, roundTrip, duration)
 		if actual := duration / time.Duration(h.store.Stats().CommitCount-initialCount); actual < maxCommitPause*4/5 {
 			t.Errorf("mean commit interval in a subsequent open loop = %v, expected about %v", actual, maxCommitPause)
+		}
+	})
+}
+
+func TestRandomArrivalsKeepThePause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, meanInterval = 2000, 2 * time.Millisecond
+		disk := sharedDisk{serviceTime: 500 * time.Microsecond}
+		h := disk.startStore(t, 1)
+		for range requestCount {
+			h.requireSuccess(h.store.Commit(h.makeRecord("name", 0, 100), func(error) {}))
+			time.Sleep(time.Duration(h.random.ExpFloat64() * float64(meanInterval)))
+		}
+		time.Sleep(time.Second)
+		if actual := h.store.Stats().CommitCount; actual > requestCount*6/10 {
+			t.Errorf("%d requests took %d commits, expected at most 60%%", requestCount, actual)
 		}
 	})
 }

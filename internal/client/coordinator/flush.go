@@ -76,7 +76,7 @@ func (l *loop) getNextFlushTime() time.Duration {
 // isLoaded reports whether new operations wait for getNextFlushTime even if no query is in flight.
 func (l *loop) isLoaded() bool { return l.isAligned || l.pacer.IsLoaded() }
 
-// updateAwaitedCallCount precedes each decision to flush.
+// updateAwaitedCallCount counts the callers when the timer of a flush expires, and resets that count without load.
 func (l *loop) updateAwaitedCallCount(hasIntervalEnded bool) {
 	if hasIntervalEnded && l.inbox.isFlushScheduled {
 		l.awaitedCallCount.Store(l.callCount.Load())

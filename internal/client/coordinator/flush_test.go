@@ -6,10 +6,9 @@ import (
 	"time"
 )
 
-// measureCallLatency returns the mean latency of callerCount goroutines that each run Gets back to back.
-func (n *scriptedNetwork) measureCallLatency(callerCount int) time.Duration {
-	const callCount = 200
-	startTime := time.Now()
+// measureCallLatency returns the mean latency of callerCount goroutines that each run callCount Gets back to back.
+func (n *scriptedNetwork) measureCallLatency(callerCount, callCount int) time.Duration {
+	startTime := n.clock.Now()
 	var callers sync.WaitGroup
 	for index := range callerCount {
 		callers.Go(func() {
@@ -25,32 +24,62 @@ func (n *scriptedNetwork) measureCallLatency(callerCount int) time.Duration {
 		})
 	}
 	callers.Wait()
-	return time.Since(startTime) / callCount
+	return (n.clock.Now() - startTime) / time.Duration(callCount)
+}
+
+const (
+	scriptedRoundTrip = 500 * time.Microsecond
+	// A flush to three members takes three times scriptedFlushDuration, which makes the interval 2 ms.
+	scriptedFlushDuration = 100 * time.Microsecond
+	// The three replies flush too, and the remaining margin is for the first calls.
+	maxUndelayedLatency = scriptedRoundTrip + 8*scriptedFlushDuration
+)
+
+// runAfterClosedLoop runs script when 16 blocking callers have just stopped.
+func runAfterClosedLoop(t *testing.T, script func(t *testing.T, n *scriptedNetwork)) {
+	t.Helper()
+	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
+		n.flushDuration.Store(int64(scriptedFlushDuration))
+		n.serveFrame = func(frame sentFrame) {
+			time.Sleep(scriptedRoundTrip)
+			n.answerFrames([]sentFrame{frame}, nil)
+		}
+		n.measureCallLatency(16, 100)
+		script(t, n)
+	})
 }
 
 func TestBlockedCallersDoNotWaitForTheFlushInterval(t *testing.T) {
-	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
-		// A flush to three members takes 0.3 ms, which makes the interval 2 ms.
-		const roundTrip, maxLatency = 500 * time.Microsecond, 750 * time.Microsecond
-		n.flushDuration = 100 * time.Microsecond
-		n.serveFrame = func(frame sentFrame) {
-			time.Sleep(roundTrip)
-			n.answerFrames([]sentFrame{frame}, nil)
-		}
-		for _, callerCount := range []int{8, 16, 3, 1} {
-			if actual := n.measureCallLatency(callerCount); actual > maxLatency {
-				t.Errorf("mean latency of %d callers = %v, expected at most %v", callerCount, actual, maxLatency)
+	runAfterClosedLoop(t, func(t *testing.T, n *scriptedNetwork) {
+		for _, callerCount := range []int{16, 32, 3, 1} {
+			if actual := n.measureCallLatency(callerCount, 200); actual > maxUndelayedLatency {
+				t.Errorf("latency of %d callers = %v, expected at most %v", callerCount, actual, maxUndelayedLatency)
 			}
 		}
+	})
+}
 
-		const duration, minInterval = 100 * time.Millisecond, 1500 * time.Microsecond
-		initialCount := n.coordinator.Stats().BatchCount
-		for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(50 * time.Microsecond) {
-			n.submitCall(KindGet, 1, nil)
+func TestCallerAfterAnIdlePeriodWaitsForNoOther(t *testing.T) {
+	runAfterClosedLoop(t, func(t *testing.T, n *scriptedNetwork) {
+		time.Sleep(2 * concurrencyLifetime)
+		if actual := n.measureCallLatency(1, 2); actual > maxUndelayedLatency {
+			t.Errorf("latency = %v, expected at most %v", actual, maxUndelayedLatency)
 		}
+	})
+}
+
+func TestOpenLoopKeepsTheFlushInterval(t *testing.T) {
+	runAfterClosedLoop(t, func(t *testing.T, n *scriptedNetwork) {
+		const minInterval = 1800 * time.Microsecond
+		startTime, initialCount := n.clock.Now(), n.coordinator.Stats().BatchCount
+		for range 2000 {
+			n.submitCall(KindGet, 1, nil)
+			time.Sleep(50 * time.Microsecond)
+		}
+		duration := n.clock.Now() - startTime
 		time.Sleep(10 * time.Millisecond)
 		if actual := duration / time.Duration(n.coordinator.Stats().BatchCount-initialCount); actual < minInterval {
-			t.Errorf("mean flush interval in a subsequent open loop = %v, expected at least %v", actual, minInterval)
+			t.Errorf("mean flush interval = %v, expected at least %v", actual, minInterval)
 		}
 	})
 }

@@ -27,11 +27,22 @@ type scriptedNetwork struct {
 	directory   atomic.Pointer[directory.Directory]
 	// serveFrame, if set before the first call, gets each query and store on a new goroutine.
 	serveFrame func(sentFrame)
-	// flushDuration, if set before the first call, is the time that flushing one connection takes.
-	flushDuration time.Duration
+	// Flushing one connection advances clock by flushDuration.
+	flushDuration atomic.Int64
+	clock         offsetClock
 
 	mutex  sync.Mutex
 	frames []sentFrame
+}
+
+// offsetClock lets time pass under a mutex, where a sleep would stop the virtual clock.
+type offsetClock struct {
+	testkit.VirtualClockRuntime
+	offset atomic.Int64
+}
+
+func (c *offsetClock) Now() time.Duration {
+	return c.VirtualClockRuntime.Now() + time.Duration(c.offset.Load())
 }
 
 type sentFrame struct {
@@ -59,7 +70,7 @@ func runScript(t *testing.T, config Config, script func(t *testing.T, n *scripte
 	synctest.Test(t, func(t *testing.T) {
 		n := &scriptedNetwork{t: t}
 		n.directory.Store(directory.New(manifest))
-		config.Runtime, config.Network, config.Seeds = testkit.VirtualClockRuntime{}, n, []string{"127.0.0.1:1"}
+		config.Runtime, config.Network, config.Seeds = &n.clock, n, []string{"127.0.0.1:1"}
 		n.coordinator, err = Connect(t.Context(), config)
 		testkit.RequireNoError(t, err)
 		defer n.coordinator.Close()
@@ -71,7 +82,7 @@ func (n *scriptedNetwork) Dial(_ string, handler platform.Handler) platform.Conn
 	return &scriptedConn{network: n, handler: handler}
 }
 
-func (c *scriptedConn) Flush()            { time.Sleep(c.network.flushDuration) }
+func (c *scriptedConn) Flush()            { c.network.clock.offset.Add(c.network.flushDuration.Load()) }
 func (*scriptedConn) Close()              {}
 func (*scriptedConn) Role() platform.Role { return platform.RoleNode }
 

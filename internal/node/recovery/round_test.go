@@ -20,8 +20,9 @@ func TestChunksAreSpacedOnlyWhilePeersAreLoaded(t *testing.T) {
 		{wire.TransferReply{IsBusy: true}, maxChunkInterval},
 	} {
 		r := newTestRound("USSSS")
-		for index := range time.Duration(3) {
-			if actual, expected := r.scheduleChunk(startTime, testCase.chunk), index*testCase.expected; actual != expected {
+		for index := range 3 {
+			expected := time.Duration(index) * testCase.expected
+			if actual := r.scheduleChunk(startTime, testCase.chunk); actual != expected {
 				t.Errorf("pause before chunk %d of %+v = %v, expected %v", index, testCase.chunk, actual, expected)
 			}
 		}

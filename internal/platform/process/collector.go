@@ -6,7 +6,7 @@ import (
 )
 
 // ballast counts as live heap. It is never written, so it is not resident.
-var ballast []byte
+var ballast []byte //nolint:unused // Only the garbage collector reads it.
 
 // ConfigureCollector starts a garbage collection when the heap has grown by growthPercent plus minGrowthBytes. It does
 // nothing if GOGC is set.

@@ -34,7 +34,7 @@ func TestIndexesKeepTheirSlotsWhenOthersAreResized(t *testing.T) {
 		owner := &partitions[index]
 		occupied := slices.Collect(owner.occupiedSlots)
 		if len(occupied) != 1 || occupied[0].hash != uint64(index) {
-			t.Fatalf("partition %d has the slots %v, expected one with hash %d", index, occupied, index)
+			t.Fatalf("partition %d has %d slots, expected only the one with its hash", index, len(occupied))
 		}
 		owner.removeAt(uint64(index))
 		table.resizeIndex(owner, 0)

@@ -1,0 +1,22 @@
+package coordinator
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+)
+
+func TestLoopCountDoublesUpToHalfOfTheProcessorsAndFallsByOne(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(12))
+	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
+		activeCount := &n.coordinator.activeLoopCount
+		var actual []uint32
+		for _, busyPercent := range []int{0, 100, 100, 100, 100, 50, 0} {
+			n.coordinator.loops[activeCount.Load()-1].adjustLoopCount(busyPercent)
+			actual = append(actual, activeCount.Load())
+		}
+		if expected := []uint32{1, 2, 4, 6, 6, 6, 5}; !slices.Equal(actual, expected) {
+			t.Errorf("loop counts = %v, expected %v", actual, expected)
+		}
+	})
+}
