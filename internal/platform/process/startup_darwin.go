@@ -1,0 +1,5 @@
+package process
+
+import "os/exec"
+
+func startCommand(command *exec.Cmd) error { return command.Start() }
