@@ -84,7 +84,7 @@ func NewGroup() (*Group, error) {
 // Start starts command in the group.
 func (g *Group) Start(command *exec.Cmd) (*Child, error) {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: g.watchdog.command.Process.Pid}
-	if err := startCommand(command); err != nil {
+	if err := command.Start(); err != nil {
 		return nil, err
 	}
 	child := &Child{process: command.Process, exited: make(chan struct{})}

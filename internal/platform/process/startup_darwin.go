@@ -1,5 +1,0 @@
-package process
-
-import "os/exec"
-
-func startCommand(command *exec.Cmd) error { return command.Start() }
