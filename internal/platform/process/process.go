@@ -89,6 +89,7 @@ func (g *Group) Start(command *exec.Cmd) (*Child, error) {
 	}
 	child := &Child{process: command.Process, exited: make(chan struct{})}
 	g.children.Go(func() {
+		awaitExit(command.Process.Pid)
 		child.exitErr = command.Wait()
 		close(child.exited)
 	})

@@ -1,0 +1,4 @@
+package process
+
+// awaitExit returns at once, because macOS has no process descriptors.
+func awaitExit(int) {}
