@@ -19,8 +19,6 @@ const (
 	// a pipeline takes several times the mean.
 	toleratedPercent = 125
 	toleratedLatency = 3 * time.Millisecond
-	// From busyStoreCount stores per heartbeat interval, a recovery is paced before their latency rises.
-	busyStoreCount = 25_000
 )
 
 // Sampling of the most requested names.

@@ -23,7 +23,7 @@ func (n *Node) handleTransfer(call transferCall) error {
 	}
 	*buffer = payload
 	reply.StoreDelay = n.storeLatency.getExcess(n.config.Runtime.Now())
-	reply.IsBusy = n.repair.countRecentStores() >= busyStoreCount
+	reply.StoreRate = n.repair.countRecentStores()
 	body, _ := chunkBufferPool.Get().(*[]byte)
 	defer chunkBufferPool.Put(body)
 	*body = wire.AppendControl((*body)[:0], reply, payload)

@@ -28,6 +28,7 @@ type round struct {
 	trustedQuorumTime time.Duration
 	// nextChunkTime is the earliest time at which any source may process its next chunk.
 	nextChunkTime time.Duration
+	chunkCount    int
 	isOver        bool
 }
 
@@ -106,7 +107,12 @@ func (r *round) isGroupServing() bool {
 // schedule, so that their work is evenly spaced. The caller holds the mutex.
 func (r *round) scheduleChunk(now time.Duration, chunk wire.TransferReply) (pause time.Duration) {
 	startTime, interval := max(now, r.nextChunkTime), maxChunkInterval
-	if !chunk.IsBusy {
+	r.chunkCount++
+	switch {
+	case chunk.StoreRate >= busyStoreRate:
+	case chunk.StoreRate >= activeStoreRate && r.chunkCount <= initialChunkCount:
+		interval = initialChunkInterval
+	default:
 		interval = min(interval, transfer.ComputePause(chunk.StoreDelay))
 	}
 	r.nextChunkTime = startTime + interval

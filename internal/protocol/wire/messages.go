@@ -157,8 +157,8 @@ type TransferReply struct {
 	RecordBytes int64 `json:"record_bytes,omitempty"`
 	// StoreDelay is the time by which the sender's recent acknowledgements of clients' stores were later than usual.
 	StoreDelay time.Duration `json:"store_delay_ns,omitempty"`
-	// IsBusy reports that the sender has so many stores that an unpaced recovery would delay them.
-	IsBusy bool `json:"is_busy,omitempty"`
+	// StoreRate is the number of records that clients stored at the sender in the last second.
+	StoreRate uint64 `json:"store_rate,omitempty"`
 }
 
 // MoveRequest is the request of Move.
