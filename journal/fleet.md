@@ -88,3 +88,11 @@ In a steady run with a p99 of 30 / 46 ms, the median pipeline of 50 writes took 
 | Query of one group: 2.5 in the network, and the rest in the relay, the node and their wakeups | 8.5 |
 | Waiting for the slowest of about 30 groups | 2.6 |
 | Store at the slowest group, with the next flush and the sync | 12.5 |
+
+## Third question
+
+Written before the runs. Coordinators and stores now end a wait early when they take their callers for a closed loop
+(`blocking-callers.md`), and a recovery starts slowly (`process-starts.md`). One machine delivers requests evenly. The
+fleet's network delivers them in bursts with silences between, which could look like a closed loop. Do the steady p99 and
+the number of syncs stay as they were there, and does the slow start lower the p99 after a restart? The comparison needs
+the same ten node machines and ten workers.
