@@ -1,0 +1,40 @@
+# Latency while nodes restart on a small machine
+
+## Problem
+
+`quoreg demo --max-p99 20ms` passed four of five runs on a 2-core VM without stolen time. The phase after the restart of two
+nodes had the highest p99 each time: 19.0, 34.5, 15.2, 15.4 and 16.2 ms. The earlier 0 of 5 (`final-promise-check.md`) did not
+repeat: the same commit later passed on the same machine with 14.2 ms. While that machine's host was overloaded, even 12,000
+operations per second on five nodes had a write p99 over 20 ms.
+
+A temporary build restarted the two nodes five times, and counted the writes over 16 ms by their time after the restart.
+
+| Build | First 50 ms | 50 to 250 ms |
+|---|---|---|
+| Before, six runs | 828–1,292 | 229–943 |
+| New processes get a time slice of 100 ms, so that others preempt them (`f601541`, not kept), two runs | 738–1,061 | 777–2,446 |
+| The nodes start 200 ms after the fork, two runs | 584–737 | 2–93 |
+| The parent waits on a pidfd (kept), six runs | 0–107 | 284–1,930 |
+| The same with 20 ms between chunks, three runs | 9–34 | 11–124 |
+
+## The first 50 ms
+
+I guessed that the kernel preferred the new processes, because a trace showed them on both cores while the client did not run.
+The third row refuted that: the stall stayed at the fork. Each child had a goroutine in `wait(2)`, and Go takes the processor
+from a blocked thread only after two periods of its monitor, of up to 10 ms each. Two children thus held both processors of
+the demo, whose client runs in the same process. This was an error of the measurement, and its correction makes no node faster.
+
+## The next 200 ms
+
+Two recoveries of 25,000 records saturated both cores, and ended before the peers' mean latency had risen enough to pace them.
+Letting the measured delay pause them for longer than 4 ms gained nothing. A fixed 20 ms cut the slow writes from 284–598 to
+11–124 in alternating runs. It applies to the first 25 chunks, and only at 1,000 to 25,000 stores per second, so it adds at most
+0.5 s to a recovery, and nothing to that of an idle group or of one with 500,000 records under the full load.
+
+## 150 nodes on 2 cores
+
+`final-promise-check.md` guessed that repeated TLS handshakes keep such a machine from serving. In a profile of the 7 s after 60
+nodes restarted, handshakes had 18% of the CPU time, requests 15%, Go's monitor threads 10% and commits 7%. Nodes took 1.6 cores
+and left gateways and relays 0.2, and the rate fell from 20,000 to 5,000 per second. That is the fair share of a few processes
+among 150 busy ones, and no single cause dominates. Nothing was changed for it. The complete outage, which needed a third zone
+to be cut off meanwhile, was not repeated.
