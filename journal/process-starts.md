@@ -31,6 +31,18 @@ Letting the measured delay pause them for longer than 4 ms gained nothing. A fix
 11–124 in alternating runs. It applies to the first 25 chunks, and only at 1,000 to 25,000 stores per second, so it adds at most
 0.5 s to a recovery, and nothing to that of an idle group or of one with 500,000 records under the full load.
 
+## Result
+
+At `13497fd` the demo passed four of five runs, twice: the highest p99 was 14.0, 18.2, 33.5, 18.0 and 17.2 ms, and later, from a
+fresh clone with under 0.3 s stolen per run, 18.2, 15.6, 17.0, 16.0 and 20.5 ms. Both failures followed the restart. **The pass
+rate has thus not improved**, although the counts above have. The steady write p99 of 12 to 16 ms leaves little room. A limit of
+2.5 ms on the commit pause lowered it by about 2 ms in short runs, but left the p99 after a restart as variable as before. It
+would be safe only where few nodes are known to share the disk.
+
+With 200 nodes on tmpfs, the write p99 after a restart was 59, 63, 210 and 310 ms, against 70, 148 and 156 for `7e72f33`, and
+63 to 69 without the slow start. The two high values had 2.3 stolen cores, and no other run over 1.5. The slow start gains
+nothing measurable there, and costs about 0.3 s.
+
 ## 150 nodes on 2 cores
 
 `final-promise-check.md` guessed that repeated TLS handshakes keep such a machine from serving. In a profile of the 7 s after 60

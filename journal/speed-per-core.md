@@ -230,3 +230,37 @@ The earlier loops gained nothing clear, and would double the frames of a large c
 For unpipelined commands I tried a flush interval of 24 times its cost, up to 3 ms, to save wakeups of the nodes. Peaks were
 31.5, 27.8 and 30.8, against 28.0, 30.1 and 24.3. The simulator loaded the other cores meanwhile, so this shows nothing, and
 the change was not kept.
+
+## Third round
+
+These runs used AMD EPYC VMs of family 26. Their speed varied by a factor of 2 within minutes, so small changes were compared
+side by side on two cores, at a fixed rate. Equal code then agreed within about 3%.
+
+### Profiles and designs
+
+| Case | Profile, ns per operation on a busy VM | Design | Its own gain |
+|---|---|---|---|
+| Batches | Nodes 1,190: kernel 430, table lookups 290, hashing 85. Client and generator 1,000: kernel 305, `decideBatch` 220, page faults 60. | Indexes in huge pages (kept) | Nodes take 2 to 5% less in four runs. It costs up to 4 MiB per node. |
+| | | Queries carry the hash in place of a repeated fingerprint (`fb68b5e`) | Under 1%. I had expected 4% of the nodes' time. |
+| | | A build with profile-guided optimization | None, and the build took 95 s |
+| Pipelined | Gateway 1,040: kernel 330, `decideBatch` 150, scheduling 120, results 110, parsing 100 | The same three | The same for the first and the third; the second was not run |
+| Unpipelined | Gateway 29,000 and generator 25,000, three quarters in the kernel. Nodes 16,000, half for commits. | A flush interval of up to 3.5 ms under queueing | No CPU time, and 1 to 2 ms more latency |
+| | | A gateway with both processors | Write p99 near saturation of 25 to 30 ms against 29 to 46, but 6 to 17% more CPU time in a pipelined gateway. As a compromise, a processor is now added from 70% in place of 80%, which was not timed alone. |
+| Blocking | Client and generator 4,500: channels and scheduler 1,150, the loop 1,250. A fifth of the machine was idle. | Ending waits in a closed loop (`blocking-callers.md`) | 2 to 5 times with up to 64 callers. No gain was shown with thousands. |
+| TLS | AES-GCM 480, further system calls about 200 and copies 110, of 4,200 | 256 KiB per system call (`f07bea1`) | Under 1%. These kernels have no TLS offload. |
+| One node on 8 cores | The merge waited for the cell lock for about 30% of the time. | Spinning before sleeping (kept) | Without sockets, 8.3 (8.1–8.5) against 6.4 (5.8–6.8) million per second. The merge is still serial. |
+| Client and gateway on 8 cores | Above, under Scaling | Doubling the loops (kept) | Not timed alone. The gains are now 2.4 and 1.9, or 2.8 and 2.5 on tmpfs. |
+| 32 cores | Half of the cores were idle at 8 million per second. Of the remainder, system calls had 30%, lookups 14% and `GetMany` with its allocations 8%. | `--mode async`, which allocates nothing; fewer callers on 12 clients | 6.0 million, with 19 cores in the clients; 9.2 million with 1 million records, far above 20 ms |
+| Gateway `SCAN` | Allocation and collection had a quarter of the busy time. | No copy per name, and 16 MiB of garbage between collections (kept) | 1.7 us per name against 2.5 and 3.1, with 4 million names |
+
+Side by side, timestamped writes through the gateway took 10 to 11% more CPU time than plain ones, and TLS 24 to 31%. In the
+profile, SHA-256 and the decimal timestamp explain only 3%. Nothing was tried for that.
+
+### Results
+
+`docs/performance.md` has the tables, measured at `3e5d12b`. The ratios now meet their targets, but mostly because Valkey's rate
+at 20 ms was 146 on this host and 232 on the earlier one. The kept changes save only a few percent in those cases. The ratio of
+the peaks went from 3.2 to 3.8.
+
+An earlier attempt ran on a 2-core VM that lost 6% of its time to other tenants, and was stopped after its first table: Valkey
+75 (0–92), batches 545 (389–842), asynchronous calls 592 (240–928), blocking calls 119 (18–133) and the gateway 0 (0–244).
