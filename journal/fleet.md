@@ -96,3 +96,12 @@ Written before the runs. Coordinators and stores now end a wait early when they 
 fleet's network delivers them in bursts with silences between, which could look like a closed loop. Do the steady p99 and
 the number of syncs stay as they were there, and does the slow start lower the p99 after a restart? The comparison needs
 the same ten node machines and ten workers.
+
+### Answers
+
+The steady p99 was 13 / 26, 19 / 34 and 20 / 36 ms, with no failed operation in any run, against 29 / 50, 32 / 55 and 80 / 71
+before. The network's p99 was 5 to 8 ms in place of 16, and the hosts stole a third as much, so this is no evidence of a faster
+store. The earlier build did not run on these machines, which also leaves the question about the slow start open. The nodes made
+32,000 syncs per second, or one per 6.3 ms each, so they kept their full pause and assumed no closed loop.
+
+On this network, two failed zones raised p99 by 1.06 to 1.32 times, and by 3.8 in one pause. They had doubled it before.
