@@ -82,17 +82,6 @@ func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err 
 
 // parseTimestamp leaves the upper bound to the coordinator, which knows the clocks of the members.
 func parseTimestamp(text []byte) (uint64, error) {
-	const usualDigitCount = 16
-	if len(text) == usualDigitCount {
-		var timestamp uint64
-		var highestDigit byte
-		for _, character := range text {
-			timestamp, highestDigit = 10*timestamp+uint64(character-'0'), max(highestDigit, character-'0')
-		}
-		if highestDigit <= 9 && timestamp >= abd.MinTimestamp {
-			return timestamp, nil
-		}
-	}
 	timestamp, err := strconv.ParseUint(string(text), 10, 63)
 	if err != nil || timestamp < abd.MinTimestamp {
 		return 0, fmt.Errorf("%w: timestamp %.64q, expected a time since 2001 as an integer of Unix microseconds",

@@ -125,11 +125,7 @@ func (c *Coordinator) startOperations(operations []Operation) (hasValidOperation
 	var wallClock uint64
 	for index := range operations {
 		if index+prefetchLength < len(operations) {
-			later := &operations[index+prefetchLength]
-			prefetch.String(later.Name)
-			if later.Kind == KindPutAt {
-				prefetch.Bytes(later.Value)
-			}
+			prefetch.String(operations[index+prefetchLength].Name)
 		}
 		operation := &operations[index]
 		if wallClock == 0 && !operation.Kind.IsRead() { // Only a write uses its time of invocation.
