@@ -254,7 +254,9 @@ side by side on two cores, at a fixed rate. Equal code then agreed within about 
 | Gateway `SCAN` | Allocation and collection had a quarter of the busy time. | No copy per name, and 16 MiB of garbage between collections (kept) | 1.7 us per name against 2.5 and 3.1, with 4 million names |
 
 Side by side, timestamped writes through the gateway took 10 to 11% more CPU time than plain ones, and TLS 24 to 31%. In the
-profile, SHA-256 and the decimal timestamp explain only 3%. Nothing was tried for that.
+profile, SHA-256 and the decimal timestamp explain only 3%: 230 and 46 ns per write. I tried inline parsing and a prefetch of
+the value to hash (`e485d19`). The gateway took 1,214 to 1,284 ns against 1,252 to 1,485 in five saturated runs, while the
+unchanged nodes differed as much, so that was not kept.
 
 ### Results
 
