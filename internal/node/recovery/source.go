@@ -155,8 +155,8 @@ func (s *source) mergeState(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
 	return err
 }
 
-// acceptChunk records the progress of a transfer that began under stamp. It pauses if clients have a quorum without
-// this member and their stores are slow. It returns an error if the transfer must end.
+// acceptChunk records the progress of a transfer that began under stamp. If clients have a quorum without this member,
+// it pauses as scheduleChunk decides. It returns an error if the transfer must end.
 func (s *source) acceptChunk(reply *rpc.Reply[wire.TransferReply], stamp quorum.Stamp) error {
 	r := s.round
 	r.ReceivedBytes.Add(uint64(len(reply.Payload)))
