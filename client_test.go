@@ -14,7 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

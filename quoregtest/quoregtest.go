@@ -13,13 +13,13 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/admin"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/node/nodeserver"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/storage"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 // NodeCount is the number of nodes of a Cluster. Operations finish while any three of them run.

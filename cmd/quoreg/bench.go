@@ -13,9 +13,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/loadgen"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 )
 
 //nolint:staticcheck // SA5008: kong takes one set tag for each variable.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/acceptance"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
 	"github.com/korimo/quoreg/internal/network/hostport"
-	"github.com/korimo/quoreg/internal/testing/acceptance"
-	"github.com/korimo/quoreg/internal/testing/loadgen"
 )
 
 // Sessions of the main job. A single Put occupies a goroutine, and 500,000 per second for 20 ms each need 10,000.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/testing/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
 )
 
 // asyncSessionCount lets 4,000 requests per second take 64 ms each.

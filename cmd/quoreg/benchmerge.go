@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"os"
 
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
 type benchMergeCommand struct {

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/loadgen"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 const demoGroupCount = 2

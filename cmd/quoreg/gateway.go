@@ -12,10 +12,10 @@ import (
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway"
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/platform/metrics"
 	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )

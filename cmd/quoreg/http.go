@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"net"
 
+	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/transport"
-	"github.com/korimo/quoreg/internal/platform/metrics"
 )
 
 // httpFlags is embedded by the servers.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/security"
@@ -19,7 +20,6 @@ import (
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/node/nodeserver"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/platform/metrics"
 	"github.com/korimo/quoreg/internal/storage"
 )
 

@@ -10,9 +10,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/security"
-	"github.com/korimo/quoreg/internal/platform/metrics"
 	"github.com/korimo/quoreg/internal/platform/process"
 )
 

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 func TestBackupRestoresIntoAnotherClusterSize(t *testing.T) {

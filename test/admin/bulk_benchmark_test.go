@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 // BenchmarkScan runs the scan of the scan and backup commands in this process, so that it can be profiled.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 func TestSweepDuringLoadStopsTheRecordsAlreadyRead(t *testing.T) {

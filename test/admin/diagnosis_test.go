@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/admin"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 func TestInitAndStatus(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 // runWithStdin runs a command in an empty directory, which it must leave empty, and checks its exit code.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/history"
+	"github.com/korimo/quoreg/internal/bench/history"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

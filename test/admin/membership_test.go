@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 func TestReplacePausedNode(t *testing.T) {

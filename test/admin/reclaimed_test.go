@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 // sweepEmptyShard raises the thresholds of the shard of name alone, which is safe only while it holds no record.

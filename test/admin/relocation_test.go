@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 func setFlag(node *localcluster.Server, flag, value string) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/admin"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 // operationTimeout only keeps a test from hanging. Latency is the subject of BenchmarkResize.

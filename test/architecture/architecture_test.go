@@ -68,9 +68,6 @@ func readDocumentedImports(t *testing.T) map[string]bool {
 func TestLayerTableMatchesImports(t *testing.T) {
 	actual := make(map[string]bool)
 	for path, imports := range listImports(t, modulePath+"/cmd/quoreg") {
-		if getLayer(path) == "testing" || path == "platform/metrics" {
-			continue
-		}
 		for _, imported := range imports {
 			if getLayer(imported) != getLayer(path) {
 				actual[getLayer(path)+" -> "+getLayer(imported)] = true

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/platform/process"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

@@ -3,7 +3,7 @@ package cli_test
 import (
 	"testing"
 
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 func TestPutAtKeepsTheLatestVersion(t *testing.T) {

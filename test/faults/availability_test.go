@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

@@ -17,8 +17,8 @@ import (
 
 	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/admin"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/history"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/history"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 const (

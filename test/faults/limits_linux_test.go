@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

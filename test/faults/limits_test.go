@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/testing/history"
+	"github.com/korimo/quoreg/internal/bench/history"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

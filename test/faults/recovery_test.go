@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

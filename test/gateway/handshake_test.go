@@ -6,8 +6,8 @@ import (
 	"net"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 // coalescingConn sends its writes together, before the next read.

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 	"github.com/korimo/quoreg/internal/network/certificates"
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

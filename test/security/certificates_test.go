@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/network/certificates"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 

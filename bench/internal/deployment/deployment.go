@@ -14,9 +14,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/platform/process"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 )
 
 // StartEtcd is a Starter for five members with linearizable reads. Compaction is off, which favors etcd.

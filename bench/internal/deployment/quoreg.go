@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 // StartQuoreg is a Starter for one group with default settings, and one Go client or one gateway.

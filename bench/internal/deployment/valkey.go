@@ -5,7 +5,7 @@ import (
 	"net"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 )
 
 // StartValkey is a Starter for a primary and four replicas. A write is acknowledged once the primary and two replicas

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/testing/loadgen"
-	"github.com/korimo/quoreg/internal/testing/loadgen/plot"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/plot"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
 // BuildCharts returns, by file name, p99 against load for each throughput search, and p99 over time for each scenario

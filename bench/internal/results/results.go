@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/korimo/quoreg/internal/testing/loadgen"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
 // Names of the metrics that other code reads.

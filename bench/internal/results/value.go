@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
 // Value is a measurement. A latency is infinite, and null in JSON, if the operation at that quantile failed.

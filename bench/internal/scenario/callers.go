@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 )
 
 // measureBlockingCallers measures the rates of a few callers that each wait for one reply before their next call.

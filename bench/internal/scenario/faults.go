@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 // fault affects the two replicas from firstIndex.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 )
 
 const callsPerSession = 300

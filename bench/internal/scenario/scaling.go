@@ -13,8 +13,8 @@ import (
 	"k8s.io/utils/cpuset"
 
 	"github.com/korimo/quoreg/bench/internal/deployment"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
-	"github.com/korimo/quoreg/internal/testing/localcluster"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"github.com/korimo/quoreg/bench/internal/deployment"
 	"github.com/korimo/quoreg/bench/internal/results"
-	"github.com/korimo/quoreg/internal/testing/loadgen"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
-	"github.com/korimo/quoreg/internal/testing/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 )
 
 // Scenario is a kind of measurement.

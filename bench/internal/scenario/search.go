@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/bench/internal/results"
-	"github.com/korimo/quoreg/internal/testing/loadgen"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
 const (

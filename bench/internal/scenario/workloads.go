@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/bench/internal/deployment"
-	"github.com/korimo/quoreg/internal/testing/loadgen"
-	"github.com/korimo/quoreg/internal/testing/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
 func addHotRecord(dataset *loadgen.Dataset, _ float64) { dataset.HotRecordCount = 1 }

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/history"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/testing/history"
 )
 
 // checkTimeout bounds the real time of the check of one name, which usually takes under a millisecond.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/history"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/testing/history"
 )
 
 const (

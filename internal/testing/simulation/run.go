@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/history"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
-	"github.com/korimo/quoreg/internal/testing/history"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 	"github.com/korimo/quoreg/internal/testing/simulation/scheduler"
 )

@@ -1,0 +1,101 @@
+package acceptance
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+)
+
+// Names of the faults that need preparation.
+const (
+	faultCutOff     = "cut"
+	faultSlowDisk   = "disk"
+	faultHotRecord  = "hot"
+	faultDoubleRate = "double"
+	faultGrowth     = "grow"
+)
+
+// faultKind defines a fault.
+type faultKind struct {
+	name string
+	// inject applies the fault to this machine's processes, undoes it at endTime or when ctx ends, and returns the
+	// value of report.Fault.ReadySeconds. It is nil for a fault that only changes the load.
+	inject func(m *machine, ctx context.Context, endTime time.Time) (readyDuration time.Duration, err error)
+	// procedureFactor, if positive, marks a procedure, which gets that many times Config.FaultDuration.
+	procedureFactor int
+	isOverload      bool
+	restartsZones   bool
+}
+
+// faultKinds ends with the growth, so that every other fault applies to all groups.
+var faultKinds = []faultKind{
+	{name: "pause", inject: (*machine).pauseZones},
+	{name: "kill", inject: (*machine).killZones, restartsZones: true},
+	{name: "empty", inject: (*machine).killAndEraseZones, restartsZones: true},
+	{name: faultCutOff, inject: (*machine).cutOffZone},
+	{name: faultSlowDisk, inject: (*machine).slowDownDisk},
+	{name: "wipe", inject: (*machine).wipeNode, procedureFactor: 1},
+	{name: faultHotRecord},
+	{name: "roll", inject: (*machine).restartZonesInTurn, procedureFactor: 3},
+	{name: faultDoubleRate, isOverload: true},
+	{name: "halve", inject: (*machine).removeHalfOfCores, isOverload: true},
+	{name: faultGrowth, inject: (*machine).addSpareNodes, procedureFactor: 2},
+}
+
+// ListFaultNames returns the names of all faults, in the order in which they run.
+func ListFaultNames() (names []string) {
+	for _, kind := range faultKinds {
+		names = append(names, kind.name)
+	}
+	return names
+}
+
+// schedule holds the times of a test, in whole seconds since the start of the measurement.
+type schedule struct {
+	steadySeconds, totalSeconds int
+	// kinds[i] defines faults[i].
+	faults []report.Fault
+	kinds  []faultKind
+}
+
+func planSchedule(config *Config) schedule {
+	steadySeconds := int(config.Load.Duration / time.Second)
+	planned := schedule{steadySeconds: steadySeconds, totalSeconds: steadySeconds}
+	for _, kind := range faultKinds {
+		if !slices.Contains(config.FaultNames, kind.name) {
+			continue
+		}
+		fault := report.Fault{
+			Name: kind.name, StartSeconds: planned.totalSeconds,
+			DurationSeconds: int(config.FaultDuration/time.Second) * max(kind.procedureFactor, 1),
+			IsOverload:      kind.isOverload, IsProcedure: kind.procedureFactor > 0,
+		}
+		planned.faults = append(planned.faults, fault)
+		planned.kinds = append(planned.kinds, kind)
+		planned.totalSeconds = fault.GetEndSeconds() + int(config.FaultGap/time.Second)
+	}
+	return planned
+}
+
+// listPhases returns the periods of "steady", of each fault, and of "after-" with the name of each fault.
+func (s schedule) listPhases() map[string]loadgen.Period {
+	newPeriod := func(start, end int) loadgen.Period {
+		return loadgen.Period{Start: time.Duration(start) * time.Second, End: time.Duration(end) * time.Second}
+	}
+	phases := map[string]loadgen.Period{"steady": newPeriod(0, s.steadySeconds)}
+	for _, fault := range s.faults {
+		faultEnd := fault.StartSeconds + fault.DurationSeconds
+		phases[fault.Name] = newPeriod(fault.StartSeconds, faultEnd)
+		phases["after-"+fault.Name] = newPeriod(faultEnd, fault.GetEndSeconds())
+	}
+	return phases
+}
+
+// findPhase returns an element of listPhases, or an empty period.
+func (s schedule) findPhase(name string) (period loadgen.Period, exists bool) {
+	period, exists = s.listPhases()[name]
+	return period, exists
+}

@@ -1,0 +1,47 @@
+package loadgen
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/bench/loadgen/eventloop"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// The values of 1 MiB exceed the sockets' buffers, and the pause makes every request time out.
+func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
+	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 2, TLS: true})
+	store := target.RESP{
+		Addresses: localcluster.GetAddresses(cluster.Gateways), TLS: cluster.GatewayTLS, Timeout: 2 * time.Second,
+		PrefersFirstAddress: true,
+	}
+	dataset, load := NewDataset(1000), newTestLoad(4000, 0)
+	dataset.MaxSizeRecordCount = 1
+	load.Reads.SingleShare, load.RotateSessions = 1, true
+	var lastGoodSecond atomic.Int64
+	load.OnSecond = func(second *report.Window) {
+		if second.CountErrors() == 0 && second.Reads.Count > 0 && second.GetClass(report.ClassLarge).Writes.Count > 0 {
+			lastGoodSecond.Store(int64(second.StartSeconds))
+		}
+	}
+	generator := preloadTarget(t, dataset, store)
+	run := startRun(t, generator, store, load)
+	for _, current := range run.streams {
+		if hasLoop := current.loop != nil; hasLoop != eventloop.IsSupported {
+			t.Errorf("stream has an event loop: %v, expected %v", hasLoop, eventloop.IsSupported)
+		}
+	}
+	testkit.RequireNoError(t, cluster.Gateways[0].Pause())
+	pauseSecond := int64(run.getElapsedTime().Seconds())
+	testkit.WaitUntil(t, "a second without errors", func() bool { return lastGoodSecond.Load() > pauseSecond })
+	if firstError := run.Stop().FirstError; !strings.Contains(firstError, "timeout") {
+		t.Errorf("first error = %q, expected a timeout", firstError)
+	}
+	store.Addresses = store.Addresses[1:]
+	testkit.RequireNoError(t, generator.Verify(t.Context(), store).Err())
+}

@@ -1,0 +1,160 @@
+package loadgen
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"strings"
+	"unsafe"
+
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/platform/hugepage"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	nameDigitCount = 8
+	// Drivers write in blocks of adjacent records, which share cache lines in the generator. The blocks are permuted
+	// by a prime stride, so that the most frequently read records are not all written at once.
+	writeBlockSize   = 8
+	writeBlockStride = 2_654_435_761
+)
+
+// A recordClass is a set of records whose latency is reported separately.
+type recordClass uint8
+
+const (
+	classOrdinary recordClass = iota
+	classHot
+	classLarge
+	classAffected
+	classAll
+	classCount
+)
+
+var classNames = [classAll]string{report.ClassOrdinary, report.ClassHot, report.ClassLarge, report.ClassAffected}
+
+// recordSet describes the records of one generator without a pointer per record. The drivers come first, in
+// descending order of read frequency, and then the hot records.
+type recordSet struct {
+	dataset        Dataset
+	driverCount    int
+	totalCount     int
+	names          string // concatenated, nameBytes each
+	nameBytes      int
+	classes        []recordClass // nil if all records are ordinary
+	maxSizeIndexes map[uint32]bool
+	popularity     *zipfSampler
+}
+
+func newRecordSet(dataset Dataset) *recordSet {
+	firstNumber := dataset.RecordCount * dataset.GeneratorIndex / dataset.GeneratorCount
+	driverCount := dataset.RecordCount*(dataset.GeneratorIndex+1)/dataset.GeneratorCount - firstNumber
+	records := &recordSet{
+		dataset: dataset, driverCount: driverCount, totalCount: driverCount + dataset.HotRecordCount,
+		nameBytes: dataset.getNameBytes(), maxSizeIndexes: map[uint32]bool{},
+		popularity: newZipfSampler(driverCount, dataset.ZipfExponent),
+	}
+	var names strings.Builder
+	names.Grow(driverCount * records.nameBytes)
+	for index := range driverCount {
+		names.WriteString(dataset.formatName(firstNumber + index))
+	}
+	records.names = names.String()
+	records.placeHotRecords(func(string) bool { return true })
+	for _, index := range records.spreadIndexes(int(dataset.LargeValueShare * float64(driverCount))) {
+		records.setClass(index, classLarge)
+	}
+	for _, index := range records.spreadIndexes(dataset.MaxSizeRecordCount) {
+		records.setClass(index, classLarge)
+		records.maxSizeIndexes[uint32(index)] = true
+	}
+	return records
+}
+
+func (d Dataset) formatName(number int) string {
+	return fmt.Sprintf("%s%0*d", d.NamePrefix, d.getNameBytes()-len(d.NamePrefix), number)
+}
+
+func (d Dataset) getNameBytes() int { return cmp.Or(d.NameBytes, len(d.NamePrefix)+nameDigitCount) }
+
+// placeHotRecords gives the hot records the first names that isSelected accepts. Their numbers follow those of the
+// drivers, and equal GeneratorIndex modulo GeneratorCount, so that no two generators choose the same one.
+func (r *recordSet) placeHotRecords(isSelected func(name string) bool) {
+	names := make([]byte, r.totalCount*r.nameBytes)
+	hugepage.Request(names)
+	names = append(names[:0], r.names[:r.driverCount*r.nameBytes]...)
+	number := r.dataset.RecordCount + r.dataset.GeneratorIndex
+	for index := r.driverCount; index < r.totalCount; number += r.dataset.GeneratorCount {
+		if name := r.dataset.formatName(number); isSelected(name) {
+			names = append(names, name...)
+			r.setClass(index, classHot)
+			index++
+		}
+	}
+	r.names = unsafe.String(unsafe.SliceData(names), len(names))
+}
+
+// spreadIndexes returns count evenly spaced drivers.
+func (r *recordSet) spreadIndexes(count int) []int {
+	indexes := make([]int, count)
+	for position := range indexes {
+		indexes[position] = (2*position + 1) * r.driverCount / (2 * count)
+	}
+	return indexes
+}
+
+func (r *recordSet) setClass(index int, class recordClass) {
+	if r.classes == nil {
+		r.classes = make([]recordClass, r.totalCount)
+	}
+	r.classes[index] = class
+}
+
+func (r *recordSet) getClass(index uint32) recordClass {
+	if r.classes == nil {
+		return classOrdinary
+	}
+	return r.classes[index]
+}
+
+func (r *recordSet) getName(index uint32) string {
+	return r.names[int(index)*r.nameBytes:][:r.nameBytes]
+}
+
+func (r *recordSet) getValueBytes(index uint32) int {
+	switch {
+	case r.getClass(index) != classLarge:
+		return r.dataset.ValueBytes
+	case r.maxSizeIndexes[index]:
+		return register.MaxValueBytes
+	}
+	return r.dataset.LargeValueBytes
+}
+
+// countFittingValues returns how many values of the mean size fit in maxBytes, and at least 1.
+func (r *recordSet) countFittingValues(maxBytes int) int {
+	meanBytes := r.dataset.ValueBytes + int(r.dataset.LargeValueShare*float64(r.dataset.LargeValueBytes)) +
+		r.dataset.MaxSizeRecordCount*register.MaxValueBytes/r.driverCount
+	return max(1, maxBytes/meanBytes)
+}
+
+// getIndexInWriteOrder is a permutation of the drivers. It maps a hot record to itself.
+func (r *recordSet) getIndexInWriteOrder(position int) uint32 {
+	block, blockCount := uint64(position)/writeBlockSize, uint64(r.driverCount)/writeBlockSize
+	if block >= blockCount {
+		return uint32(position)
+	}
+	return uint32(block*writeBlockStride%blockCount*writeBlockSize + uint64(position)%writeBlockSize)
+}
+
+// partitionWriteOrder returns the drivers in each of partitionCount equal ranges of name hashes, in write order.
+func (r *recordSet) partitionWriteOrder(partitionCount int) [][]uint32 {
+	partitions := make([][]uint32, partitionCount)
+	for position := range r.driverCount {
+		index := r.getIndexInWriteOrder(position)
+		partition, _ := bits.Mul64(register.HashNameString(r.getName(index)), uint64(partitionCount))
+		partitions[partition] = append(partitions[partition], index)
+	}
+	return partitions
+}
