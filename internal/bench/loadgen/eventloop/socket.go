@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/korimo/quoreg/internal/network/rawsocket"
-	"github.com/korimo/quoreg/internal/platform/prefetch"
 )
 
 // Socket is an ordinary TCP connection until Attach. After it, only tasks of the loop may read and write, and they must
@@ -20,9 +19,6 @@ type Socket struct {
 	loop       *Loop
 	descriptor int
 	deadline   time.Time
-	// TLSFootprint and ReaderFootprint are the memory that a task needs after it has waited for input.
-	TLSFootprint    rawsocket.Footprint
-	ReaderFootprint [3]prefetch.Region
 }
 
 // Attach moves the connection from the poller of the Go runtime to that of loop. Any goroutine may call it.
@@ -49,10 +45,6 @@ func (s *Socket) waitForEvent() error {
 		return os.ErrDeadlineExceeded
 	}
 	s.loop.waitForEvent(s.descriptor, s.deadline)
-	prefetch.LocateStack().Prefetch()
-	prefetch.Value(s)
-	s.TLSFootprint.Prefetch()
-	prefetch.Regions(s.ReaderFootprint[:])
 	return nil
 }
 

@@ -13,8 +13,6 @@ import (
 	"github.com/korimo/quoreg/internal/bench/loadgen/eventloop"
 	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 	"github.com/korimo/quoreg/internal/gateway/resp"
-	"github.com/korimo/quoreg/internal/network/rawsocket"
-	"github.com/korimo/quoreg/internal/platform/prefetch"
 )
 
 // openTimeout allows for thousands of simultaneous TLS handshakes.
@@ -63,9 +61,8 @@ func (RESP) GetClientStats() report.ClientStats { return report.ClientStats{} }
 // respConnection is a connection that can be reopened.
 type respConnection struct {
 	// socket is nil while the connection is closed. stream is socket, or TLS over it.
-	socket          *eventloop.Socket
-	stream          net.Conn
-	outputFootprint rawsocket.Footprint
+	socket *eventloop.Socket
+	stream net.Conn
 	// addressIndex selects the address of the next attempt to connect.
 	addressIndex int
 }
@@ -120,18 +117,12 @@ func (s *respSession) connectTo(ctx context.Context, address string, timeout tim
 	if err := s.replies.readStatus(); err != nil || s.loop == nil {
 		return err
 	}
-	if tlsConn, hasTLS := s.connection.stream.(*tls.Conn); hasTLS {
-		socket.TLSFootprint, s.connection.outputFootprint = rawsocket.FindFootprints(tlsConn)
-	}
 	return socket.Attach(s.loop)
 }
 
 func (s *respSession) writeCommands(commands []byte, timeout time.Duration) {
 	s.replies.releaseValues()
 	s.replies.input = s.connection.stream
-	s.connection.socket.ReaderFootprint = [...]prefetch.Region{
-		prefetch.LocateValue(s), prefetch.LocateCapacity(s.replies.buffer), prefetch.LocateCapacity(s.results),
-	}
 	s.replies.err = s.connection.socket.SetDeadline(time.Now().Add(timeout))
 	if s.replies.err == nil {
 		_, s.replies.err = s.connection.stream.Write(commands)
@@ -163,15 +154,7 @@ func (s *respSession) sendCommands() {
 
 func (s *respSession) reconnect() { s.connect(context.Background(), s.config.Timeout) }
 
-// prefetchOutput loads the memory that sending a request uses, which has left the cache since the last one.
-func (s *respSession) prefetchOutput() {
-	prefetch.LocateCapacity(s.commands).Prefetch()
-	prefetch.Value(s.connection.socket)
-	s.connection.outputFootprint.Prefetch()
-}
-
 func (s *respSession) Read(names []string) []quoreg.Result {
-	s.prefetchOutput()
 	s.commands, s.results = s.commands[:0], s.results[:0]
 	namePrefix, usesMGet := "*2\r\n$3\r\nGET\r\n", len(names) > 1 && !s.config.PipelineGets
 	if usesMGet {
@@ -196,7 +179,6 @@ func (s *respSession) Read(names []string) []quoreg.Result {
 }
 
 func (s *respSession) Write(entries []quoreg.Entry) []error {
-	s.prefetchOutput()
 	s.commands, s.failures = s.commands[:0], s.failures[:0]
 	for index := range entries {
 		s.appendWrite(&entries[index])
