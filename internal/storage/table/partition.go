@@ -32,8 +32,6 @@ type partition struct {
 	slots       []slot
 	digest      uint64
 	recordCount int
-	// poolIndex is the position of slots in their indexClass.
-	poolIndex int
 }
 
 // getSlot returns the slot at position modulo the slot count.
@@ -99,7 +97,7 @@ func (p *partition) removeAt(position uint64) {
 }
 
 // resizeIndex keeps the load factor of owner at recordCount records from 1/8 to 2/3. It invalidates the slot pointers
-// of all partitions.
+// of owner.
 func (t *Table) resizeIndex(owner *partition, recordCount int) {
 	if 3*recordCount <= 2*len(owner.slots) && 8*recordCount >= len(owner.slots) {
 		return
@@ -107,13 +105,10 @@ func (t *Table) resizeIndex(owner *partition, recordCount int) {
 	previous := *owner
 	owner.slots, owner.recordCount = nil, 0
 	if recordCount > 0 {
-		t.indexes.allocateSlots(owner, 1<<bits.Len(uint(3*recordCount/2)), &t.arena.pageSource)
+		owner.slots = make([]slot, 1<<bits.Len(uint(3*recordCount/2)))
 	}
 	for occupied := range previous.occupiedSlots {
 		*owner.insert(occupied.hash) = *occupied
-	}
-	if previous.slots != nil {
-		t.indexes.freeSlots(previous, &t.arena.pageSource)
 	}
 	t.stats.MemoryBytes += int64(len(owner.slots)-len(previous.slots)) * slotBytes
 }

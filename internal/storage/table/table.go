@@ -55,7 +55,6 @@ type Table struct {
 	digest      uint64
 	stats       Stats
 	arena       arena
-	indexes     indexPool
 	generations generationUsage
 	groups      [PartitionCount/partitionsPerGroup + 1][]partition
 
