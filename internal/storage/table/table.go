@@ -48,7 +48,7 @@ type Table struct {
 	// After mutex, tryOverwrite requires cellMutex and every other change layoutMutex. A Reader holds layoutMutex, and
 	// cellMutex only once the cells are in the cache, so the cache misses of queries and overwrites run in parallel.
 	layoutMutex sync.RWMutex
-	cellMutex   spinMutex
+	cellMutex   sync.RWMutex
 	// hasLayoutLock is guarded by mutex.
 	hasLayoutLock bool
 
