@@ -1,6 +1,10 @@
 package quoreg
 
-import "github.com/korimo/quoreg/internal/client/coordinator"
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+)
 
 // GetAsync starts a Get and returns at once. It calls done exactly once, at the latest after Config.Timeout. value is
 // valid only until done returns.
@@ -10,13 +14,19 @@ import "github.com/korimo/quoreg/internal/client/coordinator"
 // concurrently. A full queue gives ErrOverloaded. With that error, ErrInvalidArgument or ErrClosed, done may run before
 // GetAsync returns, so it must not retry without a delay.
 func (c *Client) GetAsync(name string, done func(value []byte, err error)) {
-	c.coordinator.SubmitAsync(coordinator.KindGet, name, nil, getCallback(done))
+	c.coordinator.SubmitAsync(coordinator.KindGet, name, nil, 0, getCallback(done))
 }
 
 // PutAsync starts a Put with a copy of value and returns at once. It calls done as GetAsync does. Calls that overlap
 // may take effect in any order.
 func (c *Client) PutAsync(name string, value []byte, done func(err error)) {
-	c.coordinator.SubmitAsync(coordinator.KindPut, name, value, putCallback(done))
+	c.coordinator.SubmitAsync(coordinator.KindPut, name, value, 0, putCallback(done))
+}
+
+// PutAtAsync starts a PutAt with a copy of value and returns at once. It calls done as GetAsync does. Of the calls for
+// one name, the one with the latest timestamp determines the value, even if they overlap.
+func (c *Client) PutAtAsync(name string, timestamp time.Time, value []byte, done func(err error)) {
+	c.coordinator.SubmitAsync(coordinator.KindPutAt, name, value, convertTimestamp(timestamp), putCallback(done))
 }
 
 type (

@@ -166,9 +166,23 @@ func (c *Client) Put(ctx context.Context, name string, value []byte) error {
 // timestamp counts in microseconds. It must be after the year 2000 and at most a minute in the future. A timestamp from
 // before the last reclamation of tombstones gives ErrExpired.
 func (c *Client) PutAt(ctx context.Context, name string, timestamp time.Time, value []byte) error {
+	return c.writeAt(ctx, coordinator.KindPutAt, name, timestamp, value)
+}
+
+// DeleteAt makes name absent unless name holds a later version. It supersedes every PutAt up to and including
+// timestamp, also if name is absent. It has the limits and errors of PutAt, and repeating it is harmless.
+//
+// Use it instead of Delete for a name that PutAt writes, so that one clock orders all writes of the name.
+func (c *Client) DeleteAt(ctx context.Context, name string, timestamp time.Time) error {
+	return c.writeAt(ctx, coordinator.KindDeleteAt, name, timestamp, nil)
+}
+
+func (c *Client) writeAt(
+	ctx context.Context, kind coordinator.Kind, name string, timestamp time.Time, value []byte,
+) error {
 	request := acquireRequest(1)
 	defer request.release()
-	request.add(coordinator.KindPutAt, name, value).Timestamp = convertTimestamp(timestamp)
+	request.add(kind, name, value).Timestamp = convertTimestamp(timestamp)
 	c.run(ctx, request)
 	return request.Operations[0].Err
 }

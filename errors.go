@@ -16,10 +16,10 @@ var (
 	ErrNoSpace = register.ErrNoSpace
 	// ErrInvalidArgument reports a name, value, request or Config outside the limits.
 	ErrInvalidArgument = register.ErrInvalidArgument
-	// ErrSuperseded reports that a PutAt changed nothing, because the name holds a later version.
+	// ErrSuperseded reports that a PutAt or DeleteAt changed nothing, because the name holds a later version.
 	ErrSuperseded = register.ErrSuperseded
-	// ErrExpired reports that the timestamp of a PutAt precedes the last reclamation of tombstones, so that it cannot
-	// be ordered against a Delete. This attempt was not applied.
+	// ErrExpired reports that the timestamp of a PutAt or DeleteAt precedes the last reclamation of tombstones, so
+	// that it cannot be ordered against a Delete. This attempt was not applied.
 	ErrExpired = register.ErrExpired
 	// ErrClosed reports that the Client was closed. A write that had been sent also matches ErrUnknownOutcome.
 	ErrClosed = register.ErrClosed

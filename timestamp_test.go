@@ -30,6 +30,46 @@ func TestPutAtKeepsTheLatestVersion(t *testing.T) {
 	checkValue(t, client, "a", "plain")
 }
 
+func TestDeleteAtIsOrderedByItsTimestamp(t *testing.T) {
+	client, _ := startClient(t, 1)
+	ctx, past := t.Context(), time.Now().Add(-time.Second)
+	later := past.Add(time.Microsecond)
+	for range 2 {
+		checkError(t, "DeleteAt of an absent name", client.DeleteAt(ctx, "a", past), nil)
+		checkError(t, "PutAt with an equal timestamp", client.PutAt(ctx, "a", past, nil), quoreg.ErrSuperseded)
+	}
+	checkError(t, "Later PutAt", client.PutAt(ctx, "a", later, []byte("later")), nil)
+	checkError(t, "Earlier DeleteAt", client.DeleteAt(ctx, "a", past), quoreg.ErrSuperseded)
+	for _, invalid := range []time.Time{{}, time.UnixMicro(past.UnixMilli()), past.Add(time.Hour)} {
+		checkError(t, fmt.Sprint("DeleteAt at ", invalid), client.DeleteAt(ctx, "a", invalid), quoreg.ErrInvalidArgument)
+	}
+	checkValue(t, client, "a", "later")
+	checkError(t, "DeleteAt with an equal timestamp", client.DeleteAt(ctx, "a", later), nil)
+	_, err := client.Get(ctx, "a")
+	checkError(t, "Get", err, quoreg.ErrNotFound)
+	if actual := client.Stats().SupersededCount; actual != 3 {
+		t.Errorf("SupersededCount = %d, expected 3", actual)
+	}
+}
+
+func TestPutAtAsyncKeepsTheLatestVersion(t *testing.T) {
+	client, _ := startClient(t, 1)
+	past, results := time.Now().Add(-time.Second), make(chan error, 1)
+	for _, testCase := range []struct {
+		timestamp time.Time
+		value     string
+		expected  error
+	}{
+		{past, "latest", nil},
+		{past.Add(-time.Microsecond), "earlier", quoreg.ErrSuperseded},
+		{time.Time{}, "invalid", quoreg.ErrInvalidArgument},
+	} {
+		client.PutAtAsync("a", testCase.timestamp, []byte(testCase.value), func(err error) { results <- err })
+		checkError(t, "PutAtAsync of "+testCase.value, <-results, testCase.expected)
+	}
+	checkValue(t, client, "a", "latest")
+}
+
 func TestPutManyAppliesTimestampedEntriesOfANameInOrder(t *testing.T) {
 	client, _ := startClient(t, 1)
 	past := time.Now().Add(-time.Second)

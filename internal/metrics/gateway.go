@@ -44,6 +44,10 @@ func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
 	s.addCounter("coordinator_write_backs_total", "Reads that had to store their result.",
 		float64(stats.WriteBackCount))
 	s.addCounter("coordinator_writes_total", "Successful writes.", float64(stats.WriteCount))
+	s.addCounter("coordinator_superseded_writes_total", "Timestamped writes that found a later version.",
+		float64(stats.SupersededCount))
+	s.addCounter("coordinator_expired_writes_total", "Timestamped writes refused as older than the last reclamation.",
+		float64(stats.ExpiredCount))
 	s.addCounter("coordinator_errors_total", "Failed operations.", float64(stats.ErrorCount))
 	s.addCounter("coordinator_overloads_total", "Operations refused because a queue was full.",
 		float64(stats.OverloadCount))

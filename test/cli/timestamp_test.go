@@ -21,3 +21,18 @@ func TestPutAtKeepsTheLatestVersion(t *testing.T) {
 	}
 	s.expectOutput("north", "get", "driver/1")
 }
+
+func TestDeleteAtIsOrderedByItsTimestamp(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, localcluster.StartForTest(t, localcluster.Options{}).Seeds()...)
+	s.expectOutput("", "put", "driver/1", "north", "--at=1767225600000002")
+	s.expectExit(6, "superseded", "delete", "driver/1", "--at=1767225600000001")
+	for _, invalid := range []string{"", "0", "now", "1767225600"} {
+		s.expectExit(2, "microseconds", "delete", "driver/1", "--at", invalid)
+	}
+	s.expectOutput("north", "get", "driver/1")
+	s.expectOutput("", "delete", "driver/1", "--at", "2026-01-01T00:00:00.000002Z")
+	s.expectExit(6, "superseded", "put", "driver/1", "north", "--at=1767225600000002")
+	s.expectOutput("", "put", "driver/1", "south", "--at=1767225600000003")
+	s.expectOutput("south", "get", "driver/1")
+}

@@ -33,8 +33,9 @@ var sharedCallPool = sync.Pool{New: func() any {
 }}
 
 // SubmitAsync starts one operation with a copy of value, and with Config.Timeout. It never waits for the network.
-func (c *Coordinator) SubmitAsync(kind Kind, name string, value []byte, callback Callback) {
-	operations := [1]Operation{{Kind: kind, Name: name, Value: value}}
+// timestamp is Operation.Timestamp.
+func (c *Coordinator) SubmitAsync(kind Kind, name string, value []byte, timestamp uint64, callback Callback) {
+	operations := [1]Operation{{Kind: kind, Name: name, Value: value, Timestamp: timestamp}}
 	operation := &operations[0]
 	if c.startOperations(operations[:]) {
 		err := c.selectLoop(operation).submitAsync(operation, callback)

@@ -54,8 +54,8 @@ func TestOperationsOfASharedCallCompleteSeparately(t *testing.T) {
 				var reads, writes resultRecorder
 				n.coordinator.loops[0].mutex.Lock() // The operations accumulate in the inbox.
 				for index := range nameCount {
-					n.coordinator.SubmitAsync(KindGet, fmt.Sprint("read/", index), nil, &reads)
-					n.coordinator.SubmitAsync(KindPut, fmt.Sprint("write/", index), []byte("value"), &writes)
+					n.coordinator.SubmitAsync(KindGet, fmt.Sprint("read/", index), nil, 0, &reads)
+					n.coordinator.SubmitAsync(KindPut, fmt.Sprint("write/", index), []byte("value"), 0, &writes)
 				}
 				n.coordinator.loops[0].mutex.Unlock()
 				time.Sleep(minHedgeDelay)
@@ -80,15 +80,15 @@ func (released blockingCallback) HandleResult(*Operation) { <-released }
 func TestAsyncOperationKeepsItsOwnTimeoutWhileTheLoopIsStalled(t *testing.T) {
 	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
 		released := make(blockingCallback)
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, released)
+		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, released)
 		time.Sleep(DefaultTimeout / 2)
 		var earlier, later resultRecorder
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, &earlier) // With this one pending, no caller runs a turn.
+		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &earlier) // While it is pending, no caller runs a turn.
 		time.Sleep(DefaultTimeout)
 
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, &earlier)
+		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &earlier)
 		time.Sleep(2 * DefaultTimeout)
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, &later)
+		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &later)
 		close(released)
 		earlier.checkResults(t, 2, register.ErrUnavailable)
 		time.Sleep(DefaultTimeout - time.Nanosecond)

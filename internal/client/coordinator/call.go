@@ -22,14 +22,15 @@ type (
 
 // Kinds of operations. Package abd documents them.
 const (
-	KindGet     = abd.KindGet
-	KindExists  = abd.KindExists
-	KindLookup  = abd.KindLookup
-	KindPut     = abd.KindPut
-	KindDelete  = abd.KindDelete
-	KindCreate  = abd.KindCreate
-	KindRestore = abd.KindRestore
-	KindPutAt   = abd.KindPutAt
+	KindGet      = abd.KindGet
+	KindExists   = abd.KindExists
+	KindLookup   = abd.KindLookup
+	KindPut      = abd.KindPut
+	KindDelete   = abd.KindDelete
+	KindCreate   = abd.KindCreate
+	KindRestore  = abd.KindRestore
+	KindPutAt    = abd.KindPutAt
+	KindDeleteAt = abd.KindDeleteAt
 )
 
 // Call is a set of concurrent operations with one deadline and one completion. It can be reused after Done, but must

@@ -49,8 +49,11 @@ type Stats struct {
 	ReadCount uint64
 	// OneRoundReadCount counts those that finished in one round trip.
 	OneRoundReadCount uint64
-	// WriteCount counts successful Puts, Deletes, Creates and PutAts, superseded ones included.
+	// WriteCount counts successful writes of all kinds, superseded ones included.
 	WriteCount uint64
+	// SupersededCount and ExpiredCount count the PutAts and DeleteAts with those results. ErrorCount includes
+	// ExpiredCount.
+	SupersededCount, ExpiredCount uint64
 	// WriteBackCount counts the reads that had to store their result.
 	WriteBackCount uint64
 	// ErrorCount counts failed operations, and OverloadCount those among them that were refused for overload.
@@ -115,6 +118,8 @@ func (s *Stats) Add(other *Stats) {
 	s.ReadCount += other.ReadCount
 	s.OneRoundReadCount += other.OneRoundReadCount
 	s.WriteCount += other.WriteCount
+	s.SupersededCount += other.SupersededCount
+	s.ExpiredCount += other.ExpiredCount
 	s.WriteBackCount += other.WriteBackCount
 	s.ErrorCount += other.ErrorCount
 	s.OverloadCount += other.OverloadCount
@@ -173,6 +178,12 @@ func (q *groupQueue) countResult(t *task) {
 	case err == nil || errors.Is(err, register.ErrSuperseded):
 		l.stats.WriteCount++
 		q.writeLatency.record(latency)
+		if err != nil {
+			l.stats.SupersededCount++
+		}
+	case errors.Is(err, register.ErrExpired):
+		l.stats.ExpiredCount++
+		l.stats.ErrorCount++
 	case !errors.Is(err, ErrResultLimit):
 		l.stats.ErrorCount++
 	}

@@ -29,6 +29,8 @@ const (
 	KindRestore
 	// KindPutAt stores Value at the version Timestamp, or fails with register.ErrSuperseded (R23).
 	KindPutAt
+	// KindDeleteAt is KindPutAt for a tombstone, which outranks every value with the same Timestamp (R30).
+	KindDeleteAt
 )
 
 // IsRead reports whether operations of this kind never change the state of a name.
@@ -36,6 +38,12 @@ func (k Kind) IsRead() bool { return k < KindPut }
 
 // IsPlainWrite reports whether operations of this kind take their version from the time at which they run (R2, R24).
 func (k Kind) IsPlainWrite() bool { return k == KindPut || k == KindDelete }
+
+// IsTimestamped reports whether the caller chooses the version of operations of this kind (R23, R30).
+func (k Kind) IsTimestamped() bool { return k == KindPutAt || k == KindDeleteAt }
+
+// IsDelete reports whether the own version of operations of this kind is a tombstone.
+func (k Kind) IsDelete() bool { return k == KindDelete || k == KindDeleteAt }
 
 // HasInputValue reports whether Operation.Value is an argument of operations of this kind.
 func (k Kind) HasInputValue() bool { return k == KindPut || k == KindRestore || k == KindPutAt }
@@ -92,8 +100,8 @@ type Operation struct {
 
 	state
 
-	// Timestamp is in Unix microseconds. It is the version of a PutAt, and otherwise the time of invocation (R2), for
-	// which Start replaces 0 with the current time.
+	// Timestamp is in Unix microseconds. It is the version of a PutAt or DeleteAt, and otherwise the time of
+	// invocation (R2), for which Start replaces 0 with the current time.
 	Timestamp uint64
 	Location  *Location
 	// Err wraps one of the errors of package register, or the cause given to Fail.
@@ -149,7 +157,7 @@ func (o *Operation) validate() error {
 	if err := register.ValidateNameLength(len(o.Name)); err != nil {
 		return err
 	}
-	if o.Kind == KindPutAt && o.Timestamp < MinTimestamp {
+	if o.Kind.IsTimestamped() && o.Timestamp < MinTimestamp {
 		return newTimestampError(o.Timestamp, "before the year 2001")
 	}
 	return register.ValidateValueLength(len(o.Value))

@@ -80,7 +80,7 @@ func (o *Operation) overwrites(selected register.Tag, exists bool) bool {
 		return !exists
 	case KindRestore:
 		return selected.IsZero() || selected == register.Tag{}.Successor()
-	case KindPutAt:
+	case KindPutAt, KindDeleteAt:
 		return !o.getTimestampedTag().Less(selected)
 	default:
 		return false
@@ -123,7 +123,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 
 // finishQuery chooses what follows the query phase. round is that of the last group.
 func (o *Operation) finishQuery(round *Round) Action {
-	if o.Kind == KindPutAt {
+	if o.Kind.IsTimestamped() {
 		if err := o.checkTimestamp(round); err != nil {
 			return o.Fail(err)
 		}
@@ -156,7 +156,7 @@ func (o *Operation) completeAsGet() Action {
 // finishRead sets the results of an operation whose selected version is durable at a quorum.
 func (o *Operation) finishRead() Action {
 	switch o.Kind {
-	case KindPutAt:
+	case KindPutAt, KindDeleteAt:
 		o.Err = register.ErrSuperseded
 	case KindRestore:
 		o.Found = !o.exists || !bytes.Equal(*o.selectedValue, o.Value)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -49,7 +50,7 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 	case KindRestore:
 		o.selection.Tag = register.Tag{Counter: o.placement.Sweep, Sequence: restoreSequence, WriterID: o.valueHash[1]}
 		o.raiseMarkToFloor()
-	case KindPutAt:
+	case KindPutAt, KindDeleteAt:
 		o.selection.Tag, o.selection.Mark = o.getTimestampedTag(), o.Timestamp
 	default:
 		writer.lastSequence = max(writer.lastSequence+1, o.Timestamp, minWriteSequence)
@@ -57,7 +58,7 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 		o.selection.Tag = register.Tag{Counter: counter, Sequence: writer.lastSequence, WriterID: writer.id}
 		o.selection.Mark = counter
 	}
-	o.exists, o.isWrite = o.Kind != KindDelete, true
+	o.exists, o.isWrite = !o.Kind.IsDelete(), true
 	return o.startStore()
 }
 
@@ -102,8 +103,12 @@ func (o *Operation) HandleStoreResult(isAcknowledged, isFinal bool) Action {
 	return o.finishRead()
 }
 
-// getTimestampedTag returns the tag of a PutAt, which is the same for every repetition (R23).
+// getTimestampedTag returns the tag of a PutAt or DeleteAt, which is the same for every repetition (R23, R30).
 func (o *Operation) getTimestampedTag() register.Tag {
+	if o.Kind == KindDeleteAt {
+		// The writer ID is even, which leaves the successor for a Create (R6).
+		return register.Tag{Counter: o.Timestamp, Sequence: math.MaxUint64, WriterID: math.MaxUint64 - 1}
+	}
 	return register.Tag{Counter: o.Timestamp, Sequence: o.valueHash[0], WriterID: o.valueHash[1]}
 }
 
