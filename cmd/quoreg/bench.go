@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
-	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -79,7 +78,7 @@ type benchRunCommand struct {
 }
 
 func (c *benchRunCommand) buildRunDataset() loadgen.Dataset {
-	dataset := c.buildDataset()
+	dataset := c.buildDataset(c.StartAt)
 	dataset.HotRecordCount = c.HotRecords
 	dataset.GeneratorIndex, dataset.GeneratorCount = c.GeneratorIndex, c.GeneratorCount
 	return dataset
@@ -88,6 +87,9 @@ func (c *benchRunCommand) buildRunDataset() loadgen.Dataset {
 func (c *benchRunCommand) buildRunLoad() loadgen.Load {
 	load := c.buildLoad(c.Records, len(c.Gateways) > 0)
 	load.HotReadShare = c.HotReadShare
+	if c.Regions > 0 {
+		c.raiseRegionSessionCounts(&load, cmp.Or(len(c.Gateways), c.Clients))
+	}
 	for _, phase := range c.Phase {
 		load.Phases = append(load.Phases, loadgen.Phase(phase))
 	}
@@ -105,6 +107,8 @@ func (c *benchRunCommand) Validate() error {
 	case len(c.WriteGateways) > 0 && load.Writes.SessionCount < len(c.WriteGateways):
 		return fmt.Errorf("--writers=%d: expected at least one for each of %d --write-gateways",
 			load.Writes.SessionCount, len(c.WriteGateways))
+	case len(c.WriteGateways) > 0 && c.Regions > 0:
+		return fmt.Errorf("--regions=%d divides the writes by region, and excludes --write-gateways", c.Regions)
 	case c.Clients < 1:
 		return fmt.Errorf("--clients=%d: expected at least 1", c.Clients)
 	case c.GeneratorCount > 1 && c.StartAt.time.IsZero():
@@ -125,7 +129,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := quoreg.Config{Seeds: c.Seeds, TLS: credentials.ClientConfig(), Timeout: c.Timeout, Zone: c.Zone}
-	var store target.Target = target.RESP{
+	var store target.Divisible = target.RESP{
 		Addresses: c.Gateways, TLS: credentials.GatewayClientConfig(), Password: password, Timeout: c.Timeout,
 		PipelineGets: c.PipelineGets,
 	}
@@ -177,7 +181,7 @@ func (c *benchRunCommand) prepareGenerator(
 }
 
 func (c *benchRunCommand) generateLoad(
-	ctx context.Context, generator *loadgen.Generator, store target.Target,
+	ctx context.Context, generator *loadgen.Generator, store target.Divisible,
 ) (*report.Report, error) {
 	if c.CPUProfile != "" {
 		profile, err := os.Create(c.CPUProfile)
@@ -192,12 +196,10 @@ func (c *benchRunCommand) generateLoad(
 	}
 	load := c.buildRunLoad()
 	if writeTarget, isRESP := store.(target.RESP); isRESP {
-		for index := range c.WriteGateways {
-			writeTarget.Addresses = slices.Concat(c.WriteGateways[index:], c.WriteGateways[:index])
-			writeTarget.PrefersFirstAddress = true
-			load.WriteTargets = append(load.WriteTargets, writeTarget)
-		}
+		writeTarget.Addresses = c.WriteGateways
+		load.WriteTargets = writeTarget.Divide()
 	}
+	load.RegionTargets = store.Divide()
 	load.OnSecond = func(second *report.Window) { fmt.Fprintln(os.Stderr, second.FormatProgress()) }
 	run, err := generator.Start(ctx, store, load)
 	if err != nil {

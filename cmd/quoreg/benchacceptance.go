@@ -28,7 +28,7 @@ type benchAcceptanceCommand struct {
 	Clients       int           `placeholder:"N" help:"Use this many Go clients per worker machine instead of gateways."`
 	DivideWrites  bool          `help:"Divide the writes among all gateways, or among a machine's clients, by name hash."`
 	TLS           bool          `name:"tls" default:"true" negatable:"" help:"Use mutual TLS on every connection."`
-	Faults        []keyword     `default:"pause,kill" placeholder:"NAME" help:"Faults after the steady phase: all, none, or some of pause, kill, empty, cut, disk, wipe, hot, roll, double, halve and grow (default: ${default})."`
+	Faults        []keyword     `default:"pause,kill" placeholder:"NAME" help:"Faults after the steady phase: all, none, or some of pause, kill, empty, cut, disk, wipe, hot, stadium, roll, double, halve and grow (default: ${default})."`
 	FaultDuration time.Duration `default:"10s" help:"Length of each fault. A rolling restart gets three times as long, and growth twice."`
 	FaultGap      time.Duration `placeholder:"DURATION" help:"Additional time between the 5 s after a fault and the next fault."`
 	DataDir       string        `placeholder:"DIR" help:"Where to create the temporary directory of the nodes (default: the system's temporary directory)."`
@@ -78,7 +78,7 @@ func (c *benchAcceptanceCommand) buildConfig() (acceptance.Config, error) {
 		DataDirectory: c.DataDir, OutputDirectory: c.OutputDir, ProfilePhase: string(c.Profile),
 		NodeCount: c.Nodes, GatewayCount: c.Gateways, ClientCount: c.Clients, DividesWrites: c.DivideWrites,
 		UsesTLS: c.TLS, NodeFlags: strings.Fields(c.NodeFlags), GatewayFlags: strings.Fields(c.GatewayFlags),
-		Dataset: c.buildDataset(), Load: c.buildLoad(c.Records, c.Clients == 0),
+		Dataset: c.buildDataset(c.StartAt), Load: c.buildLoad(c.Records, c.Clients == 0),
 		FaultNames: convertKeywords(c.Faults), FaultDuration: c.FaultDuration, FaultGap: c.FaultGap,
 		IsAsync: c.Mode == "async", Fleet: fleet, Progress: os.Stderr,
 	}
@@ -87,7 +87,7 @@ func (c *benchAcceptanceCommand) buildConfig() (acceptance.Config, error) {
 	}
 	switch strings.Join(config.FaultNames, ",") {
 	case "all":
-		config.FaultNames = acceptance.ListFaultNames()
+		config.FaultNames = acceptance.ListApplicableFaultNames(config.Dataset)
 	case "none":
 		config.FaultNames = nil
 	}
@@ -98,6 +98,9 @@ func (c *benchAcceptanceCommand) buildConfig() (acceptance.Config, error) {
 		}
 		config.Load.Reads.SessionCount = cmp.Or(c.Readers, acceptanceReaderCount)
 		config.Load.Writes.SessionCount = cmp.Or(c.Writers, writerCount)
+	}
+	if c.Regions > 0 {
+		c.raiseRegionSessionCounts(&config.Load, cmp.Or(c.Clients, config.GatewayCount)*max(len(fleet.WorkerHosts), 1))
 	}
 	return config, cmp.Or(fleetErr, binaryErr, c.validateTraffic(c.Clients == 0, c.Timestamps), config.Validate())
 }

@@ -14,9 +14,16 @@ import (
 // asyncSessionCount lets 4,000 requests per second take 64 ms each.
 const asyncSessionCount = 256
 
+// Sessions per gateway or client with --regions. Each sends its own batch of writes every 1 ms, which may take 50 ms.
+const (
+	minRegionSessionCount     = 4
+	minRegionBatchWriterCount = 50
+)
+
 // datasetFlags describes the records of the bench command.
 type datasetFlags struct {
 	Records         int       `default:"${default_records}" help:"Number of drivers, each with one record."`
+	Regions         int       `placeholder:"N" help:"Give each driver the hash tag of one of N regions. Each gateway or client then serves its own regions."`
 	NamePrefix      string    `default:"bench/" help:"Prefix of the names that the run overwrites. Eight digits follow it."`
 	NameSize        byteCount `placeholder:"SIZE" help:"Extend the names to this size with leading zeros."`
 	ValueSize       byteCount `default:"100" help:"Size of a value, from 16 bytes to 1 MiB."`
@@ -28,13 +35,18 @@ type datasetFlags struct {
 	SampledRecords  int       `default:"256" help:"Most records per generator, besides hot ones, whose histories porcupine checks."`
 }
 
-func (f datasetFlags) buildDataset() loadgen.Dataset {
-	return loadgen.Dataset{
+// buildDataset takes the --start-at that the generators of a run share.
+func (f datasetFlags) buildDataset(start startTime) loadgen.Dataset {
+	dataset := loadgen.Dataset{
 		NamePrefix: f.NamePrefix, NameBytes: int(f.NameSize), RecordCount: f.Records, ValueBytes: int(f.ValueSize),
 		ZipfExponent: f.Zipf, LargeValueShare: f.LargeValueShare, LargeValueBytes: int(f.LargeValueSize),
 		MaxSizeRecordCount: f.MaxSizeRecords, SampleCount: f.SampledRecords, HasTimestamps: f.Timestamps,
-		GeneratorCount: 1,
+		RegionCount: f.Regions, GeneratorCount: 1,
 	}
+	if f.Regions > 0 && !start.time.IsZero() {
+		dataset.RunID = uint64(start.time.UnixNano())
+	}
+	return dataset
 }
 
 // trafficFlags describes the traffic of the bench command.
@@ -109,6 +121,17 @@ func (f trafficFlags) buildLoad(recordCount int, usesGateways bool) loadgen.Load
 	reads.SessionCount = cmp.Or(f.Readers, reads.SessionCount)
 	writes.SessionCount = cmp.Or(f.Writers, writes.SessionCount)
 	return load
+}
+
+// raiseRegionSessionCounts adapts the default session counts to coordinatorCount gateways or clients, which do not
+// share their sessions if each serves its own regions.
+func (f trafficFlags) raiseRegionSessionCounts(load *loadgen.Load, coordinatorCount int) {
+	writerCount := minRegionSessionCount
+	if load.Writes.BatchSize > 1 {
+		writerCount = minRegionBatchWriterCount
+	}
+	load.Reads.SessionCount = cmp.Or(f.Readers, max(load.Reads.SessionCount, minRegionSessionCount*coordinatorCount))
+	load.Writes.SessionCount = cmp.Or(f.Writers, max(load.Writes.SessionCount, writerCount*coordinatorCount))
 }
 
 // startTime is a time in RFC 3339 format or in Unix seconds.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
@@ -107,6 +108,11 @@ func (c *Config) Validate() error {
 			hostCount*maxHostNodeCount)
 	case c.GatewayCount < 1 || c.GatewayCount > maxGatewayCount:
 		return fmt.Errorf("--gateways=%d: expected 1 to %d", c.GatewayCount, maxGatewayCount)
+	case c.Dataset.RegionCount == 0 && slices.Contains(c.FaultNames, report.FaultStadium):
+		return fmt.Errorf("--faults=%s needs --regions", report.FaultStadium)
+	case c.Dataset.RegionCount > 0 && c.DividesWrites:
+		return fmt.Errorf("--regions=%d divides the writes by region, and excludes --divide-writes",
+			c.Dataset.RegionCount)
 	case c.ClientCount < 0:
 		return fmt.Errorf("--clients=%d: expected at least 0", c.ClientCount)
 	case !isWholeSeconds(c.Load.Duration, time.Second) || !isWholeSeconds(c.FaultDuration, time.Second):

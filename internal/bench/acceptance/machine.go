@@ -151,7 +151,7 @@ func (m *machine) runSchedule(ctx context.Context) []report.Window {
 		seconds[index] = report.Window{StartSeconds: float64(index), DurationSeconds: 1}
 	}
 	m.startTask("measure CPU time", func() error { return m.measureCPU(ctx, seconds) })
-	m.startTask("count syncs", func() error { return m.countSyncs(ctx, seconds) })
+	m.startTask("sample the nodes", func() error { return m.sampleNodes(ctx, seconds) })
 	if m.config.Fleet.isEnabled() && m.getWorkerIndex() >= 0 {
 		m.tasks.Go(func() { m.measureRoundTrips(ctx, seconds) })
 	}

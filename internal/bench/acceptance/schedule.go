@@ -39,6 +39,7 @@ var faultKinds = []faultKind{
 	{name: faultSlowDisk, inject: (*machine).slowDownDisk},
 	{name: "wipe", inject: (*machine).wipeNode, procedureFactor: 1},
 	{name: faultHotRecord},
+	{name: report.FaultStadium},
 	{name: "roll", inject: (*machine).restartZonesInTurn, procedureFactor: 3},
 	{name: faultDoubleRate, isOverload: true},
 	{name: "halve", inject: (*machine).removeHalfOfCores, isOverload: true},
@@ -51,6 +52,13 @@ func ListFaultNames() (names []string) {
 		names = append(names, kind.name)
 	}
 	return names
+}
+
+// ListApplicableFaultNames returns the names of the faults that can run with dataset.
+func ListApplicableFaultNames(dataset loadgen.Dataset) []string {
+	return slices.DeleteFunc(ListFaultNames(), func(name string) bool {
+		return name == report.FaultStadium && dataset.RegionCount == 0
+	})
 }
 
 // schedule holds the times of a test, in whole seconds since the start of the measurement.

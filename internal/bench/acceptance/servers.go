@@ -85,6 +85,9 @@ func (m *machine) startCluster(ctx context.Context) (err error) {
 	}
 	if m.hosts[0].isLocal {
 		arguments := []string{"init", "--timeout=" + waitTimeout.String()}
+		if m.config.Dataset.RegionCount > 0 {
+			arguments = append(arguments, "--hash-tags")
+		}
 		for _, host := range m.hosts {
 			arguments = append(arguments, host.members.listAddresses()...)
 		}

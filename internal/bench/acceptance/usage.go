@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -76,9 +77,9 @@ func (m *machine) measureCPU(ctx context.Context, seconds []report.Window) error
 	return nil
 }
 
-// countSyncs records the mean rate of syncs of each phase in its seconds. A scrape delays a node, so each node is
-// scraped only once per phase.
-func (m *machine) countSyncs(ctx context.Context, seconds []report.Window) error {
+// sampleNodes records the mean rate of syncs of each phase in its seconds, and the size of the processes at its end. A
+// scrape delays a node, so each node is scraped only once per phase.
+func (m *machine) sampleNodes(ctx context.Context, seconds []report.Window) error {
 	boundaries := []time.Duration{0}
 	for _, period := range m.schedule.listPhases() {
 		boundaries = append(boundaries, period.Start, period.End)
@@ -90,15 +91,33 @@ func (m *machine) countSyncs(ctx context.Context, seconds []report.Window) error
 			return err
 		}
 		syncCount := 0.0
+		var maxNode, maxRelay report.ProcessSize
 		for _, current := range m.supervisors {
 			syncCount += current.scrapeSyncs(ctx, counters)
+			maxNode.KeepMaximum(measureMaxSize(current.listNodePIDs()))
+			maxRelay.KeepMaximum(measureMaxSize(current.listRelayPIDs()))
 		}
 		for index := start / time.Second; index < end/time.Second; index++ {
 			seconds[index].Usage.SyncCount = syncCount / (end - start).Seconds()
+			seconds[index].Usage.MaxNode, seconds[index].Usage.MaxRelay = maxNode, maxRelay
 		}
 		start = end
 	}
 	return nil
+}
+
+// measureMaxSize returns the most sockets and the most resident memory of those of pids that exist.
+func measureMaxSize(pids []int) (largest report.ProcessSize) {
+	for _, pid := range pids {
+		entry, err := procfs.NewProc(pid)
+		if err != nil {
+			continue
+		}
+		files, _ := entry.FileDescriptorTargets() // A fault can kill the process at any time.
+		sockets := slices.DeleteFunc(files, func(file string) bool { return !strings.HasPrefix(file, "socket:") })
+		largest.KeepMaximum(report.ProcessSize{SocketCount: len(sockets), ResidentBytes: readStat(pid).ResidentMemory()})
+	}
+	return largest
 }
 
 // scrapeSyncs returns the syncs since the previous call, of the nodes that are not paused and answer.

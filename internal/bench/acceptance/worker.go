@@ -116,16 +116,11 @@ func (m *machine) dialClients(ctx context.Context) (store target.Target, writeTa
 		return err
 	})
 	m.cleanups = append(m.cleanups, clients.Close)
-	newTarget := func(clients target.Clients) target.Target {
-		if m.config.IsAsync {
-			return target.AsyncClients{Clients: clients}
-		}
-		return clients
+	var all target.Divisible = clients
+	if m.config.IsAsync {
+		all = target.AsyncClients{Clients: clients}
 	}
-	for client := range slices.Chunk(clients, 1) {
-		writeTargets = append(writeTargets, newTarget(client))
-	}
-	return newTarget(clients), writeTargets, err
+	return all, all.Divide(), err
 }
 
 // newGenerator marks the group of the node of wipeNode as affected. The first worker's hot record is in that group too.
@@ -150,6 +145,13 @@ func (m *machine) newGenerator(ctx context.Context) (*loadgen.Generator, error) 
 	default:
 		return nil, err
 	}
+	if m.hasFault(report.FaultStadium) {
+		region, driverCount, err := generator.PlaceStadium()
+		if err != nil {
+			return nil, fmt.Errorf("--regions=%d is too low for the fault stadium: %w", dataset.RegionCount, err)
+		}
+		m.printProgress(fmt.Sprintf("The stadium is in region %d, which has %d drivers.", region, driverCount))
+	}
 	return generator, nil
 }
 
@@ -158,6 +160,13 @@ func (m *machine) buildLoad(writeTargets []target.Target) loadgen.Load {
 	load.Duration = time.Duration(m.schedule.totalSeconds) * time.Second
 	if m.config.DividesWrites {
 		load.WriteTargets = writeTargets
+	}
+	if m.config.Dataset.RegionCount > 0 {
+		load.RegionTargets = writeTargets
+		if m.config.ClientCount == 0 { // writeTargets has the gateways of all machines.
+			load.RegionTargets = writeTargets[m.getWorkerIndex()*m.config.GatewayCount:][:m.config.GatewayCount]
+		}
+		load.StadiumPeriod, _ = m.schedule.findPhase(report.FaultStadium)
 	}
 	load.Reads.SessionCount = max(load.Reads.SessionCount/workerCount, 1)
 	load.Writes.SessionCount = max(load.Writes.SessionCount/workerCount, len(load.WriteTargets), 1)

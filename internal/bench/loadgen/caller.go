@@ -23,10 +23,12 @@ func readClock() time.Duration { return platform.System{}.Now() }
 // operation is one read or write of a request.
 type operation struct {
 	recordIndex uint32
-	hasFailed   bool
-	class       recordClass
-	floor       checker.Floor
-	stamp       checker.Stamp
+	// isForeign marks a read of another generator's record, whose number is then recordIndex.
+	isForeign bool
+	hasFailed bool
+	class     recordClass
+	floor     checker.Floor
+	stamp     checker.Stamp
 }
 
 // caller sends requests through one session and checks the answers. It reuses all its buffers.
@@ -65,6 +67,9 @@ func (c *caller) prefetchRecords(index int, isWrite bool) {
 
 func (c *caller) prefetchOperations(operations []operation, isWrite bool) {
 	for _, next := range operations {
+		if next.isForeign {
+			continue
+		}
 		prefetch.String(c.records.getName(next.recordIndex))
 		c.checker.PrefetchState(next.recordIndex, isWrite)
 		if c.records.classes != nil {
@@ -84,6 +89,11 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 	for index := range c.operations {
 		c.prefetchRecords(index, false)
 		read := &c.operations[index]
+		if read.isForeign {
+			number, regions := int(read.recordIndex), c.records.regions
+			c.names[index], read.class = c.records.formatName(number), regions.classes[regions.findRegion(number)]
+			continue
+		}
 		c.names[index] = c.records.getName(read.recordIndex)
 		read.class, read.floor = c.records.getClass(read.recordIndex), c.checker.BeginRead(read.recordIndex)
 	}
@@ -95,6 +105,8 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 		read, result := &c.operations[index], &results[index]
 		read.hasFailed = false
 		switch {
+		case read.isForeign && (result.Err == nil || errors.Is(result.Err, quoreg.ErrNotFound)):
+			c.checker.CheckForeignValue(read.recordIndex, c.names[index], result.Value)
 		case result.Err == nil:
 			c.checker.CheckValue(read.recordIndex, read.floor, result.Value, checker.Interval{
 				Start: int64(startTime), End: int64(endTime),

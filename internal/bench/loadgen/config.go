@@ -33,6 +33,11 @@ type Dataset struct {
 	// RecordCount is the number of drivers of all generators together.
 	RecordCount int
 	ValueBytes  int
+	// RegionCount, if positive, gives the name of each driver the hash tag of one of that many regions.
+	RegionCount int
+	// RunID distinguishes the values of different runs. Zero selects a random one. Generators that divide regions read
+	// each other's records, and need the same RunID.
+	RunID uint64
 	// HasTimestamps makes every write, those of the preload included, a PutAt with the time at which it is sent.
 	HasTimestamps bool
 	// ZipfExponent is the skew of reads; 0 is uniform.
@@ -73,6 +78,12 @@ type Shape struct {
 	// counts as latency. It saves most wakeups of blocking single calls, and is off because it raises their latency
 	// far below the peak; the peer comparison tries it (journal/load-generator.md).
 	WakeDelay time.Duration
+}
+
+// divideSessions returns the shape of part index of partCount, which has at least one session.
+func (s Shape) divideSessions(index, partCount int) Shape {
+	s.SessionCount = max(1, (s.SessionCount+index)/partCount)
+	return s
 }
 
 // Phase is a named time window, which lasts until the next one starts.
@@ -117,6 +128,11 @@ type Load struct {
 	// WriteTargets, if set, receive the writes in place of the run's target. They divide the name hashes into equal
 	// ranges, and Writes.SessionCount among them.
 	WriteTargets []target.Target
+	// RegionTargets, if set, replace the run's target and WriteTargets for a dataset with regions. Each serves an equal
+	// range of the drivers, and so a few regions or a part of one, with an equal share of the sessions.
+	RegionTargets []target.Target
+	// StadiumPeriod is the part of the run in which the region of Generator.PlaceStadium has 10 times its reads.
+	StadiumPeriod Period
 	// OnSecond, if set, receives each second shortly after its end, without the operations that are still in flight.
 	// It must not retain the argument.
 	OnSecond func(second *report.Window)
@@ -151,11 +167,12 @@ func checkRange[Number int | float64 | time.Duration](parameter string, value, l
 // Validate returns ErrInvalidArgument for the first parameter that is out of range.
 func (d Dataset) Validate() error {
 	return cmp.Or(
-		checkRange("name prefix length", len(d.NamePrefix), 0, register.MaxNameBytes-nameDigitCount),
-		checkRange("name size", d.getNameBytes(), len(d.NamePrefix)+nameDigitCount, register.MaxNameBytes),
+		checkRange("name prefix length", len(d.NamePrefix), 0, register.MaxNameBytes-d.getMinSuffixBytes()),
+		checkRange("name size", d.getNameBytes(), len(d.NamePrefix)+d.getMinSuffixBytes(), register.MaxNameBytes),
 		checkRange("generator count", d.GeneratorCount, 1, 10_000),
 		checkRange("generator index", d.GeneratorIndex, 0, d.GeneratorCount-1),
 		checkRange("record count", d.RecordCount, d.GeneratorCount, maxRecordCount),
+		checkRange("region count", d.RegionCount, 0, min(d.RecordCount, maxRegionCount)),
 		checkRange("value size", d.ValueBytes, checker.MinValueBytes, register.MaxValueBytes),
 		checkRange("Zipf exponent", d.ZipfExponent, 0, 10),
 		checkRange("hot record count", d.HotRecordCount, 0, 1000),

@@ -5,6 +5,7 @@ package loadgen
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -43,10 +44,14 @@ func New(dataset Dataset) (*Generator, error) {
 		return nil, err
 	}
 	records := newRecordSet(dataset)
-	return &Generator{
+	generator := &Generator{
 		records: records,
 		checker: checker.New(records.driverCount, dataset.HotRecordCount, dataset.SampleCount, records.getName),
-	}, nil
+	}
+	if dataset.RunID != 0 {
+		generator.checker.ShareRun(dataset.RunID, uint32(records.drivers.start))
+	}
+	return generator, nil
 }
 
 // MarkAffected makes later runs report the ordinary records that isAffected selects as the class "affected".
@@ -56,6 +61,31 @@ func (g *Generator) MarkAffected(isAffected func(name string) bool) {
 			g.records.setClass(int(index), classAffected)
 		}
 	}
+	for region := range g.records.dataset.RegionCount {
+		if isAffected(g.records.formatName(g.records.regions.getDrivers(region).start)) {
+			g.records.regions.classes[region] = classAffected
+			g.records.enableClasses() // Every generator reads the region, so it reports classes.
+		}
+	}
+}
+
+// PlaceStadium gives the class "stadium" to the largest region that MarkAffected has selected, and returns its index
+// and its number of drivers.
+func (g *Generator) PlaceStadium() (region, driverCount int, err error) {
+	records := g.records
+	region = slices.Index(records.regions.classes, classAffected)
+	if region < 0 {
+		return 0, 0, errors.New("the affected group has no region")
+	}
+	records.regions.classes[region] = classStadium
+	drivers := records.regions.getDrivers(region)
+	own := drivers.intersect(records.drivers)
+	for number := own.start; number < own.end; number++ {
+		if index := number - records.drivers.start; records.getClass(uint32(index)) == classAffected {
+			records.setClass(index, classStadium)
+		}
+	}
+	return region, drivers.getLength(), nil
 }
 
 // PlaceHotRecords renames the hot records until isSelected accepts their names. It must precede Preload.

@@ -28,14 +28,17 @@ const (
 	classHot
 	classLarge
 	classAffected
+	classStadium
 	classAll
 	classCount
 )
 
-var classNames = [classAll]string{report.ClassOrdinary, report.ClassHot, report.ClassLarge, report.ClassAffected}
+var classNames = [classAll]string{
+	report.ClassOrdinary, report.ClassHot, report.ClassLarge, report.ClassAffected, report.ClassStadium,
+}
 
 // recordSet describes the records of one generator without a pointer per record. The drivers come first, in
-// descending order of read frequency, and then the hot records.
+// descending order of read frequency within each region, and then the hot records.
 type recordSet struct {
 	dataset        Dataset
 	driverCount    int
@@ -44,21 +47,28 @@ type recordSet struct {
 	nameBytes      int
 	classes        []recordClass // nil if all records are ordinary
 	maxSizeIndexes map[uint32]bool
-	popularity     *zipfSampler
+	drivers        numberRange
+	// Exactly one of popularity and regions is set.
+	popularity *zipfSampler
+	regions    *regionLayout
 }
 
 func newRecordSet(dataset Dataset) *recordSet {
-	firstNumber := dataset.RecordCount * dataset.GeneratorIndex / dataset.GeneratorCount
-	driverCount := dataset.RecordCount*(dataset.GeneratorIndex+1)/dataset.GeneratorCount - firstNumber
+	drivers := numberRange{0, dataset.RecordCount}.getPart(dataset.GeneratorIndex, dataset.GeneratorCount)
+	driverCount := drivers.getLength()
 	records := &recordSet{
 		dataset: dataset, driverCount: driverCount, totalCount: driverCount + dataset.HotRecordCount,
-		nameBytes: dataset.getNameBytes(), maxSizeIndexes: map[uint32]bool{},
-		popularity: newZipfSampler(driverCount, dataset.ZipfExponent),
+		nameBytes: dataset.getNameBytes(), maxSizeIndexes: map[uint32]bool{}, drivers: drivers,
+	}
+	if dataset.RegionCount > 0 {
+		records.regions = newRegionLayout(dataset)
+	} else {
+		records.popularity = newZipfSampler(driverCount, dataset.ZipfExponent)
 	}
 	var names strings.Builder
 	names.Grow(driverCount * records.nameBytes)
 	for index := range driverCount {
-		names.WriteString(dataset.formatName(firstNumber + index))
+		names.WriteString(records.formatName(drivers.start + index))
 	}
 	records.names = names.String()
 	records.placeHotRecords(func(string) bool { return true })
@@ -72,11 +82,25 @@ func newRecordSet(dataset Dataset) *recordSet {
 	return records
 }
 
-func (d Dataset) formatName(number int) string {
-	return fmt.Sprintf("%s%0*d", d.NamePrefix, d.getNameBytes()-len(d.NamePrefix), number)
+// formatName returns the name of a record of any generator. A hot record has no region.
+func (r *recordSet) formatName(number int) string {
+	prefix := r.dataset.NamePrefix
+	if r.regions != nil && number < r.dataset.RecordCount {
+		prefix += fmt.Sprintf(regionFormat, r.regions.findRegion(number))
+	}
+	return fmt.Sprintf("%s%0*d", prefix, r.nameBytes-len(prefix), number)
 }
 
-func (d Dataset) getNameBytes() int { return cmp.Or(d.NameBytes, len(d.NamePrefix)+nameDigitCount) }
+func (d Dataset) getMinSuffixBytes() int {
+	if d.RegionCount > 0 {
+		return regionTagBytes + nameDigitCount
+	}
+	return nameDigitCount
+}
+
+func (d Dataset) getNameBytes() int {
+	return cmp.Or(d.NameBytes, len(d.NamePrefix)+d.getMinSuffixBytes())
+}
 
 // placeHotRecords gives the hot records the first names that isSelected accepts. Their numbers follow those of the
 // drivers, and equal GeneratorIndex modulo GeneratorCount, so that no two generators choose the same one.
@@ -86,7 +110,7 @@ func (r *recordSet) placeHotRecords(isSelected func(name string) bool) {
 	names = append(names[:0], r.names[:r.driverCount*r.nameBytes]...)
 	number := r.dataset.RecordCount + r.dataset.GeneratorIndex
 	for index := r.driverCount; index < r.totalCount; number += r.dataset.GeneratorCount {
-		if name := r.dataset.formatName(number); isSelected(name) {
+		if name := r.formatName(number); isSelected(name) {
 			names = append(names, name...)
 			r.setClass(index, classHot)
 			index++
@@ -104,10 +128,14 @@ func (r *recordSet) spreadIndexes(count int) []int {
 	return indexes
 }
 
-func (r *recordSet) setClass(index int, class recordClass) {
+func (r *recordSet) enableClasses() {
 	if r.classes == nil {
 		r.classes = make([]recordClass, r.totalCount)
 	}
+}
+
+func (r *recordSet) setClass(index int, class recordClass) {
+	r.enableClasses()
 	r.classes[index] = class
 }
 
@@ -141,7 +169,12 @@ func (r *recordSet) countFittingValues(maxBytes int) int {
 
 // getIndexInWriteOrder is a permutation of the drivers. It maps a hot record to itself.
 func (r *recordSet) getIndexInWriteOrder(position int) uint32 {
-	block, blockCount := uint64(position)/writeBlockSize, uint64(r.driverCount)/writeBlockSize
+	return permuteBlocks(position, r.driverCount)
+}
+
+// permuteBlocks is a permutation of the positions below count. It maps every other position to itself.
+func permuteBlocks(position, count int) uint32 {
+	block, blockCount := uint64(position)/writeBlockSize, uint64(count)/writeBlockSize
 	if block >= blockCount {
 		return uint32(position)
 	}

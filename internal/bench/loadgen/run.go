@@ -63,8 +63,13 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	run.timeline.phases.Store(&load.Phases)
 	dataset := g.records.dataset
 	writeShare := 1 / (1 + load.ReadsPerWrite) / float64(dataset.GeneratorCount)
-	run.addWriteStreams(writeShare)
-	if load.ReadsPerWrite > 0 {
+	if dataset.RegionCount > 0 {
+		run.addRegionStreams(writeShare)
+	} else {
+		run.addWriteStreams(writeShare)
+	}
+	run.addHotWriteStreams()
+	if dataset.RegionCount == 0 && load.ReadsPerWrite > 0 {
 		run.addStreams(false, store, load.Reads, writeShare*load.ReadsPerWrite, g.records.driverCount)
 	}
 	err := run.openSessions(ctx, g)
@@ -90,29 +95,43 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	return run, nil
 }
 
+// listWriteTargets returns the targets among which the writes are divided.
+func (r *Run) listWriteTargets() []target.Target {
+	switch {
+	case r.records.regions != nil && len(r.load.RegionTargets) > 0:
+		return r.load.RegionTargets
+	case len(r.load.WriteTargets) > 0:
+		return r.load.WriteTargets
+	}
+	return []target.Target{r.store}
+}
+
 func (r *Run) addWriteStreams(rateShare float64) {
-	records, stores := r.records, r.load.WriteTargets
-	if len(stores) == 0 {
-		stores = []target.Target{r.store}
+	stores := r.listWriteTargets()
+	for partition, drivers := range r.records.partitionWriteOrder(len(stores)) {
+		r.addDriverWriteStreams(stores[partition], r.load.Writes.divideSessions(partition, len(stores)),
+			rateShare*float64(len(drivers))/float64(r.records.driverCount), drivers)
 	}
-	for partition, drivers := range records.partitionWriteOrder(len(stores)) {
-		shape := r.load.Writes
-		shape.SessionCount = (shape.SessionCount + partition) / len(stores)
-		streams := r.addStreams(true, stores[partition], shape,
-			rateShare*float64(len(drivers))/float64(records.driverCount), len(drivers))
-		for index, added := range streams {
-			added.writeOrder = drivers[len(drivers)*index/len(streams) : len(drivers)*(index+1)/len(streams)]
-			added.schedule.nextSequence = rand.IntN(len(added.writeOrder)) // Short runs write different drivers.
-		}
+}
+
+// addDriverWriteStreams adds streams that cycle through the record indexes of drivers.
+func (r *Run) addDriverWriteStreams(store target.Target, shape Shape, rateShare float64, drivers []uint32) {
+	streams := r.addStreams(true, store, shape, rateShare, len(drivers))
+	for index, added := range streams {
+		added.writeOrder = drivers[len(drivers)*index/len(streams) : len(drivers)*(index+1)/len(streams)]
+		added.schedule.nextSequence = rand.IntN(len(added.writeOrder)) // Short runs write different drivers.
 	}
+}
+
+func (r *Run) addHotWriteStreams() {
+	records, stores := r.records, r.listWriteTargets()
 	for index := uint32(records.driverCount); index < uint32(records.totalCount); index++ {
 		// The writers of a hot record ignore the ranges, so that they compete through different coordinators.
 		for writerIndex := range r.load.HotWriterCount {
 			store, shape := stores[writerIndex%len(stores)], Shape{SessionCount: sessionsPerHotWriter}
 			writer := r.addStream(true, store, shape, float64(r.load.HotWriteInterval))
 			writer.writeOrder = []uint32{index}
-			writer.schedule.nextTime = max(writer.schedule.nextTime, float64(r.load.HotPeriod.Start))
-			writer.schedule.endTime = r.load.HotPeriod.End
+			writer.schedule.limitToPeriod(r.load.HotPeriod)
 		}
 	}
 }
@@ -134,8 +153,7 @@ func (r *Run) addStreams(
 	streamCount = max(1, min(streamCount, runtime.GOMAXPROCS(0)/2))
 	streams := make([]*stream, min(streamCount, shape.SessionCount, maxStreamCount))
 	for index := range streams {
-		streamShape, streamShare := shape, rateShare/float64(len(streams))
-		streamShape.SessionCount = (shape.SessionCount + index) / len(streams)
+		streamShape, streamShare := shape.divideSessions(index, len(streams)), rateShare/float64(len(streams))
 		if usesEventLoops {
 			store = &target.ConnectionPool{RESP: gateways, RotatesConnections: r.load.RotateSessions}
 		}

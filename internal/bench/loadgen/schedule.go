@@ -41,6 +41,10 @@ type schedule struct {
 	changeTime, changedSpacing float64
 }
 
+func (s *schedule) limitToPeriod(period Period) {
+	s.nextTime, s.endTime = max(s.nextTime, float64(period.Start)), period.End
+}
+
 // getReadyTime returns when the next request is full or has waited for BatchDelay.
 func (s *schedule) getReadyTime() time.Duration {
 	fillTime := float64(max(s.shape.BatchSize-1, 0)) * s.spacing

@@ -29,8 +29,11 @@ type stream struct {
 	rateShare float64
 	// writeOrder holds the records through which a write stream cycles.
 	writeOrder []uint32
-	store      target.Target
-	workers    []worker
+	// A read stream of a dataset with regions reads those of homeDrivers, and sometimes others if readsRemoteRegions.
+	homeDrivers        numberRange
+	readsRemoteRegions bool
+	store              target.Target
+	workers            []worker
 	// loop, if set, runs the workers as tasks on the goroutine of the dispatcher.
 	loop     *eventloop.Loop
 	assigned []*worker
@@ -202,10 +205,14 @@ func (s *stream) selectRecords(w *worker) {
 	if !s.run.load.HotPeriod.Contains(w.assignment.request.getTime(0)) {
 		hotCount = 0
 	}
+	if records.regions != nil {
+		s.selectRegionReads(w)
+	}
 	for index := range w.operations {
 		if randomBits := w.random.Uint64(); hotCount > 0 && randomBits%shareScale < hotThreshold {
 			w.operations[index].recordIndex = uint32(records.driverCount) + uint32(randomBits>>32*hotCount>>32)
-		} else {
+			w.operations[index].isForeign = false
+		} else if records.regions == nil {
 			w.operations[index].recordIndex = records.popularity.drawIndex(randomBits)
 		}
 	}

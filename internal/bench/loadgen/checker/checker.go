@@ -8,6 +8,7 @@ package checker
 import (
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,7 @@ type writeState struct {
 // Checker is safe for concurrent use. It takes a lock only for a sampled record or a violation.
 type Checker struct {
 	codec          valueCodec
+	firstNumber    uint32
 	floors         []atomic.Uint64
 	writes         []writeState
 	getName        func(recordIndex uint32) string
@@ -50,8 +52,9 @@ type Checker struct {
 func New(recordCount, hotRecordCount, sampleCount int, getName func(recordIndex uint32) string) *Checker {
 	totalCount := recordCount + hotRecordCount
 	c := &Checker{
-		codec: newValueCodec(), floors: make([]atomic.Uint64, totalCount), writes: make([]writeState, totalCount),
-		getName: getName, sampleMask: 1<<bits.Len(uint((recordCount-1)/sampleCount)) - 1,
+		codec: newValueCodec(rand.Uint64()), floors: make([]atomic.Uint64, totalCount),
+		writes: make([]writeState, totalCount), getName: getName,
+		sampleMask:    1<<bits.Len(uint((recordCount-1)/sampleCount)) - 1,
 		firstHotIndex: uint32(recordCount), samples: map[uint32]*sample{},
 	}
 	hugepage.Request(c.floors)
@@ -95,7 +98,7 @@ func (c *Checker) BeginWrite(buffer []byte, recordIndex uint32, valueBytes int, 
 			c.samples[recordIndex].beginWrite(version, startTime)
 		}
 		stamp := Stamp{Version: version, Base: version + 1 - uint32(bits.Len32(inFlight))}
-		return c.codec.appendValue(buffer, recordIndex, stamp, valueBytes), stamp
+		return c.codec.appendValue(buffer, c.firstNumber+recordIndex, stamp, valueBytes), stamp
 	}
 }
 
@@ -127,7 +130,7 @@ func (c *Checker) BeginRead(recordIndex uint32) Floor { return Floor(c.floors[re
 
 // CheckValue checks the value that a read returned during interval.
 func (c *Checker) CheckValue(recordIndex uint32, floor Floor, value []byte, interval Interval) {
-	stamp, isIntact := c.codec.decodeValue(value, recordIndex)
+	stamp, isIntact := c.codec.decodeValue(value, c.firstNumber+recordIndex)
 	if !isIntact {
 		c.reportViolation(recordIndex,
 			fmt.Sprintf("corrupt value: this run did not write these %d bytes to this name: %.32q", len(value), value))

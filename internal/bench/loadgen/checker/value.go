@@ -2,7 +2,6 @@ package checker
 
 import (
 	"bytes"
-	cryptorand "crypto/rand"
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
@@ -31,9 +30,11 @@ type valueCodec struct {
 	payloads []byte
 }
 
-func newValueCodec() valueCodec {
-	codec := valueCodec{runID: rand.Uint64(), payloads: make([]byte, register.MaxValueBytes+payloadOffsetCount)}
-	_, _ = cryptorand.Read(codec.payloads) // crypto/rand.Read never returns an error.
+func newValueCodec(runID uint64) valueCodec {
+	codec := valueCodec{runID: runID, payloads: make([]byte, register.MaxValueBytes+payloadOffsetCount)}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], runID)
+	_, _ = rand.NewChaCha8(seed).Read(codec.payloads) // Read never returns an error.
 	return codec
 }
 

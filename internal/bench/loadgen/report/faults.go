@@ -49,26 +49,6 @@ func (f Fault) getRecoveryStart() int {
 	return f.StartSeconds + f.DurationSeconds
 }
 
-// Usage holds the resources that the machines of an acceptance test used during a window.
-type Usage struct {
-	NodeCPUSeconds      float64 `json:"node_cpu_seconds"`
-	RelayCPUSeconds     float64 `json:"relay_cpu_seconds"`
-	GatewayCPUSeconds   float64 `json:"gateway_cpu_seconds"`
-	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
-	// StealSeconds is the CPU time that the hypervisor withheld from runnable virtual processors.
-	StealSeconds float64 `json:"steal_seconds"`
-	SyncCount    float64 `json:"sync_count"`
-}
-
-func (u *Usage) add(other Usage) {
-	u.NodeCPUSeconds += other.NodeCPUSeconds
-	u.RelayCPUSeconds += other.RelayCPUSeconds
-	u.GatewayCPUSeconds += other.GatewayCPUSeconds
-	u.GeneratorCPUSeconds += other.GeneratorCPUSeconds
-	u.StealSeconds += other.StealSeconds
-	u.SyncCount += other.SyncCount
-}
-
 // IsAcceptanceTest reports whether the phases are those of DeriveFaultPhases.
 func (r *Report) IsAcceptanceTest() bool { return r.SteadySeconds > 0 || len(r.Faults) > 0 }
 

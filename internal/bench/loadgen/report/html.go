@@ -17,7 +17,7 @@ const pageHeader = `<!DOCTYPE html>
 <html lang="en"><meta charset="utf-8"><title>quoreg bench</title>
 <style>
 body { font: 15px sans-serif; max-width: 60em; margin: 2em auto }
-table { border-collapse: collapse }
+table { border-collapse: collapse; margin-bottom: 1em }
 td { padding: .3em .8em; border-bottom: 1px solid #ddd }
 tr:first-child { font-weight: bold }
 pre { white-space: pre-wrap }
@@ -28,15 +28,19 @@ pre { white-space: pre-wrap }
 // FormatHTML returns a self-contained page with the verdict, the table of WriteText and plots over time.
 func (r *Report) FormatHTML() string {
 	var page strings.Builder
-	fmt.Fprintf(&page, "%s<pre>%s</pre>\n<table>\n", pageHeader, html.EscapeString(r.formatJudgements()))
-	for _, row := range r.buildTable() {
-		page.WriteString("<tr>")
-		for _, cell := range row {
-			fmt.Fprintf(&page, "<td>%s</td>", html.EscapeString(cell))
+	fmt.Fprintf(&page, "%s<pre>%s</pre>\n", pageHeader, html.EscapeString(r.formatJudgements()))
+	for _, rows := range r.buildTables() {
+		page.WriteString("<table>\n")
+		for _, row := range rows {
+			page.WriteString("<tr>")
+			for _, cell := range row {
+				fmt.Fprintf(&page, "<td>%s</td>", html.EscapeString(cell))
+			}
+			page.WriteString("</tr>\n")
 		}
-		page.WriteString("</tr>\n")
+		page.WriteString("</table>\n")
 	}
-	fmt.Fprintf(&page, "</table>\n<p>%s</p>\n", html.EscapeString(strings.Join(r.buildNotes(), " ")))
+	fmt.Fprintf(&page, "<p>%s</p>\n", html.EscapeString(strings.Join(r.buildNotes(), " ")))
 	page.WriteString(r.buildRateChart().FormatSVG())
 	page.WriteString(r.buildLatencyChart("all", func(second *Window) *Traffic { return &second.Traffic }).FormatSVG())
 	for _, class := range slices.Sorted(maps.Keys(r.Total.Classes)) {

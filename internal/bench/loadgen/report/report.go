@@ -14,6 +14,7 @@ const (
 	ClassHot      = "hot"
 	ClassLarge    = "large"
 	ClassAffected = "affected"
+	ClassStadium  = "stadium"
 )
 
 // Traffic describes the operations on a set of records.
@@ -53,7 +54,7 @@ type Window struct {
 	StartSeconds    float64 `json:"start_seconds"`
 	DurationSeconds float64 `json:"duration_seconds"`
 	Traffic
-	// Classes divides the traffic among "ordinary", "hot", "large" and "affected" records, unless all are ordinary.
+	// Classes divides the traffic among the classes of records, unless all are ordinary.
 	Classes map[string]*Traffic `json:"classes,omitempty"`
 	// IsOverload, Usage and RoundTrips are set by an acceptance test. RoundTrips holds the times that the workers'
 	// machines took to connect to those of the nodes.
@@ -74,7 +75,7 @@ func (w *Window) getWorstP99Of(classNames ...string) (worst Milliseconds) {
 
 // getWorstClassP99 returns the highest p99 of reads or writes, of all records or of one class.
 func (w *Window) getWorstClassP99() Milliseconds {
-	return max(w.GetWorstP99(), w.getWorstP99Of(ClassOrdinary, ClassHot, ClassLarge, ClassAffected))
+	return max(w.GetWorstP99(), w.getWorstP99Of(ClassOrdinary, ClassHot, ClassLarge, ClassAffected, ClassStadium))
 }
 
 // GetClass returns an element of Classes, which it adds if absent.

@@ -30,11 +30,22 @@ func escapeName(name string) string {
 	return quoted[1 : len(quoted)-1]
 }
 
-// buildTable returns a header, and a row for each phase, for the total, and for each class of records in them.
-func (r *Report) buildTable() [][]string {
-	if r.IsAcceptanceTest() {
-		return r.buildFaultTable()
+// buildTables returns the tables of the report, each of which starts with its header.
+func (r *Report) buildTables() [][][]string {
+	if !r.IsAcceptanceTest() {
+		return [][][]string{r.buildClassTable()}
 	}
+	tables := [][][]string{r.buildFaultTable(), r.buildUsageTable()}
+	for _, phase := range r.Phases {
+		if phase.Name == FaultStadium {
+			tables = append(tables, r.buildStadiumTable(&phase))
+		}
+	}
+	return tables
+}
+
+// buildClassTable returns a header, and a row for each phase, for the total, and for each class of records in them.
+func (r *Report) buildClassTable() [][]string {
 	rows := [][]string{
 		{"PHASE", "RECORDS", "OPS/S", "READ p50/p99/p99.9 ms", "WRITE p50/p99/p99.9 ms", "GAP ms", "ERRORS"},
 	}
@@ -76,7 +87,7 @@ func (r *Report) buildNotes() []string {
 			fmt.Sprintf("Network round trip p50/p99/p99.9: %s ms.", r.Total.RoundTrips.formatQuantiles()))
 	}
 	if r.IsAcceptanceTest() {
-		notes = append(notes, faultTableLegend)
+		notes = append(notes, faultTableLegend, usageTableLegend)
 	}
 	if r.FirstError != "" {
 		notes = append(notes, fmt.Sprintf("First error: %q", r.FirstError))
@@ -92,9 +103,12 @@ func (r *Report) WriteText(output io.Writer) {
 		padding = 1 // Its table has 11 columns, which then fit in 80 characters.
 	}
 	table := tabwriter.NewWriter(output, 0, 0, padding, ' ', 0)
-	for _, row := range r.buildTable() {
-		fmt.Fprintln(table, strings.Join(row, "\t"))
+	for _, rows := range r.buildTables() {
+		for _, row := range rows {
+			fmt.Fprintln(table, strings.Join(row, "\t"))
+		}
+		table.Flush()
+		fmt.Fprintln(output)
 	}
-	table.Flush()
-	fmt.Fprintf(output, "\n%s", r.formatJudgements())
+	fmt.Fprint(output, r.formatJudgements())
 }

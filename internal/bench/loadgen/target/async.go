@@ -16,6 +16,14 @@ func (c AsyncClients) OpenSession(_ context.Context, index int) (Session, error)
 	return &asyncSession{client: c.Clients[index%len(c.Clients)]}, nil
 }
 
+// Divide implements Divisible.
+func (c AsyncClients) Divide() (parts []Target) {
+	for _, client := range c.Clients {
+		parts = append(parts, AsyncClients{Clients{client}})
+	}
+	return parts
+}
+
 // asyncSession reuses one callback and one value buffer for each index of a request.
 type asyncSession struct {
 	client         *quoreg.Client

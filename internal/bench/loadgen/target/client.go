@@ -30,6 +30,14 @@ func (c Clients) OpenSession(_ context.Context, index int) (Session, error) {
 	return &clientSession{client: c[index%len(c)]}, nil
 }
 
+// Divide implements Divisible.
+func (c Clients) Divide() (parts []Target) {
+	for _, client := range c {
+		parts = append(parts, Clients{client})
+	}
+	return parts
+}
+
 // GetClientStats implements Target.
 func (c Clients) GetClientStats() report.ClientStats {
 	var total quoreg.Stats

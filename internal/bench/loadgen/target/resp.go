@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -53,6 +54,16 @@ func (r *RESP) openSession(ctx context.Context, index int, loop *eventloop.Loop)
 	session := &respSession{config: r, loop: loop, connection: &respConnection{addressIndex: index}}
 	session.connect(ctx, openTimeout)
 	return session, session.replies.err
+}
+
+// Divide implements Divisible. Each part uses the other addresses after a connection error.
+func (r RESP) Divide() (parts []Target) {
+	for index := range r.Addresses {
+		part := r
+		part.Addresses, part.PrefersFirstAddress = slices.Concat(r.Addresses[index:], r.Addresses[:index]), true
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 // GetClientStats implements Target.

@@ -16,6 +16,13 @@ type Target interface {
 	GetClientStats() report.ClientStats
 }
 
+// Divisible is a Target with several gateways or clients.
+type Divisible interface {
+	Target
+	// Divide returns one target for each gateway or client.
+	Divide() []Target
+}
+
 // Session runs one request at a time, and ends it within a timeout. Results are in the order of the arguments, use
 // the errors of package quoreg, and are valid until the next call. Any other error is an unknown outcome.
 type Session interface {
