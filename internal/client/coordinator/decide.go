@@ -57,6 +57,10 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
 	action := operation.HandleQueryResult(&result, isFinal)
 	switch {
+	case action == abd.ActionAwaitClocks && q.canAwaitClocks(b):
+		return abd.ActionNone
+	case action == abd.ActionAwaitClocks:
+		return abd.ActionSyncDirectory
 	case action == abd.ActionAdmitWrite && t.isTooLate(l.now):
 		return operation.Fail(errAbandoned)
 	case action == abd.ActionAdmitWrite:
@@ -70,6 +74,13 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 		l.stats.OneRoundReadCount++
 	}
 	return action
+}
+
+// canAwaitClocks reports whether b stays in flight for the clock of a further member (R23). Batches that wait for
+// silent members leave half of maxInFlightBatches to the other operations.
+func (q *groupQueue) canAwaitClocks(b *batch) bool {
+	hasCapacity := 2*len(q.batches[b.phase]) <= maxInFlightBatches && 2*q.inFlightBytes[b.phase] <= maxInFlightBytes
+	return hasCapacity || b.outstanding&q.getResponsiveMembers() != 0
 }
 
 // isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24). All replies of the

@@ -49,7 +49,9 @@ func (q *groupQueue) retryBatch(b *batch) {
 	}
 	if b.round.Counted().IsQuorum() {
 		q.decideBatch(b, true)
-		return
+		if len(b.tasks) == 0 {
+			return
+		}
 	}
 	if l.now-b.resendTime >= resendInterval {
 		b.outstanding, b.resendTime = 0, l.now

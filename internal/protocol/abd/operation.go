@@ -76,6 +76,9 @@ const (
 	ActionAdmitWrite
 	// ActionReturn reports that the operation has ended, and that its results are set.
 	ActionReturn
+	// ActionAwaitClocks is ActionNone if the caller can keep waiting for an overdue reply, and otherwise
+	// ActionSyncDirectory. Only the clock of a further member can validate the timestamp (R23).
+	ActionAwaitClocks
 )
 
 // Location is the shard of a name, the group that owns it and the addresses of that group's members.
@@ -97,6 +100,9 @@ type Operation struct {
 	AllowsReclaimed bool
 	// IsPending is for the scheduler of the operation, which sets it while the operation is in one of its queues.
 	IsPending bool
+	// lacksClocks reports that the last query did not decide whether Timestamp is valid (R23). In state it would add
+	// 8 bytes.
+	lacksClocks bool
 
 	state
 
@@ -132,7 +138,7 @@ type state struct {
 // passes the placement for Hash to SetPlacement, unless the result is ActionReturn.
 func (o *Operation) Start(wallClock uint64) Action {
 	o.state = state{hash: register.HashNameString(o.Name)}
-	o.Found, o.Location = false, nil
+	o.Found, o.lacksClocks, o.Location = false, false, nil
 	switch {
 	case o.Kind == KindGet:
 		o.Value = o.Value[:0]
@@ -187,6 +193,9 @@ func (o *Operation) restartQuery() Action {
 
 // Fail ends the operation with cause, or with an unknown outcome if its own version has been sent (R8).
 func (o *Operation) Fail(cause error) Action {
+	if o.lacksClocks {
+		cause = fmt.Errorf("%w; %w", cause, errClocksDisagree)
+	}
 	if o.isSent {
 		cause = fmt.Errorf("%w: %w", register.ErrUnknownOutcome, cause)
 	}

@@ -22,6 +22,15 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 	if !o.isConclusive(result, isFinal && o.phase == PhaseWideQuery) {
 		return o.repeatQuery(isFinal)
 	}
+	if o.Kind.IsTimestamped() && int(o.groupIndex)+1 == len(o.placement.Groups) {
+		isDecided, err := o.checkTimestamp(result.round)
+		o.lacksClocks = !isDecided
+		if err != nil {
+			return o.Fail(err)
+		} else if !isDecided {
+			return o.requestClocks(isFinal)
+		}
+	}
 	needsValue := o.needsValue(result)
 	if needsValue && !result.answer.Has(wire.AnswerHasValue) {
 		if !result.answer.Has(wire.AnswerTooLarge) {
@@ -35,7 +44,7 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 		o.groupIndex++
 		return ActionSend
 	}
-	return o.finishQuery(result.round)
+	return o.finishQuery()
 }
 
 // returnValue is a shortcut through the remaining steps of HandleQueryResult, for nearly all Gets.
@@ -121,13 +130,8 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 	}
 }
 
-// finishQuery chooses what follows the query phase. round is that of the last group.
-func (o *Operation) finishQuery(round *Round) Action {
-	if o.Kind.IsTimestamped() {
-		if err := o.checkTimestamp(round); err != nil {
-			return o.Fail(err)
-		}
-	}
+// finishQuery chooses what follows the query phase.
+func (o *Operation) finishQuery() Action {
 	o.Found = o.exists && o.Kind != KindRestore
 	switch {
 	case !o.overwrites(o.selection.Tag, o.exists):

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -15,7 +14,7 @@ import (
 const (
 	// maxClockLead is how far the clock of R2 may be ahead of the median clock of the members that replied.
 	maxClockLead = 1_000_000
-	// maxTimestampLead is how far the timestamp of a PutAt may be ahead of the clock of R2.
+	// maxTimestampLead is how far a clock may be behind a timestamp that it accepts (R23).
 	maxTimestampLead = 60_000_000
 	// MinTimestamp is the start of 2001. A current time in seconds or milliseconds is below it.
 	MinTimestamp = 978_307_200_000_000
@@ -117,21 +116,4 @@ func hashValue(value []byte) [2]uint64 {
 	digest := sha256.Sum256(value)
 	sequence, writerID := binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])
 	return [2]uint64{max(sequence, minWriteSequence), writerID &^ 1}
-}
-
-// checkTimestamp refuses a PutAt that has expired (R23), or would supersede the writes of the next minute and more.
-func (o *Operation) checkTimestamp(round *Round) error {
-	if fence := o.placement.Fence; o.Timestamp < fence {
-		return fmt.Errorf("%w: timestamp %d is before %d, up to which deletions may have been reclaimed",
-			register.ErrExpired, o.Timestamp, fence)
-	}
-	if clock := round.capClock(round.wallClock); o.Timestamp > clock+maxTimestampLead {
-		return newTimestampError(o.Timestamp, fmt.Sprintf("more than a minute ahead of the current time %d", clock))
-	}
-	return nil
-}
-
-func newTimestampError(timestamp uint64, problem string) error {
-	return fmt.Errorf("%w: timestamp %d is %s, expected microseconds since the Unix epoch",
-		register.ErrInvalidArgument, timestamp, problem)
 }

@@ -40,11 +40,14 @@ func injectClockJump(minOffset, maxOffset time.Duration) func(*run, func()) {
 		if victim := drawElement(r.Scheduler, r.machines...); victim.host != nil && r.DrawBool(0.5) {
 			victim.setClockOffset(offset)
 		} else {
-			caller := drawElement(r.Scheduler, r.clients...)
-			caller.ClockOffset, caller.lowestClockOffset = offset, min(offset, caller.lowestClockOffset)
+			drawElement(r.Scheduler, r.clients...).setClockOffset(offset)
 		}
 		count()
 	}
+}
+
+func (c *client) setClockOffset(offset time.Duration) {
+	c.ClockOffset, c.lowestClockOffset = offset, min(offset, c.lowestClockOffset)
 }
 
 // setClockOffset changes the clock of a machine whose node runs.

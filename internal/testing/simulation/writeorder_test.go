@@ -81,11 +81,12 @@ func TestWritesAreOrderedWithClocksThatAreWrongByYears(t *testing.T) {
 
 func TestFastClockSupersedesPutAtOnlyBriefly(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
-		a, b, c, _, _ := s.getMembers()
+		a, b, c, d, _ := s.getMembers()
 		fastWriter, writer := s.connectClient(), s.connectClient()
 		fastWriter.ClockOffset = 10 * year
 		a.setClockOffset(10 * year)
-		s.expectWriteThrough(register.ErrInvalidArgument, fastWriter, s.newPutAt(fastWriter.ClockOffset), a, b, c)
+		s.expectWriteThrough(register.ErrInvalidArgument, fastWriter, s.newPutAt(fastWriter.ClockOffset), a, b, c, d)
+		s.expectWriteThrough(register.ErrUnavailable, fastWriter, s.newPutAt(fastWriter.ClockOffset), a, b, c)
 		s.runThrough(fastWriter, coordinator.KindPut, a, b, c)
 		s.expectWriteThrough(register.ErrSuperseded, writer, s.newPutAt(0), s.machines...)
 		s.RunFor(time.Second)

@@ -1,0 +1,58 @@
+package abd
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+var errClocksDisagree = errors.New("the reachable clocks disagree on whether the timestamp is over a minute ahead")
+
+// checkTimestamp refuses a PutAt or DeleteAt that has expired, or that would supersede the writes of the next minute
+// and more (R23). isDecided is false if it needs the clock of a further member.
+func (o *Operation) checkTimestamp(round *Round) (isDecided bool, err error) {
+	if fence := o.placement.Fence; o.Timestamp < fence {
+		return true, fmt.Errorf("%w: timestamp %d is before %d, up to which deletions may have been reclaimed",
+			register.ErrExpired, o.Timestamp, fence)
+	}
+	reachedCount, behindCount := round.countClocks(o.Timestamp - maxTimestampLead)
+	if behindCount >= quorum.Size {
+		problem := fmt.Sprintf("more than a minute ahead of the current time %d", round.capClock(round.wallClock))
+		return true, newTimestampError(o.Timestamp, problem)
+	}
+	return reachedCount >= quorum.Size, nil
+}
+
+// countClocks counts the clocks that have reached minClock, and those that are behind it. The coordinator's clock
+// counts only if the members have no majority, so at most one of the results is a quorum.
+func (r *Round) countClocks(minClock uint64) (reachedCount, behindCount int) {
+	countClock := func(clock uint64) {
+		if clock >= minClock {
+			reachedCount++
+		} else {
+			behindCount++
+		}
+	}
+	for memberIndex := range r.Counted().All() {
+		countClock(r.replies[memberIndex].clock)
+	}
+	if max(reachedCount, behindCount) < quorum.Size {
+		countClock(r.wallClock)
+	}
+	return reachedCount, behindCount
+}
+
+// requestClocks asks the other members for their clocks. isFinal reports that the replies are complete or overdue.
+func (o *Operation) requestClocks(isFinal bool) Action {
+	if isFinal && o.phase == PhaseWideQuery {
+		return ActionAwaitClocks
+	}
+	return o.repeatQuery(isFinal)
+}
+
+func newTimestampError(timestamp uint64, problem string) error {
+	return fmt.Errorf("%w: timestamp %d is %s, expected microseconds since the Unix epoch",
+		register.ErrInvalidArgument, timestamp, problem)
+}
