@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -83,7 +84,12 @@ func (r *reclaimRun) reclaimGroup(ctx context.Context, group directory.GroupID) 
 			options.MinAge = reclaimer.ShortestAge
 		}
 	}
+	report := r.awaitBound(ctx, group, nodes, options.MinAge)
+	options.Bound = report.bound
 	result, err := reclaimer.Run(ctx, r.coordinator, options)
+	if errors.Is(err, reclaimer.ErrNoBound) {
+		err = report.explainMissingBound(options.MinAge)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.result.Add(result)
@@ -96,6 +102,7 @@ func (r *reclaimRun) reportScan(shardCount int) {
 	defer r.mutex.Unlock()
 	r.scannedShardCount += shardCount
 	if r.OnProgress != nil {
-		r.OnProgress(float64(r.scannedShardCount) / float64(scansPerCycle*r.snapshot.Manifest.ShardCount))
+		// The shards of an unfinished cycle are scanned in two cycles.
+		r.OnProgress(min(float64(r.scannedShardCount)/float64(scansPerCycle*r.snapshot.Manifest.ShardCount), 1))
 	}
 }

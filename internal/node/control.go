@@ -104,7 +104,11 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 		reply.Observed, reply.Silence = n.replica.GetObservedProgress(), n.getPeerSilence()
 	} else {
 		n.observePeer(memberIndex, call.message.Progress, call.message.TableDigest)
-		n.peers[memberIndex].lastHeartbeatTime.Store(int64(n.config.Runtime.Now()))
+		// A heartbeat without a clock does not replace this node's own, whose reply has one.
+		if now := n.config.Runtime.Now(); call.message.Clock != 0 {
+			n.clocks.recordReading(memberIndex, call.message.Clock, now)
+			n.peers[memberIndex].lastHeartbeatTime.Store(int64(now))
+		}
 		// The caller repeats its heartbeat if this reply is lost, or shows another state or directory.
 		if call.message.TableDigest == summary.tableDigest {
 			agreed = &summary

@@ -30,9 +30,11 @@ func (n *Node) mergeAnnouncements(received wire.Announcements) wire.Announcement
 	current, state := n.Snapshot(), &n.discovery
 	recorded := current.Directory.GetGroup(received.Group)
 	if received.Group == current.Target.Group && current.State != wire.StateRetired {
-		received.Members[current.Target.MemberIndex] = wire.Announcement{
+		own := &received.Members[current.Target.MemberIndex]
+		*own = wire.Announcement{
 			Address: n.config.Address, Incarnation: current.Metadata.Incarnation,
-			WallClock: n.config.Runtime.WallClock(),
+			// An earlier process may have announced another address while its clock was ahead.
+			WallClock: max(n.config.Runtime.WallClock(), own.WallClock+1),
 		}
 	}
 	state.mutex.Lock()

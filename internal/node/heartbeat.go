@@ -104,6 +104,7 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 	summary, request := n.summarizeReplica(current), wire.ProbeRequest{MemberIndex: current.Target.MemberIndex}
 	if current.State == wire.StateServing {
 		request.Progress, request.TableDigest = summary.progress, summary.tableDigest
+		request.Clock = platform.ReadUnixMicroseconds(n.config.Runtime)
 	}
 	n.peers[memberIndex].agreed.Store(nil)
 	n.peers[memberIndex].silenceStartTime.CompareAndSwap(0, int64(n.config.Runtime.Now()))
@@ -114,6 +115,7 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 		return err
 	}
 	n.peers[memberIndex].recordContact()
+	n.clocks.recordReading(memberIndex, reply.Clock, n.config.Runtime.Now())
 	isPeerServing := reply.Message.State == wire.StateServing
 	if isPeerServing {
 		n.observePeer(memberIndex, reply.Message.Progress, reply.Message.TableDigest)

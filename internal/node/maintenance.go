@@ -52,6 +52,7 @@ func (n *Node) runMaintenance() {
 			n.startAnnouncements()
 		} else {
 			n.startHeartbeats(current, now)
+			n.clocks.takeSample(runtime, current.Target.MemberIndex)
 			n.startTask(&n.reclamation.isRunning, "reclamation", n.reclaimIfDue)
 		}
 		if wasRecovering && !isRecovering { // Clients and other groups learn new addresses from the seeds.

@@ -57,6 +57,7 @@ type Node struct {
 	peers       [quorum.MemberCount]peerState
 	repair      repairState
 	reclamation reclamationState
+	clocks      clockSampler
 	hotNames    hotNameSampler
 	// finishedStores holds the stores of the current commit. It belongs to the commit task.
 	finishedStores []*pendingStore

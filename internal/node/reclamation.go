@@ -11,6 +11,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/reclaimer"
 	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/protocol/reclamation"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -51,7 +52,8 @@ func (s *reclamationState) stop() {
 func (n *Node) reclaimIfDue() error {
 	state, current, now := &n.reclamation, n.Snapshot(), n.config.Runtime.Now()
 	minAge, hasManyTombstones := n.selectTombstoneAge()
-	if !hasManyTombstones || current.State != wire.StateServing || !n.hasOldTombstones(minAge) {
+	bound := reclamation.ComputeBound(n.clocks.listSamples(now), minAge)
+	if !hasManyTombstones || current.State != wire.StateServing || !n.hasOldTombstones(bound) {
 		state.dueTime, state.backoff = 0, 0
 		return nil
 	}
@@ -63,7 +65,7 @@ func (n *Node) reclaimIfDue() error {
 		return nil
 	}
 	previousCount := state.cycleCount.Load()
-	if err := n.runCycle(current, shards, minAge); err != nil && !n.isClosed.Load() {
+	if err := n.runCycle(current, shards, minAge, bound); err != nil && !n.isClosed.Load() {
 		n.config.Logger.Warn("reclamation of tombstones failed, and will be repeated", "error", err)
 	}
 	state.dueTime, state.backoff = 0, min(max(2*state.backoff, time.Second), maxReclamationBackoff)
@@ -93,15 +95,14 @@ func (n *Node) selectTombstoneAge() (minAge time.Duration, hasManyTombstones boo
 	return cmp.Or(config.MinAge, reclaimer.DefaultAge), counts.TombstoneCount >= minCount
 }
 
-// hasOldTombstones reports whether enough tombstones in a sample of the table are older than minAge.
-func (n *Node) hasOldTombstones(minAge time.Duration) bool {
+// hasOldTombstones reports whether enough tombstones in a sample of the table have marks below bound.
+func (n *Node) hasOldTombstones(bound uint64) bool {
 	runtime, records := n.config.Runtime, n.replica.Store.Table()
-	threshold := uint64(max(time.Duration(runtime.WallClock())-minAge, 0).Microseconds())
 	tombstoneCount, oldCount := 0, 0
 	countRecord := func(record register.Record) {
 		if record.IsTombstone() {
 			tombstoneCount++
-			if record.Mark() < threshold {
+			if record.Mark() < bound {
 				oldCount++
 			}
 		}
@@ -128,7 +129,7 @@ func listReclaimableShards(current *replica.Snapshot) (shards []int, thresholdSu
 	return shards, thresholdSum
 }
 
-func (n *Node) runCycle(current *replica.Snapshot, shards []int, minAge time.Duration) error {
+func (n *Node) runCycle(current *replica.Snapshot, shards []int, minAge time.Duration, bound uint64) error {
 	ctx, startTime := context.Background(), n.config.Runtime.Now()
 	client, err := coordinator.Connect(ctx, coordinator.Config{
 		Runtime: n.config.Runtime, Network: n.config.Network, Seeds: current.Group.Addresses(),
@@ -144,7 +145,7 @@ func (n *Node) runCycle(current *replica.Snapshot, shards []int, minAge time.Dur
 	}
 	result, err := reclaimer.Run(ctx, client, reclaimer.Options{
 		Group: current.Target.Group, Shards: shards, MinAge: minAge, FenceDelay: n.config.Reclamation.FenceDelay,
-		Timeout: reclamationTimeout,
+		Bound: bound, Timeout: reclamationTimeout,
 	})
 	if result.CycleCount > 0 {
 		n.reclamation.cycleCount.Add(uint64(result.CycleCount))

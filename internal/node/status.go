@@ -43,6 +43,10 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		RepairedRecordCount:     n.repairedRecordCount.Load(),
 		ReclaimedTombstoneCount: stats.ReclaimedTombstoneCount, ReclamationCycleCount: n.reclamation.cycleCount.Load(),
 		RecordBytes: store.Table().Stats().RecordBytes, RecoveryReceivedBytes: n.recoveryReceivedBytes.Load(),
+		ClockSamples: n.clocks.listSamples(n.config.Runtime.Now()),
+	}
+	if current.Directory != nil {
+		status.HighestFloor = current.Directory.GetHighestFloor()
 	}
 	if status.State == wire.StateServing {
 		status.ServingMemberCount++

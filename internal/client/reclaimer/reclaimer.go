@@ -24,6 +24,9 @@ const (
 	defaultFenceDelay = coordinator.DefaultTimeout * 5 / 4
 )
 
+// ErrNoBound reports that no member has a bound (R29).
+var ErrNoBound = errors.New("no member has observed the clocks of its group for the minimum age")
+
 // Options select the tombstones to reclaim.
 type Options struct {
 	// Group owns Shards, which are sorted.
@@ -31,6 +34,9 @@ type Options struct {
 	Shards []int
 	// MinAge is the time by which the new thresholds stay behind the clocks of three members of Group.
 	MinAge time.Duration
+	// Bound is the result of reclamation.ComputeBound for MinAge. If it is 0, Run counts the recent tombstones, and
+	// fails with ErrNoBound if there is anything to reclaim.
+	Bound uint64
 	// FenceDelay, if not zero, overrides the time between raising the floor and the fence. A Create that lasts longer
 	// may end with an unknown outcome (R26).
 	FenceDelay time.Duration
@@ -47,7 +53,12 @@ func Run(ctx context.Context, client *coordinator.Coordinator, options Options) 
 	if err != nil {
 		return reclamation.Result{}, err
 	}
-	return reclamation.Run(r, options.Shards, clock-min(uint64(options.MinAge.Microseconds()), clock))
+	// The latest sample behind options.Bound can be seconds old, and so precede the end of a step of the clocks.
+	bound := reclamation.SubtractAge(clock, options.MinAge)
+	if options.Bound != 0 {
+		bound = min(bound, options.Bound)
+	}
+	return reclamation.Run(r, options.Shards, bound)
 }
 
 // reclaimer implements reclamation.Cluster for one call of Run.
@@ -61,6 +72,9 @@ type reclaimer struct {
 
 // StoreThresholds implements reclamation.Cluster.
 func (r *reclaimer) StoreThresholds(registers []directory.Register, groups []directory.GroupID) error {
+	if r.Bound == 0 {
+		return ErrNoBound
+	}
 	if err := r.MergeDirectory(registers); err != nil {
 		return err
 	}

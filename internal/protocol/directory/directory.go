@@ -12,11 +12,11 @@ import (
 type Directory struct {
 	Manifest *Manifest
 
-	buckets      [BucketCount][]Register // Each is sorted by compareKey.
-	digests      Digests
-	placements   []*Placement
-	fingerprints []uint64
-	highestSweep uint64
+	buckets                    [BucketCount][]Register // Each is sorted by compareKey.
+	digests                    Digests
+	placements                 []*Placement
+	fingerprints               []uint64
+	highestFloor, highestSweep uint64
 	// fingerprintsByHash is a compact copy of fingerprints, for the check of each entry of a request.
 	fingerprintsByHash *ShardMap[uint64]
 }

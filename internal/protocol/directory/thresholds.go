@@ -48,6 +48,7 @@ func (r *Register) getThresholds() register.Thresholds {
 func (d *Directory) raiseThresholds(entry Register) {
 	thresholds := entry.getThresholds()
 	d.highestSweep = max(d.highestSweep, thresholds.Sweep)
+	d.highestFloor = max(d.highestFloor, thresholds.Floor)
 	var previous, raised *Placement
 	for shard := entry.Key.Index; shard <= entry.Key.getLastShard(); shard++ {
 		if d.placements[shard] != previous {
@@ -60,6 +61,9 @@ func (d *Directory) raiseThresholds(entry Register) {
 
 // GetSweep returns the sweep of the shard of a name hash.
 func (d *Directory) GetSweep(hash uint64) uint64 { return d.placements[d.GetShard(hash)].Sweep }
+
+// GetHighestFloor returns the highest floor of any shard, which no other threshold exceeds.
+func (d *Directory) GetHighestFloor() uint64 { return d.highestFloor }
 
 // GetHighestSweep returns the highest sweep of any shard. It is 0 if no shard has been swept.
 func (d *Directory) GetHighestSweep() uint64 { return d.highestSweep }

@@ -3,6 +3,7 @@
 package reclamation
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -52,11 +53,40 @@ func (r *Result) Add(other Result) {
 	r.DeferredCount += other.DeferredCount
 }
 
-// Run reclaims the tombstones of shards whose marks are below threshold, which is F in R29. shards is sorted. It runs
-// one cycle for every maxRememberedCount tombstones, and changes nothing if there is no such tombstone.
-func Run(cluster Cluster, shards []int, threshold uint64) (total Result, err error) {
+// Run reclaims the tombstones of shards whose marks are below bound, which no F exceeds (R29). shards is sorted. It
+// changes nothing if there is no such tombstone and no unfinished cycle.
+func Run(cluster Cluster, shards []int, bound uint64) (total Result, err error) {
+	unfinished := make(map[uint64][]int)
+	for _, shard := range shards {
+		if placement := cluster.Directory().GetPlacement(shard); placement.Sweep < placement.Floor {
+			unfinished[placement.Floor] = append(unfinished[placement.Floor], shard)
+		}
+	}
+	// The fence of an unfinished cycle refuses new tombstones below its floor, so old DeleteAts cannot stop it again.
+	for _, floor := range slices.Sorted(maps.Keys(unfinished)) {
+		if floor >= bound {
+			break
+		}
+		result, err := runCycles(cycle{cluster: cluster, bound: floor + 1, isRepetition: true}, unfinished[floor])
+		result.RecentCount, result.DeferredCount = 0, 0 // The last cycles count the tombstones that remain.
+		total.Add(result)
+		if err != nil {
+			return total, err
+		}
+	}
+	result, err := runCycles(cycle{cluster: cluster, bound: bound}, shards)
+	total.Add(result)
+	return total, err
+}
+
+// runCycles runs a copy of template for every maxRememberedCount tombstones of shards.
+func runCycles(template cycle, shards []int) (total Result, err error) {
 	for len(shards) > 0 && err == nil {
-		c := cycle{cluster: cluster, threshold: threshold, remembered: map[uint64]struct{}{}, counts: map[int]int64{}}
+		c := template
+		c.remembered, c.counts = map[uint64]struct{}{}, map[int]int64{}
+		if c.isRepetition {
+			c.threshold = c.bound
+		}
 		shards, err = c.run(shards)
 		total.Add(c.result)
 	}
@@ -64,8 +94,11 @@ func Run(cluster Cluster, shards []int, threshold uint64) (total Result, err err
 }
 
 type cycle struct {
-	cluster   Cluster
-	threshold uint64
+	cluster Cluster
+	// threshold is F, which is known after the first scan. It is at most bound.
+	threshold, bound uint64
+	// isRepetition reports that the cycle replaces an unfinished one. Its F is bound, and it skips no shard.
+	isRepetition bool
 	// remembered holds a hash of the name, tag and mark of each tombstone below threshold that the first scan returned.
 	remembered map[uint64]struct{}
 	// counts holds the number of those tombstones by shard.
@@ -104,12 +137,13 @@ func (c *cycle) run(shards []int) (remaining []int, err error) {
 func (c *cycle) rememberTombstones(shards []int) (scannedCount int, err error) {
 	isFull := func() bool { return len(c.remembered) >= maxRememberedCount }
 	return c.scanTombstones(shards, isFull, func(shard int, tombstone register.Record) {
-		if tombstone.Mark() >= c.threshold {
+		if tombstone.Mark() >= c.bound {
 			c.result.RecentCount++
 			return
 		}
 		c.remembered[hashTombstone(tombstone)] = struct{}{}
 		c.counts[shard]++
+		c.threshold = max(c.threshold, tombstone.Mark()+1)
 	})
 }
 
@@ -121,7 +155,7 @@ func (c *cycle) selectShards(scanned []int) []int {
 		return current.GetPlacement(shard).Floor >= c.threshold
 	})
 	needed := slices.DeleteFunc(slices.Clone(eligible), func(shard int) bool { return c.counts[shard] == 0 })
-	if len(splitIntoRuns(needed)) > len(splitIntoRuns(eligible))+maxAddedRunCount {
+	if c.isRepetition || len(splitIntoRuns(needed)) > len(splitIntoRuns(eligible))+maxAddedRunCount {
 		return eligible
 	}
 	return needed

@@ -77,6 +77,17 @@ type NodeStatus struct {
 	// RecoveryReceivedBytes is the size of the summaries and chunks that recovery has received since the process
 	// started.
 	RecoveryReceivedBytes uint64 `json:"recovery_received_bytes"`
+	// HighestFloor is the highest floor (R25) of any shard in the node's directory.
+	HighestFloor uint64 `json:"highest_floor,omitempty"`
+	// ClockSamples give the node's bound (R29) for any minimum age. They are in descending order of age.
+	ClockSamples []ClockSample `json:"clock_samples,omitempty"`
+}
+
+// ClockSample summarizes a member's samples, up to Age, of the clock that three members have reached (R29).
+type ClockSample struct {
+	Age time.Duration `json:"age_ns"`
+	// Clock is the lowest of those samples in Unix microseconds, each advanced by the monotonic time since.
+	Clock uint64 `json:"clock"`
 }
 
 // ExchangeReply is the reply of ExchangeDirectory.
@@ -113,6 +124,9 @@ func (p Progress) Less(other Progress) bool {
 
 // ProbeRequest is the request of Probe.
 type ProbeRequest struct {
+	// Clock is the time of a heartbeat's sender in Unix microseconds (R29). Release 0.2 omits it.
+	Clock uint64 `json:"clock,omitempty"`
+
 	MemberIndex int `json:"member_index"`
 	// Progress is zero unless the caller serves.
 	Progress    Progress `json:"progress,omitzero"`
