@@ -18,14 +18,17 @@ const (
 	KindDelete
 	KindCreate
 	KindPutAt
+	KindDeleteAt
 )
 
 // String implements fmt.Stringer.
 func (k Kind) String() string {
-	return [...]string{"Get", "Exists", "Put", "Delete", "Create", "PutAt"}[k]
+	return [...]string{"Get", "Exists", "Put", "Delete", "Create", "PutAt", "DeleteAt"}[k]
 }
 
 func (k Kind) hasInputValue() bool { return k == KindPut || k == KindPutAt }
+
+func (k Kind) isTimestamped() bool { return k == KindPutAt || k == KindDeleteAt }
 
 // Outcome says how an operation ended.
 type Outcome uint8
@@ -47,12 +50,13 @@ type Operation struct {
 	// Value is the argument of a Put or PutAt, or the result of a Get. Unique values make the check stricter and
 	// faster. PutAts with the same Value and Timestamp are attempts of one write.
 	Value string
-	// Timestamp is the version of a PutAt, in Unix microseconds. For a Put or Delete, Timestamp and MaxTimestamp bound
-	// the clock of R2, and 0 means that a bound is unknown. MaxTimestamp requires End, whatever the Outcome is.
+	// Timestamp is the version of a PutAt or DeleteAt, in Unix microseconds. For a Put or Delete, Timestamp and
+	// MaxTimestamp bound the clock of R2, and 0 means that a bound is unknown. MaxTimestamp requires End, whatever the
+	// Outcome is.
 	Timestamp, MaxTimestamp uint64
-	// IsSuperseded reports that a PutAt with OutcomeSuccess found a higher version.
+	// IsSuperseded reports that a PutAt or DeleteAt with OutcomeSuccess found a higher version.
 	IsSuperseded bool
-	// Found reports that the name existed. It applies to every kind but KindPut and KindPutAt.
+	// Found reports that the name existed. It applies to every kind but KindPut, KindPutAt and KindDeleteAt.
 	Found bool
 	// IsFoundUnreported marks a Delete or Create whose interface does not return Found.
 	IsFoundUnreported bool
@@ -62,13 +66,17 @@ type Operation struct {
 	Start, End int64
 }
 
+func (o Operation) reportsFound() bool {
+	return o.Kind != KindPut && !o.Kind.isTimestamped() && !o.IsFoundUnreported
+}
+
 // String formats the operation as one line of a report.
 func (o Operation) String() string {
 	call := o.Kind.String()
 	if o.Kind.hasInputValue() {
 		call += " " + quoteValue(o.Value)
 	}
-	if o.Kind == KindPutAt {
+	if o.Kind.isTimestamped() {
 		call += fmt.Sprintf(" at %d", o.Timestamp)
 	} else if o.Timestamp != 0 {
 		call += fmt.Sprintf(" with a clock from %d to %d", o.Timestamp, o.MaxTimestamp)
@@ -81,7 +89,7 @@ func (o Operation) String() string {
 		result = "unknown outcome"
 	case o.IsSuperseded:
 		result = "superseded"
-	case o.Kind.hasInputValue() || o.IsFoundUnreported:
+	case !o.reportsFound():
 		result = "ok"
 	case !o.Found:
 		result = "not found"

@@ -25,7 +25,7 @@ const (
 	storeIfAbsent
 	// storeTimestamped is storeValue that has no effect if the register already holds that version.
 	storeTimestamped
-	// expectSuperseded requires a version above that of a PutAt.
+	// expectSuperseded requires a version above that of a PutAt or DeleteAt.
 	expectSuperseded
 )
 
@@ -109,13 +109,15 @@ func (s registerState) allowsAction(next step) bool {
 	case storeValue:
 		return canStore
 	case storeTimestamped:
-		return canStore || s.holdsVersion(next)
+		// A Create keeps the version of a DeleteAt, and supersedes its repetitions (R30).
+		isRepeatedDelete := next.value == absentValue && !next.mayNeverApply && s.version.lowest == next.version.lowest
+		return (canStore && !isRepeatedDelete) || s.holdsVersion(next)
 	default:
 		return true
 	}
 }
 
-// holdsVersion reports whether the register is known to hold the value and timestamp of a PutAt.
-func (s registerState) holdsVersion(putAt step) bool {
-	return s.value == putAt.value && s.value != unreadValue && s.version == putAt.version
+// holdsVersion reports whether the register is known to hold the value and timestamp of a PutAt or DeleteAt.
+func (s registerState) holdsVersion(write step) bool {
+	return s.value == write.value && s.value != unreadValue && s.version == write.version
 }

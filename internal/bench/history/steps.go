@@ -7,14 +7,15 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// timestampedWrite identifies the attempts of one PutAt.
+// timestampedWrite identifies the attempts of one PutAt or DeleteAt.
 type timestampedWrite struct {
+	kind      Kind
 	value     string
 	timestamp uint64
 }
 
-func identifyWrite(putAt Operation) timestampedWrite {
-	return timestampedWrite{putAt.Value, putAt.Timestamp}
+func identifyWrite(attempt Operation) timestampedWrite {
+	return timestampedWrite{attempt.Kind, attempt.Value, attempt.Timestamp}
 }
 
 // stepBuilder translates the operations of one name into steps.
@@ -25,7 +26,7 @@ type stepBuilder struct {
 	// writeCounts is the number of distinct writes of each value.
 	writeCounts map[string]int
 	readCounts  map[string]int
-	// firstAttempts holds the index of the first attempt of each PutAt that may have been applied.
+	// firstAttempts holds the index of the first attempt of each PutAt or DeleteAt that may have been applied.
 	firstAttempts map[timestampedWrite]int
 	// observesUnreadValues reports that some operation found the name or its version without returning its value.
 	observesUnreadValues bool
@@ -66,7 +67,7 @@ func (b *stepBuilder) indexWrite(index int, operation Operation) {
 	if !isWrite || operation.Outcome == OutcomeNotApplied || operation.IsSuperseded {
 		return
 	}
-	if operation.Kind == KindPutAt {
+	if operation.Kind.isTimestamped() {
 		write := identifyWrite(operation)
 		if _, isRepeated := b.firstAttempts[write]; isRepeated {
 			return
@@ -113,7 +114,7 @@ func (b *stepBuilder) addSuccess(index int, operation Operation) {
 	case operation.IsSuperseded:
 		store.action = expectSuperseded
 		steps = []step{store}
-	case isWrite && (operation.Kind.hasInputValue() || operation.IsFoundUnreported):
+	case isWrite && !operation.reportsFound():
 		steps = []step{store}
 	case operation.Kind == KindDelete, operation.Kind == KindCreate && !operation.Found:
 		query.enablesStore, store.requiresQuery = true, true
@@ -132,7 +133,7 @@ func (b *stepBuilder) addUnknownOutcome(index int, operation Operation) {
 	switch {
 	case !isWrite, store.value == unreadValue && !b.observesUnreadValues:
 		return // No result can depend on the operation.
-	case operation.Kind == KindPutAt && b.firstAttempts[identifyWrite(operation)] != index:
+	case operation.Kind.isTimestamped() && b.firstAttempts[identifyWrite(operation)] != index:
 		return // An earlier attempt explains every effect of this one.
 	}
 	end := max(operation.Start, b.firstReadEnds[operation.Value])
@@ -154,7 +155,7 @@ func (b *stepBuilder) buildStore(index int, operation Operation) (store step, is
 		return step{}, false
 	case KindCreate:
 		return step{operationIndex: index, action: storeIfAbsent, value: emptyValue}, true
-	case KindPutAt:
+	case KindPutAt, KindDeleteAt:
 		store.action = storeTimestamped
 	case KindPut, KindDelete:
 	}

@@ -5,8 +5,9 @@ import (
 	"sort"
 )
 
-// versionRange bounds the counter of a version (R23). The counter of a PutAt is its timestamp. That of a Put or Delete
-// is not observable, and depends on clocks and on earlier writes (R2).
+// versionRange bounds a version, which is twice its counter, plus 1 for a DeleteAt (R23, R30). The counter of a PutAt
+// or DeleteAt is its timestamp. That of a Put or Delete is not observable, and depends on clocks and on earlier
+// writes (R2).
 type versionRange struct{ lowest, highest uint64 }
 
 // versionBounds computes the versionRange of each write of one name.
@@ -22,7 +23,7 @@ func newVersionBounds(operations []Operation) versionBounds {
 	for _, operation := range operations {
 		switch {
 		case operation.Outcome == OutcomeNotApplied || operation.IsSuperseded:
-		case operation.Kind == KindPutAt:
+		case operation.Kind.isTimestamped():
 			highestClock = max(highestClock, operation.Timestamp)
 		case operation.Kind != KindPut && operation.Kind != KindDelete:
 		case operation.MaxTimestamp == 0:
@@ -35,16 +36,21 @@ func newVersionBounds(operations []Operation) versionBounds {
 	return bounds
 }
 
-// getRange returns the range of a Put, Delete or PutAt. A Put or Delete can have read the counter of any write that
+// getRange returns the range of any write but a Create. A Put or Delete can have read the counter of any write that
 // began before it ended, and each of those adds at most 1 to the highest clock.
 func (b versionBounds) getRange(write Operation) versionRange {
-	if write.Kind == KindPutAt {
-		return versionRange{write.Timestamp, write.Timestamp}
+	lowest := 2 * write.Timestamp
+	switch write.Kind {
+	case KindPutAt:
+		return versionRange{lowest, lowest}
+	case KindDeleteAt:
+		return versionRange{lowest + 1, lowest + 1}
+	default:
 	}
 	isLater := func(index int) bool { return b.operations[index].Start > write.End }
 	earlierCount := sort.Search(len(b.operations), isLater)
 	if write.MaxTimestamp == 0 || b.highestClocks[earlierCount-1] == math.MaxUint64 {
-		return versionRange{write.Timestamp, math.MaxUint64}
+		return versionRange{lowest, math.MaxUint64}
 	}
-	return versionRange{write.Timestamp, b.highestClocks[earlierCount-1] + uint64(earlierCount)}
+	return versionRange{lowest, 2 * (b.highestClocks[earlierCount-1] + uint64(earlierCount))}
 }

@@ -15,6 +15,10 @@ func newSupersededPutAt(value string, timestamp uint64, start, end int64) Operat
 	return operation
 }
 
+func newDeleteAt(timestamp uint64, isSuperseded bool, start, end int64) Operation {
+	return Operation{Kind: KindDeleteAt, Timestamp: timestamp, IsSuperseded: isSuperseded, Start: start, End: end}
+}
+
 func setClock(operation Operation, clock uint64) Operation {
 	operation.Timestamp, operation.MaxTimestamp = clock, clock
 	return operation
@@ -22,6 +26,7 @@ func setClock(operation Operation, clock uint64) Operation {
 
 func TestCheckVersions(t *testing.T) {
 	putAt500 := newPutAt("a", 500, 1, 2)
+	deleteAt500, create := newDeleteAt(500, false, 1, 2), newOperation(KindCreate, false, 3, 4)
 	unknownPutAt900 := setOutcome(newPutAt("u", 900, 3, 4), OutcomeUnknown)
 	abandonedPut := setClock(setOutcome(newPut("u", 1, 2), OutcomeUnknown), 500)
 	for expected, histories := range map[error]map[string][]Operation{
@@ -40,8 +45,19 @@ func TestCheckVersions(t *testing.T) {
 				newPut("a", 1, 2), newSupersededPutAt("b", 300, 3, 4), newPutAt("c", 400, 5, 6),
 			},
 			"abandoned write follows a slow clock": {abandonedPut, setClock(newPut("b", 3, 4), 100), newGet("u", 5, 6)},
+
+			"DeleteAt wins a tie":        {putAt500, newDeleteAt(500, false, 3, 4), newSupersededPutAt("a", 500, 5, 6)},
+			"DeleteAt is repeated":       {deleteAt500, newDeleteAt(500, false, 3, 4), newPutAt("a", 501, 5, 6)},
+			"create supersedes DeleteAt": {deleteAt500, create, newDeleteAt(500, true, 5, 6)},
 		},
 		ErrNotLinearizable: {
+			"DeleteAt loses a tie":        {putAt500, newDeleteAt(500, true, 3, 4)},
+			"PutAt wins against DeleteAt": {deleteAt500, newPutAt("a", 500, 3, 4)},
+			"older DeleteAt is applied":   {putAt500, newDeleteAt(499, false, 3, 4)},
+			"DeleteAt has no effect":      {putAt500, newDeleteAt(500, false, 3, 4), newGet("a", 5, 6)},
+			"DeleteAt supersedes itself":  {deleteAt500, newDeleteAt(500, true, 3, 4)},
+			"DeleteAt is applied twice":   {deleteAt500, create, newDeleteAt(500, false, 5, 6)},
+
 			"older is applied":         {putAt500, newPutAt("b", 300, 3, 4)},
 			"newer is superseded":      {putAt500, newSupersededPutAt("b", 700, 3, 4)},
 			"first is superseded":      {newSupersededPutAt("b", 700, 3, 4)},

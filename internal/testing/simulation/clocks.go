@@ -50,8 +50,10 @@ func (c *client) setClockOffset(offset time.Duration) {
 	c.ClockOffset, c.lowestClockOffset = offset, min(offset, c.lowestClockOffset)
 }
 
-// setClockOffset changes the clock of a machine whose node runs.
 func (m *machine) setClockOffset(offset time.Duration) {
-	m.clockOffset, m.host.ClockOffset = offset, offset
+	m.clockOffset = offset
+	if m.host != nil {
+		m.host.ClockOffset = offset
+	}
 	m.cluster.sampleNodeClocks()
 }

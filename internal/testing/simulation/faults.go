@@ -32,8 +32,6 @@ var crashFaults = []fault{
 	{"delayed requests of one kind", (*run).delayRequests},
 	{"bare quorum", (*run).restrictToQuorum},
 	{"stores at a bare quorum", (*run).dropStoresBeyondQuorum},
-	{"clock jump", injectClockJump(time.Millisecond, year)},
-	{"clock jump by years", injectClockJump(year, 40*year)},
 	{"coordinator pause", (*run).pauseClient},
 	{"coordinator crash", (*run).crashClient},
 	{"node pause", injectIntoNode(func(r *run, victim *machine) { r.pauseHost(victim.host) })},

@@ -19,7 +19,7 @@ var historyKinds = map[coordinator.Kind]history.Kind{
 	coordinator.KindLookup: history.KindExists,
 	coordinator.KindPut:    history.KindPut, coordinator.KindDelete: history.KindDelete,
 	coordinator.KindCreate: history.KindCreate,
-	coordinator.KindPutAt:  history.KindPutAt,
+	coordinator.KindPutAt:  history.KindPutAt, coordinator.KindDeleteAt: history.KindDeleteAt,
 }
 
 // checkHistory checks that the operations so far, and the locations that they returned, are linearizable.
@@ -46,7 +46,7 @@ func (o *operation) convertToHistory() history.Operation {
 		Start: o.startTime, End: o.endTime,
 	}
 	switch o.kind {
-	case coordinator.KindPutAt:
+	case coordinator.KindPutAt, coordinator.KindDeleteAt:
 		converted.Timestamp, converted.IsSuperseded = o.timestamp, errors.Is(o.err, register.ErrSuperseded)
 	case coordinator.KindPut, coordinator.KindDelete:
 		converted.Timestamp, converted.MaxTimestamp = o.minClock, o.maxClock

@@ -120,7 +120,7 @@ func (c *cluster) requireSuccess(caller *client, operations []*operation) {
 		isOvertaken := errors.Is(ended.err, register.ErrUnknownOutcome) &&
 			strings.Contains(ended.err.Error(), "raised the fence") &&
 			initial.GetPlacement(shard).Fence < caller.coordinator.Cluster().Directory().GetPlacement(shard).Fence
-		if isOvertaken && c.config.reclamation.FenceDelay > 0 && ended.kind != coordinator.KindPutAt {
+		if isOvertaken && c.config.reclamation.FenceDelay > 0 && !ended.kind.IsTimestamped() {
 			operations[index] = &operation{kind: ended.kind, name: ended.name, paddingBytes: ended.paddingBytes}
 			caller.submit(operations[index])
 			c.awaitProgress("a repeated write of "+caller.Address, caller.isIdle)

@@ -15,12 +15,18 @@ const (
 	automaticCycleCountName = "outcome: sweep by a node that still runs"
 )
 
+// firstSampleDelay covers a node's first heartbeat and its first sample of the clocks, which a cycle needs (R29).
+const firstSampleDelay = 2 * time.Second
+
 // reclaimAction runs cycles whose thresholds are so recent that they overtake the operations in progress. It leaves
 // room for one other command.
 var reclaimAction = fault{"reclaim", func(r *run, count func()) {
 	if len(r.operator.listRunningCommands()) < maxRunningCommandCount-1 {
 		config := drawReclamationConfig(r.Scheduler)
 		options := admin.ReclaimOptions{MinAge: config.MinAge, FenceDelay: config.FenceDelay}
+		if r.clockSteps.areShort {
+			options.MinAge = r.config.reclamation.MinAge
+		}
 		r.startOperatorCommand(r.newReclaim(options), count)
 	}
 }}

@@ -22,7 +22,7 @@ const (
 var kindNames = map[coordinator.Kind]string{
 	coordinator.KindGet: "Get", coordinator.KindExists: "Exists", coordinator.KindLookup: "Lookup",
 	coordinator.KindPut: "Put", coordinator.KindDelete: "Delete", coordinator.KindCreate: "Create",
-	coordinator.KindPutAt: "PutAt",
+	coordinator.KindPutAt: "PutAt", coordinator.KindDeleteAt: "DeleteAt",
 }
 
 // operation is what a client asked and what it got.
@@ -33,7 +33,7 @@ type operation struct {
 	isScan   bool
 	// paddingBytes lengthens the value of a Put or PutAt.
 	paddingBytes int
-	// timestamp is the version of a PutAt.
+	// timestamp is the version of a PutAt or DeleteAt.
 	timestamp uint64
 	// minClock and maxClock bound the clock of R2 from the start to the end. maxClock is 0 until the end.
 	minClock, maxClock uint64
@@ -55,7 +55,7 @@ func (o *operation) hasInputValue() bool {
 	return o.kind == coordinator.KindPut || o.kind == coordinator.KindPutAt
 }
 
-// repeat returns another attempt of a PutAt that has started.
+// repeat returns another attempt of a PutAt or DeleteAt that has started.
 func (o *operation) repeat() *operation {
 	return &operation{
 		kind: o.kind, name: o.name, paddingBytes: o.paddingBytes, timestamp: o.timestamp, valueID: o.valueID,
@@ -67,7 +67,7 @@ func (o *operation) listDocumentedErrors() []error {
 	documented := []error{
 		nil, register.ErrUnavailable, register.ErrUnknownOutcome, register.ErrOverloaded, register.ErrNoSpace,
 	}
-	if o.kind != coordinator.KindPutAt {
+	if !o.kind.IsTimestamped() {
 		return documented
 	}
 	timestamp := time.UnixMicro(int64(o.timestamp)).UTC()
@@ -93,7 +93,7 @@ func (o *operation) encodeValue() []byte {
 func (o *operation) String() string {
 	description := fmt.Sprintf("[%d, %d] %s(%q) value=%d found=%t",
 		o.startTime, o.endTime, kindNames[o.kind], o.name, o.valueID, o.isFound)
-	if o.kind == coordinator.KindPutAt {
+	if o.kind.IsTimestamped() {
 		description += fmt.Sprintf(" timestamp=%d", o.timestamp)
 	}
 	switch {

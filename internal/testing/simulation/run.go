@@ -39,8 +39,9 @@ type run struct {
 	lastVictim      *machine
 	faultEnds       []func()
 
-	operator operator
-	isHealed bool
+	clockSteps clockSteps
+	operator   operator
+	isHealed   bool
 	// isOver skips the remaining phases.
 	isOver bool
 }
@@ -93,6 +94,13 @@ func (r *run) drawFaults() {
 		}
 	}
 	r.faults = append(r.faults, drawElement(r.Scheduler, crashFaults...))
+	r.clockSteps.areShort = r.DrawBool(1.0 / 3)
+	if r.clockSteps.areShort {
+		r.config.reclamation.MinAge = r.DrawDuration(50*time.Millisecond, 2*time.Second)
+		r.faults = append(r.faults, shortClockStep)
+	} else {
+		candidates = append(candidates, lastingClockFaults...)
+	}
 	if len(r.relays) > 0 {
 		candidates = slices.Concat(candidates, relayFaults, relayFaults)
 	}
@@ -101,7 +109,7 @@ func (r *run) drawFaults() {
 			r.faults = append(r.faults, candidate)
 		}
 	}
-	if slices.Contains(r.workload.kinds, coordinator.KindDelete) {
+	if slices.ContainsFunc(r.workload.kinds, coordinator.Kind.IsDelete) {
 		r.reclaimProbability = drawElement(r.Scheduler, 0, 0.05, 0.2, 0.5)
 	}
 }
@@ -129,6 +137,9 @@ func (r *run) formCluster() {
 	}
 	for _, founder := range r.machines {
 		founder.disk.saveImage()
+	}
+	if r.reclaimProbability > 0 {
+		r.RunFor(firstSampleDelay + r.config.reclamation.MinAge)
 	}
 }
 
@@ -188,6 +199,8 @@ func (r *run) countOutcomes() {
 			r.counts["outcome: name read by Scan"]++
 		case errors.Is(counted.err, register.ErrSuperseded):
 			r.counts["outcome: superseded"]++
+		case errors.Is(counted.err, register.ErrExpired):
+			r.counts["outcome: expired"]++
 		case counted.hasSucceeded():
 			r.counts["outcome: success"]++
 		case counted.getOutcome() == history.OutcomeUnknown:

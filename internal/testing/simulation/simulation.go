@@ -40,7 +40,8 @@ func Run(seed uint64, trace io.Writer) Result {
 	defer r.Close()
 	for _, runPhase := range []func(){
 		r.formCluster, r.runWithFaults, r.healFaults, r.restoreGroups, r.checkNoWriteIsLost,
-		r.checkLimitsRefuseOnlyGrowth, r.finishCommands, r.checkEveryOperationFinishes, r.checkReplicasConverge,
+		r.checkLimitsRefuseOnlyGrowth, r.finishCommands, r.checkClockStepsHaveNoLastingEffect,
+		r.checkEveryOperationFinishes, r.checkReplicasConverge,
 	} {
 		if r.Err() == nil && !r.isOver {
 			runPhase()

@@ -43,13 +43,15 @@ func TestSeedSample(t *testing.T) {
 	workers.Wait()
 	for _, name := range []string{
 		relayedFrameCountName, "operation: repeated PutAt", "outcome: superseded",
+		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
 		commandCycleCountName, automaticCycleCountName,
 	} {
 		if counts[name] == 0 && !t.Failed() {
 			t.Errorf("no seed had the %s", name)
 		}
 	}
-	allFaults := slices.Concat(crashFaults, relayFaults, evidentDamageFaults, silentDamageFaults, operatorActions)
+	allFaults := slices.Concat(crashFaults, relayFaults, evidentDamageFaults, silentDamageFaults, operatorActions,
+		lastingClockFaults, []fault{shortClockStep})
 	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {
 			t.Errorf("no seed injected the fault %q", expected.name)

@@ -33,6 +33,8 @@ var kindMixes = [][]coordinator.Kind{
 	append([]coordinator.Kind{coordinator.KindGet, coordinator.KindPut}, allKinds...),
 	{coordinator.KindGet, coordinator.KindPutAt},
 	append([]coordinator.Kind{coordinator.KindGet, coordinator.KindPutAt, coordinator.KindPutAt}, allKinds...),
+	{coordinator.KindGet, coordinator.KindGet, coordinator.KindPutAt, coordinator.KindDeleteAt, coordinator.KindCreate},
+	append([]coordinator.Kind{coordinator.KindGet, coordinator.KindPutAt, coordinator.KindDeleteAt}, allKinds...),
 }
 
 // workload is the distribution of the operations of one run.
@@ -107,6 +109,9 @@ func (r *run) drawOperation() *operation {
 	}
 	r.counts[operationCountName]++
 	r.counts["operation: "+kindNames[drawn.kind]]++
+	if drawn.kind == coordinator.KindDeleteAt {
+		return r.drawAttempt(drawn)
+	}
 	if !drawn.hasInputValue() {
 		return drawn
 	}
@@ -121,17 +126,18 @@ func (r *run) drawOperation() *operation {
 	return drawn
 }
 
-// drawAttempt gives a new PutAt its timestamp, or replaces it with another attempt of an earlier one.
+// drawAttempt gives a new PutAt or DeleteAt its timestamp, or replaces it with another attempt of an earlier one.
 func (r *run) drawAttempt(drawn *operation) *operation {
-	earlier := slices.DeleteFunc(slices.Clone(r.recorder.puts), func(put *operation) bool {
-		return put.kind != coordinator.KindPutAt || put.name != drawn.name
+	earlier := slices.DeleteFunc(slices.Clone(r.recorder.operations), func(other *operation) bool {
+		return !other.kind.IsTimestamped() || other.name != drawn.name
 	})
 	switch {
 	case len(earlier) > 0 && r.DrawBool(0.3):
-		r.counts["operation: repeated PutAt"]++
-		return drawElement(r.Scheduler, earlier[len(earlier)-1], drawElement(r.Scheduler, earlier...)).repeat()
+		repeated := drawElement(r.Scheduler, earlier[len(earlier)-1], drawElement(r.Scheduler, earlier...))
+		r.counts["operation: repeated "+kindNames[repeated.kind]]++
+		return repeated.repeat()
 	case len(earlier) > 0 && r.DrawBool(0.1):
-		r.counts["operation: PutAt with the timestamp of another"]++
+		r.counts["operation: "+kindNames[drawn.kind]+" with the timestamp of another"]++
 		drawn.timestamp = earlier[len(earlier)-1].timestamp
 	case r.DrawBool(0.1):
 		drawn.timestamp = r.getTimestamp(drawElement(r.Scheduler, r.clients...).ClockOffset)
