@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -11,13 +12,26 @@ import (
 )
 
 type checkStopCommand struct {
-	Addresses addressList `arg:"" name:"addr" help:"Addresses of the nodes to stop."`
+	Addresses addressList `arg:"" optional:"" name:"addr" help:"Addresses of the nodes to stop."`
+	// QUOREG_HOST and QUOREG_ZONE describe the local machine, so they select no nodes.
+	Host []string `env:"-" placeholder:"HOST" help:"Check every node on this host: its name as status prints it, its IP address, or the address of one of its nodes."`
+	Zone []string `env:"-" placeholder:"ZONE" help:"Check every node in this zone."`
 	diagnosisFlags
 }
 
 func (c *checkStopCommand) Run(ctx context.Context) error {
+	var domains []admin.Domain
+	for _, host := range c.Host {
+		domains = append(domains, admin.Host(host))
+	}
+	for _, zone := range c.Zone {
+		domains = append(domains, admin.Zone(zone))
+	}
+	if len(c.Addresses)+len(domains) == 0 {
+		return newUsageError("expected addresses of nodes, --host or --zone")
+	}
 	check, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.StopCheck, error) {
-		return client.CheckStop(ctx, c.Addresses)
+		return client.CheckStop(ctx, c.Addresses, domains...)
 	})
 	if err != nil {
 		return err
@@ -27,8 +41,14 @@ func (c *checkStopCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(output, "Group %v would keep %d of its %d serving members.\n",
 				group.Group, group.RemainingMemberCount, group.ServingMemberCount)
 		}
-		if check.IsSafe {
+		if len(check.UncheckedAddresses) > 0 {
+			fmt.Fprintf(output, "Not checked, but run by the same quoreg nodes: %s. --host checks them too.\n",
+				quoteIfNeeded(strings.Join(check.UncheckedAddresses, ",")))
+		}
+		if check.IsSafeWithUnchecked {
 			fmt.Fprintln(output, "Every quorum stays available.")
+		} else if check.IsSafe {
+			fmt.Fprintln(output, "Stop only the checked nodes: stopping their quoreg nodes would lose a quorum.")
 		}
 	})
 	if err == nil && !check.IsSafe {

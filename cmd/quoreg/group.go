@@ -42,23 +42,37 @@ func (c *groupAddCommand) Run(ctx context.Context) error {
 }
 
 type groupRemoveCommand struct {
-	Group directory.GroupID `arg:"" help:"ID of the group, as status prints it."`
+	Group directory.GroupID `arg:"" optional:"" help:"ID of the group, as status prints it."`
+	Host  string            `env:"-" placeholder:"HOST" help:"Remove every group that has a member on this host, in place of one group."`
 	moveFlags
 }
 
 func (c *groupRemoveCommand) Run(ctx context.Context) error {
+	if (c.Group == 0) == (c.Host == "") {
+		return newUsageError("expected either the ID of a group or --host")
+	}
 	result, err := runMoves(c.moveFlags,
-		func(client *admin.Client, options admin.MoveOptions) (admin.MoveResult, error) {
-			return client.RemoveGroup(ctx, c.Group, options)
+		func(client *admin.Client, options admin.MoveOptions) (admin.RemoveResult, error) {
+			if c.Host != "" {
+				return client.RemoveHost(ctx, admin.Host(c.Host), options)
+			}
+			moves, err := client.RemoveGroup(ctx, c.Group, options)
+			return admin.RemoveResult{MoveResult: moves}, err
 		})
 	if err != nil {
 		return err
 	}
 	return c.printResult(result, func(output io.Writer) {
-		c.printMoveResult(output, result)
+		subject := fmt.Sprintf("Group %v", c.Group)
+		if c.Host != "" {
+			subject = "Each of these groups"
+			printMembers(output, result.Groups...)
+			fmt.Fprintln(output)
+		}
+		c.printMoveResult(output, result.MoveResult)
 		if !c.DryRun {
 			fmt.Fprintf(output,
-				"Group %v is removed. Delete its nodes from every seed list, and then shut them down.\n", c.Group)
+				"%s is removed. Delete its nodes from every seed list, and then shut them down.\n", subject)
 		}
 	})
 }

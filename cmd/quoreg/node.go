@@ -107,6 +107,7 @@ func (f *nodeFlags) loadNodeCredentials() (*security.Credentials, error) {
 type nodeCommand struct {
 	nodeFlags
 	relayLinkFlags
+	supervisedFlags
 	NodesPerDisk int `hidden:"" env:"-"`
 }
 
@@ -145,11 +146,15 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Zone:                c.Zone,
 		Host:                c.Host,
 		Version:             getVersion(),
+		Supervisor:          c.getSupervisor(),
 		RecoveryGracePeriod: c.RecoveryGracePeriod,
 		Logger:              logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open --data-dir=%q: %w", c.DataDir, err)
+	}
+	if c.markIfRemoved(server.Node, logger) {
+		return server.Shutdown()
 	}
 	stopHTTP, err := c.startHTTP(metrics.Config{
 		Source:      metrics.NewNodeSource(server.Node.Status),
@@ -165,5 +170,6 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		"tls", credentials != nil, "max_memory_bytes", int64(c.MaxMemoryBytes), "version", getVersion())
 	<-ctx.Done()
 	logger.Info("draining")
+	c.markIfRemoved(server.Node, logger)
 	return server.Shutdown()
 }

@@ -4,36 +4,32 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"math"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/node/supervisor"
 	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-const (
-	maxLocalNodeCount  = 1000
-	listenPollInterval = 50 * time.Millisecond
-)
+const maxLocalNodeCount = 1000
 
 type nodesCommand struct {
 	Count        int           `required:"" help:"Number of node processes."`
 	RestartDelay time.Duration `default:"1s" help:"Time after which a process that has exited is started again."`
 	RelayPort    uint16        `placeholder:"PORT" help:"Port of the relay on the host of --listen (default: a free one)."`
 	RelayHTTP    listenAddress `name:"relay-http" placeholder:"ADDR" help:"Like --http, for the relay."`
+	HostHTTP     listenAddress `name:"host-http" placeholder:"ADDR" help:"Serve one /readyz, /livez and /metrics for all the nodes and the relay here."`
 	NoRelay      bool          `help:"Run no relay. Coordinators then connect to every node, which costs more CPU time."`
 	nodeFlags
 	outputFlags
@@ -45,6 +41,8 @@ type localNode struct {
 	HTTPAddress string `json:"http_address,omitempty"`
 	DataDir     string `json:"data_dir"`
 	PIDFile     string `json:"pid_file"`
+	// IsRemoved reports that the node stays stopped, because its group is removed.
+	IsRemoved bool `json:"is_removed,omitempty"`
 
 	listenAddress string
 }
@@ -60,8 +58,9 @@ type localRelay struct {
 
 // nodesOutput is what the nodes command prints when the nodes listen.
 type nodesOutput struct {
-	Nodes []localNode `json:"nodes"`
-	Relay localRelay  `json:"relay,omitzero"`
+	Nodes       []localNode `json:"nodes"`
+	Relay       localRelay  `json:"relay,omitzero"`
+	HTTPAddress string      `json:"http_address,omitempty"`
 }
 
 func (*nodesCommand) Help() string {
@@ -77,8 +76,8 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 	if c.RestartDelay <= 0 {
 		return newUsageError("--restart-delay=%v: expected a positive duration", c.RestartDelay)
 	}
-	if c.Pprof && c.HTTP == "" && c.RelayHTTP == "" {
-		return newUsageError("--pprof needs --http or --relay-http")
+	if c.Pprof && c.HTTP == "" && c.RelayHTTP == "" && c.HostHTTP == "" {
+		return newUsageError("--pprof needs --http or --relay-http or --host-http")
 	}
 	credentials, err := c.normalize()
 	if err != nil {
@@ -102,6 +101,10 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 		return err
 	}
 	defer lock.Close()
+	if err := supervisor.CheckOmittedNodes(c.DataDir, nodes[0].Address, c.Count); err != nil {
+		return newUsageError("--count=%d would leave out nodes; raise it, or delete their data directories "+
+			"once quoreg status no longer lists them:\n%w", c.Count, err)
+	}
 	if c.MaxDiskBytes == 0 {
 		c.MaxDiskBytes, err = measureAvailableDisk(c.DataDir)
 		if err != nil {
@@ -118,7 +121,7 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 	}
 	defer removeSocket()
 	for index := range children {
-		children[index].arguments = append(children[index].arguments,
+		children[index].Arguments = append(children[index].Arguments,
 			"--relay-socket="+socketPath, fmt.Sprintf("--relay-port=%d", relay.port))
 	}
 	children = append(children, c.describeRelay(relay, socketPath, global))
@@ -135,10 +138,11 @@ func (c *nodesCommand) planNodes() ([]localNode, error) {
 	}
 	nodes := make([]localNode, c.Count)
 	for index := range nodes {
-		directory := filepath.Join(c.DataDir, fmt.Sprintf("node-%d", index))
+		directory := supervisor.GetNodeDirectory(c.DataDir, index)
 		nodes[index] = localNode{
 			Address: cmp.Or(addresses[index], listenAddresses[index]), HTTPAddress: httpAddresses[index],
 			DataDir: directory, PIDFile: directory + ".pid", listenAddress: listenAddresses[index],
+			IsRemoved: supervisor.IsRemoved(directory),
 		}
 	}
 	return nodes, nil
@@ -146,7 +150,7 @@ func (c *nodesCommand) planNodes() ([]localNode, error) {
 
 // assignPorts checks that all addresses can be bound together, and holds a port for the relay until release is called.
 func (c *nodesCommand) assignPorts(nodes []localNode, allowNonLoopback bool) (_ localRelay, release func(), _ error) {
-	listenAddresses, httpAddresses := []string(nil), []string{string(c.RelayHTTP)}
+	listenAddresses, httpAddresses := []string(nil), []string{string(c.RelayHTTP), string(c.HostHTTP)}
 	for _, node := range nodes {
 		listenAddresses = append(listenAddresses, node.listenAddress)
 		httpAddresses = append(httpAddresses, node.HTTPAddress)
@@ -231,20 +235,26 @@ func (c *nodesCommand) buildEnvironment(threadCount int) []string {
 	return process.BuildEnvironment(c.getFiles().Environment(), []string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)})
 }
 
-func (c *nodesCommand) describeNodes(nodes []localNode, global *commandLine) (children []childProcess) {
-	environment := c.buildEnvironment((runtime.GOMAXPROCS(0) + c.Count - 1) / c.Count)
+// describeNodes divides the resources of the host among the nodes that are not removed.
+func (c *nodesCommand) describeNodes(planned []localNode, global *commandLine) (children []supervisor.Child) {
+	nodes := slices.DeleteFunc(slices.Clone(planned), func(node localNode) bool { return node.IsRemoved })
+	if len(nodes) == 0 {
+		return nil
+	}
+	environment := append(c.buildEnvironment((runtime.GOMAXPROCS(0)+len(nodes)-1)/len(nodes)),
+		"QUOREG_SUPERVISOR_ADDRESS="+planned[0].Address, fmt.Sprintf("QUOREG_SUPERVISOR_NODE_COUNT=%d", c.Count))
 	if len(c.Seeds) > 0 {
 		environment = append(environment, "QUOREG_SEEDS="+strings.Join(c.Seeds, ","))
 	}
 	for _, node := range nodes {
-		children = append(children, childProcess{
-			command: "node", address: node.Address, environment: environment, pidFile: node.PIDFile,
-			dataDirectory: node.DataDir,
-			arguments: append(c.buildSharedArguments(node.listenAddress, node.HTTPAddress, global),
+		children = append(children, supervisor.Child{
+			Command: "node", Address: node.Address, Environment: environment, PIDFile: node.PIDFile,
+			DataDirectory: node.DataDir, ListenAddress: node.listenAddress,
+			Arguments: append(c.buildSharedArguments(node.listenAddress, node.HTTPAddress, global),
 				"--data-dir="+node.DataDir, "--advertise="+node.Address, "--zone="+c.Zone, "--host="+c.Host,
-				fmt.Sprintf("--max-memory-bytes=%d", int64(c.MaxMemoryBytes)/int64(c.Count)),
-				fmt.Sprintf("--max-disk-bytes=%d", max(1, int64(c.MaxDiskBytes)/int64(c.Count))),
-				"--commit-interval="+c.CommitInterval.String(), fmt.Sprintf("--nodes-per-disk=%d", c.Count),
+				fmt.Sprintf("--max-memory-bytes=%d", int64(c.MaxMemoryBytes)/int64(len(nodes))),
+				fmt.Sprintf("--max-disk-bytes=%d", max(1, int64(c.MaxDiskBytes)/int64(len(nodes)))),
+				"--commit-interval="+c.CommitInterval.String(), fmt.Sprintf("--nodes-per-disk=%d", len(nodes)),
 				"--recovery-grace-period="+c.RecoveryGracePeriod.String(),
 			),
 		})
@@ -252,57 +262,11 @@ func (c *nodesCommand) describeNodes(nodes []localNode, global *commandLine) (ch
 	return children
 }
 
-func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global *commandLine) childProcess {
+func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global *commandLine) supervisor.Child {
 	arguments := c.buildSharedArguments(relay.ListenAddress, relay.HTTPAddress, global)
-	return childProcess{
-		command: "relay", address: relay.ListenAddress, pidFile: relay.PIDFile,
-		arguments:   append(arguments, "--socket="+socketPath),
-		environment: c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
+	return supervisor.Child{
+		Command: "relay", Address: relay.ListenAddress, PIDFile: relay.PIDFile,
+		Arguments:   append(arguments, "--socket="+socketPath),
+		Environment: c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
 	}
-}
-
-func (c *nodesCommand) superviseChildren(
-	ctx context.Context, logger *slog.Logger, children []childProcess, output nodesOutput,
-) error {
-	binary, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	group, err := process.NewGroup()
-	if err != nil {
-		return err
-	}
-	defer group.Close()
-	parent := supervisor{
-		binary: binary, group: group, restartDelay: c.RestartDelay, logger: logger,
-		pacer: process.NewStartPacer(c.Count),
-	}
-	tasks, ctx := errgroup.WithContext(ctx)
-	for _, child := range children {
-		tasks.Go(func() error { return parent.superviseChild(ctx, child) })
-	}
-	tasks.Go(func() error { return c.printWhenListening(ctx, output) })
-	return tasks.Wait()
-}
-
-// printWhenListening does not wait for the relay, without which the nodes serve too.
-func (c *nodesCommand) printWhenListening(ctx context.Context, result nodesOutput) error {
-	nodes := result.Nodes
-	for index := 0; index < len(nodes); {
-		connection, err := new(net.Dialer).DialContext(ctx, "tcp", nodes[index].listenAddress)
-		switch {
-		case err == nil:
-			_ = connection.Close()
-			index++
-		case ctx.Err() != nil:
-			return nil
-		default:
-			time.Sleep(listenPollInterval)
-		}
-	}
-	return c.printResult(result, func(output io.Writer) {
-		for _, node := range nodes {
-			fmt.Fprintln(output, node.Address)
-		}
-	})
 }

@@ -6,19 +6,28 @@ import (
 	"io"
 
 	"github.com/korimo/quoreg/internal/admin"
+	"github.com/korimo/quoreg/internal/network/hostport"
 )
 
 type replaceCommand struct {
-	Old dialAddress `arg:"" help:"Address of the member, as status prints it. It must not answer."`
-	New dialAddress `arg:"" help:"Address of an empty node."`
+	Old  string      `arg:"" help:"Address of the member, as status prints it. With --host, also the name or IP address of its host. It must not answer."`
+	New  dialAddress `arg:"" help:"Address of an empty node. With --host, the first address of a nodes command."`
+	Host bool        `env:"-" help:"Give every member of the host OLD to the empty nodes of the nodes command at NEW, concurrently."`
 	colocationFlags
 	changeFlags
 }
 
 func (c *replaceCommand) Run(ctx context.Context) error {
+	if c.Host {
+		return c.replaceHost(ctx)
+	}
+	oldAddress, err := hostport.NormalizeDialAddress(c.Old)
+	if err != nil {
+		return newUsageError("<old>: %w; a whole host needs --host", err)
+	}
 	result, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.GroupMembers, error) {
 		return client.Replace(ctx, admin.ReplaceOptions{
-			OldAddress: string(c.Old), NewAddress: string(c.New), AllowColocation: c.AllowColocation,
+			OldAddress: oldAddress, NewAddress: string(c.New), AllowColocation: c.AllowColocation,
 		})
 	})
 	if err != nil {
@@ -27,5 +36,24 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 	return c.printResult(result, func(output io.Writer) {
 		printMembers(output, result)
 		fmt.Fprintf(output, "%s serves in group %v.\n", c.New, result.Group)
+	})
+}
+
+func (c *replaceCommand) replaceHost(ctx context.Context) error {
+	result, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.HostReplacement, error) {
+		return client.ReplaceHost(ctx, admin.ReplaceHostOptions{
+			Old: admin.Host(c.Old), NewAddress: string(c.New), AllowColocation: c.AllowColocation,
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return c.printResult(result, func(output io.Writer) {
+		fmt.Fprintln(output, "GROUP\tOLD\tNEW")
+		for _, member := range result.Members {
+			fmt.Fprintf(output, "%v\t%s\t%s\n",
+				member.Group, formatCell(member.OldAddress), formatCell(member.NewAddress))
+		}
+		fmt.Fprintf(output, "Replaced %s. Every new node serves.\n", formatCount(len(result.Members), "member"))
 	})
 }

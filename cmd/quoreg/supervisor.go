@@ -1,78 +1,99 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"os"
-	"os/exec"
+	"net"
 	"time"
 
-	"github.com/korimo/quoreg/internal/platform/process"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/korimo/quoreg/internal/metrics"
+	"github.com/korimo/quoreg/internal/network/transport"
+	"github.com/korimo/quoreg/internal/node"
+	"github.com/korimo/quoreg/internal/node/supervisor"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// childProcess describes a quoreg command that a supervisor keeps running.
-type childProcess struct {
-	// command and address identify the process in messages.
-	command, address string
-	arguments        []string
-	environment      []string
-	pidFile          string
-	// dataDirectory is empty for a process that has nothing to recover.
-	dataDirectory string
+const listenPollInterval = 50 * time.Millisecond
+
+// supervisedFlags is how the nodes command describes itself to a node. It sets their environment variables, which a
+// binary of the previous release ignores during a rollback.
+type supervisedFlags struct {
+	SupervisorAddress   string `hidden:""`
+	SupervisorNodeCount int    `hidden:""`
 }
 
-// hasRecords reports whether the process may have records to replay or to recover.
-func (c childProcess) hasRecords(isFirstRun bool) bool {
-	_, err := os.Stat(c.dataDirectory)
-	return c.dataDirectory != "" && (err == nil || !isFirstRun)
+func (f supervisedFlags) getSupervisor() wire.Supervisor {
+	return wire.Supervisor{FirstAddress: f.SupervisorAddress, NodeCount: f.SupervisorNodeCount}
 }
 
-// supervisor restarts child processes.
-type supervisor struct {
-	binary       string
-	group        *process.Group
-	restartDelay time.Duration
-	pacer        *process.StartPacer
-	logger       *slog.Logger
-}
-
-// superviseChild keeps child running until ctx ends, and then drains it.
-func (s supervisor) superviseChild(ctx context.Context, child childProcess) error {
-	for isFirstRun := true; ; isFirstRun = false {
-		if child.hasRecords(isFirstRun) {
-			s.pacer.WaitForTurn(ctx)
-		}
-		if ctx.Err() != nil {
-			return nil
-		}
-		err := s.runChild(ctx, child)
-		if exitErr, ok := errors.AsType[*exec.ExitError](err); ok && exitErr.ExitCode() == exitUsage && isFirstRun {
-			return newUsageError("%s %s refused its flags", child.command, child.address)
-		}
-		if err != nil || ctx.Err() == nil {
-			s.logger.Warn(child.command+" exited", child.command, child.address, "error", err)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(s.restartDelay):
-		}
+// markIfRemoved keeps the supervisor from starting the node again if its group is removed.
+func (c *nodeCommand) markIfRemoved(running *node.Node, logger *slog.Logger) (isMarked bool) {
+	if c.SupervisorAddress == "" || running.Snapshot().Group.State != directory.GroupRemoved {
+		return false
 	}
+	err := supervisor.MarkRemoved(c.DataDir)
+	if err != nil {
+		logger.Warn("cannot record that the group is removed", "error", err)
+	}
+	return err == nil
 }
 
-func (s supervisor) runChild(ctx context.Context, child childProcess) error {
-	command := exec.Command(s.binary, append([]string{child.command}, child.arguments...)...)
-	command.Env, command.Stderr = child.environment, os.Stderr
-	started, err := s.group.Start(command)
+func (c *nodesCommand) superviseChildren(
+	ctx context.Context, logger *slog.Logger, children []supervisor.Child, output nodesOutput,
+) error {
+	credentials, err := c.loadCredentials()
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(child.pidFile, fmt.Appendln(nil, started.PID()), 0o600); err != nil {
-		s.logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
+	parent, err := supervisor.New(supervisor.Config{
+		Children: children, RestartDelay: c.RestartDelay, UsageExitCode: exitUsage,
+		Network: transport.Dialer{TLS: credentials.ClientConfig()}, Logger: logger,
+	})
+	if err != nil {
+		return err
 	}
-	defer os.Remove(child.pidFile)
-	defer context.AfterFunc(ctx, func() { _ = started.Terminate() })()
-	return started.Wait()
+	tasks, ctx := errgroup.WithContext(ctx)
+	stopHTTP, err := httpFlags{HTTP: c.HostHTTP, Pprof: c.Pprof && c.HostHTTP != ""}.startHTTP(metrics.Config{
+		Source: metrics.NewHostSource(parent), Credentials: credentials, CheckLive: parent.CheckLive,
+		CheckReady: func() error { return cmp.Or(context.Cause(ctx), parent.CheckReady()) },
+	}, logger)
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	output.HTTPAddress = string(c.HostHTTP)
+	tasks.Go(func() error { return parent.Run(ctx) })
+	tasks.Go(func() error { return c.printWhenListening(ctx, output) })
+	return tasks.Wait()
+}
+
+// printWhenListening does not wait for the relay, without which the nodes serve too.
+func (c *nodesCommand) printWhenListening(ctx context.Context, result nodesOutput) error {
+	var addresses []string
+	for nodes := result.Nodes; len(nodes) > 0; {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", nodes[0].listenAddress)
+		switch {
+		case err == nil:
+			_ = connection.Close()
+			addresses, nodes = append(addresses, nodes[0].Address), nodes[1:]
+		case ctx.Err() != nil:
+			return nil
+		case supervisor.IsRemoved(nodes[0].DataDir):
+			nodes[0].IsRemoved = true
+			nodes = nodes[1:]
+		default:
+			time.Sleep(listenPollInterval)
+		}
+	}
+	return c.printResult(result, func(output io.Writer) {
+		for _, address := range addresses {
+			fmt.Fprintln(output, address)
+		}
+	})
 }

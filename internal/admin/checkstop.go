@@ -17,6 +17,10 @@ type StopCheck struct {
 	IsSafe bool `json:"is_safe"`
 	// Groups lists those that would lose a serving member or have no quorum.
 	Groups []StopEffect `json:"groups"`
+	// UncheckedAddresses lists the other members that the supervisors of the selected nodes run. IsSafeWithUnchecked is
+	// IsSafe for a stop of those supervisors.
+	UncheckedAddresses  []string `json:"unchecked_addresses"`
+	IsSafeWithUnchecked bool     `json:"is_safe_with_unchecked"`
 }
 
 // StopEffect is the effect on one group of stopping some nodes.
@@ -26,11 +30,19 @@ type StopEffect struct {
 	RemainingMemberCount int               `json:"remaining_member_count"`
 }
 
-// CheckStop reports whether every group would have a quorum of serving members without the nodes at addresses.
-func (c *Client) CheckStop(ctx context.Context, addresses []string) (StopCheck, error) {
+// CheckStop reports whether every group would have a quorum of serving members without the nodes at addresses
+// and the members in domains.
+func (c *Client) CheckStop(ctx context.Context, addresses []string, domains ...Domain) (StopCheck, error) {
 	s, err := c.probeCluster(ctx, c.config.Timeout)
 	if err != nil {
 		return StopCheck{}, err
+	}
+	for _, domain := range domains {
+		members, err := domain.selectMembers(listMembers(s.connection.Directory()))
+		if err != nil {
+			return StopCheck{}, err
+		}
+		addresses = slices.Concat(addresses, getMemberAddresses(members))
 	}
 	// Node IDs identify a member under any spelling of its address.
 	stoppedIDs := make([]directory.NodeID, len(addresses))
@@ -48,6 +60,44 @@ func (c *Client) CheckStop(ctx context.Context, addresses []string) (StopCheck, 
 	if err != nil {
 		return StopCheck{}, err
 	}
+	check := s.computeStopEffects(stoppedIDs)
+	check.UncheckedAddresses = []string{}
+	for _, sibling := range s.listSiblings(stoppedIDs) {
+		check.UncheckedAddresses = append(check.UncheckedAddresses, sibling.address)
+		stoppedIDs = append(stoppedIDs, sibling.node.NodeID)
+	}
+	check.IsSafeWithUnchecked = s.computeStopEffects(stoppedIDs).IsSafe
+	return check, nil
+}
+
+// supervisorKey identifies a nodes command. The nodes of release 0.2 report only the port of its relay.
+type supervisorKey struct {
+	host, addressHost, firstAddress string
+	relayPort                       int
+}
+
+func getSupervisorKey(node *wire.NodeStatus) supervisorKey {
+	return supervisorKey{node.Host, getAddressHost(node.Address), node.Supervisor.FirstAddress, node.RelayPort}
+}
+
+// listSiblings returns the members that are not among nodeIDs, and share a supervisor with one of them.
+func (s *probeRound) listSiblings(nodeIDs []directory.NodeID) (siblings []*probe) {
+	isSelected := make(map[supervisorKey]bool)
+	for _, answer := range s.probes {
+		if key := getSupervisorKey(&answer.node); slices.Contains(nodeIDs, answer.node.NodeID) {
+			isSelected[key] = key.firstAddress != "" || key.relayPort != 0
+		}
+	}
+	for _, member := range listMembers(s.connection.Directory()) {
+		answer := s.byAddress[member.Address]
+		if isSelected[getSupervisorKey(&answer.node)] && !slices.Contains(nodeIDs, answer.node.NodeID) {
+			siblings = append(siblings, answer)
+		}
+	}
+	return siblings
+}
+
+func (s *probeRound) computeStopEffects(stoppedIDs []directory.NodeID) StopCheck {
 	check := StopCheck{IsSafe: true, Groups: []StopEffect{}}
 	for _, id := range s.connection.Directory().ListLiveGroups() {
 		report, members := s.describeGroup(id)
@@ -62,5 +112,5 @@ func (c *Client) CheckStop(ctx context.Context, addresses []string) (StopCheck, 
 		}
 		check.IsSafe = check.IsSafe && effect.RemainingMemberCount >= quorum.Size
 	}
-	return check, nil
+	return check
 }

@@ -64,12 +64,17 @@ func (c *Client) announceMembers(
 	if err := c.syncGroup(ctx, connection, group); err != nil {
 		return GroupMembers{}, err
 	}
+	err := c.announceDirectory(ctx, connection)
+	return GroupMembers{Group: group, Members: connection.Directory().GetGroup(group).Members}, err
+}
+
+// announceDirectory exchanges the directory with every group that has a quorum.
+func (c *Client) announceDirectory(ctx context.Context, connection *cluster.Client) error {
 	groups := connection.Directory().ListLiveGroups()
-	err := c.runConcurrently(len(groups), func(index int) error {
+	return c.runConcurrently(len(groups), func(index int) error {
 		_ = connection.SyncQuorum(ctx, groups[index], c.getCallTimeout())
 		return ctx.Err()
 	})
-	return GroupMembers{Group: group, Members: connection.Directory().GetGroup(group).Members}, err
 }
 
 // fetchQuorumStatus returns the status of a quorum of serving members of group.

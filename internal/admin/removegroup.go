@@ -19,21 +19,59 @@ func (c *Client) RemoveGroup(ctx context.Context, group directory.GroupID, optio
 	if connection.Directory().GetGroupState(group) == directory.GroupUnknown {
 		return MoveResult{}, newUnknownGroupError(group)
 	}
-	r := removal{mover: c.newMover(connection, options), group: group}
-	preview, err := previewPlan(connection.Directory().Merge(r.newStateRegister(directory.GroupDraining)), r.planMoves)
-	if errors.Is(err, errNoActiveGroup) {
-		err = fmt.Errorf("group %v cannot be removed: no other group is active; add one first", group)
+	return c.newMover(connection, options).removeGroups(ctx, []directory.GroupID{group})
+}
+
+// RemoveResult describes the groups that RemoveHost removed, and its moves.
+type RemoveResult struct {
+	Groups []GroupMembers `json:"groups,omitempty"`
+	MoveResult
+}
+
+// RemoveHost is RemoveGroup for every group that has a member on host.
+func (c *Client) RemoveHost(ctx context.Context, host Host, options MoveOptions) (result RemoveResult, err error) {
+	connection, err := c.connectToAllGroups(ctx)
+	if err != nil {
+		return result, err
 	}
-	if err != nil || options.DryRun {
+	// The removed groups are included, so that a repetition succeeds.
+	current := connection.Directory()
+	members, err := host.selectMembers(listMembers(current, current.ListGroups(directory.GroupRemoved)...))
+	if err != nil {
+		return result, err
+	}
+	groups := getGroupIDs(members)
+	result.Groups = describeMembers(current, groups)
+	result.MoveResult, err = c.newMover(connection, options).removeGroups(ctx, groups)
+	return result, err
+}
+
+// removeGroups makes all of groups draining before the first move, so that no shard moves from one of them to another.
+func (m *mover) removeGroups(ctx context.Context, groups []directory.GroupID) (MoveResult, error) {
+	var removals []removal
+	drained := m.connection.Directory()
+	for _, group := range groups {
+		r := removal{mover: m, group: group}
+		removals, drained = append(removals, r), drained.Merge(r.newStateRegister(directory.GroupDraining))
+	}
+	plan := func(current *directory.Directory) ([]directory.Move, error) { return planRemoval(current, groups) }
+	preview, err := previewPlan(drained, plan)
+	if errors.Is(err, errNoActiveGroup) {
+		err = fmt.Errorf("group %v cannot be removed: no other group is active; add one first", groups[0])
+	}
+	if err != nil || m.DryRun {
 		return preview, err
 	}
-	if err = r.startDraining(ctx, preview.Moves); err == nil {
-		err = r.executePlan(ctx, r.planMoves)
+	for _, r := range removals {
+		if err := r.startDraining(ctx, preview.Moves); err != nil {
+			return m.result, err
+		}
 	}
-	if err == nil {
-		err = r.markRemoved(ctx)
+	err = m.executePlan(ctx, plan)
+	for index := 0; index < len(removals) && err == nil; index++ {
+		err = removals[index].markRemoved(ctx)
 	}
-	return r.result, err
+	return m.result, err
 }
 
 type removal struct {
@@ -45,14 +83,15 @@ func (r removal) newStateRegister(state directory.GroupState) []directory.Regist
 	return []directory.Register{directory.NewGroupRegister(r.group, state)}
 }
 
-func (r removal) planMoves(current *directory.Directory) ([]directory.Move, error) {
+func planRemoval(current *directory.Directory, groups []directory.GroupID) ([]directory.Move, error) {
+	isLive := func(group directory.GroupID) bool { return current.GetGroupState(group) != directory.GroupRemoved }
 	switch {
-	case current.GetGroupState(r.group) == directory.GroupRemoved:
+	case !slices.ContainsFunc(groups, isLive):
 		return nil, nil
 	case len(current.ListGroups(directory.GroupActive)) == 0:
 		return nil, errNoActiveGroup
 	}
-	return current.PlanRemoval(r.group), nil
+	return current.PlanRemoval(groups...), nil
 }
 
 // startDraining makes a quorum of the group refuse moves, and merges its directory. The cache then holds the target of

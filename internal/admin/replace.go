@@ -35,11 +35,8 @@ func (c *Client) Replace(ctx context.Context, options ReplaceOptions) (GroupMemb
 		return GroupMembers{}, err
 	}
 	if node.State == wire.StateUninitialized || node.State == wire.StateRetired {
-		// The peers invite an uninitialized node at the member's address, so that counts as the member too.
-		old := s.byAddress[options.OldAddress]
-		if old.err == nil && old.node.NodeID != node.NodeID && (old.node.Target == member || !isInitialized(old.node)) {
-			return GroupMembers{},
-				fmt.Errorf("%s still answers and is %s; stop it first", options.OldAddress, old.node.State)
+		if err := s.checkStopped(options.OldAddress, member, node); err != nil {
+			return GroupMembers{}, err
 		}
 		if err := c.joinReplacement(ctx, s.connection, member, node, options); err != nil {
 			return GroupMembers{}, err
@@ -49,6 +46,17 @@ func (c *Client) Replace(ctx context.Context, options ReplaceOptions) (GroupMemb
 		return GroupMembers{}, err
 	}
 	return c.announceMembers(ctx, s.connection, member.Group)
+}
+
+// checkStopped fails if member still answers at address. The peers invite an uninitialized node at that address, so it
+// counts as the member too.
+func (s *probeRound) checkStopped(address string, member wire.Target, replacement wire.NodeStatus) error {
+	old := s.byAddress[address]
+	isMember := old.err == nil && (old.node.Target == member || !isInitialized(old.node))
+	if isMember && old.node.NodeID != replacement.NodeID {
+		return fmt.Errorf("%s still answers and is %s; stop it first", address, old.node.State)
+	}
+	return nil
 }
 
 // findReplacedMember returns the member at oldAddress, or the one that node has taken over in an earlier run.

@@ -123,7 +123,7 @@ func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
 	next.IsReplacing = true
 	member := join.directory.GetGroup(join.Group.ID()).Members[join.MemberIndex]
 	if member.Address != n.config.Address {
-		next.ReplacedAddress = member.Address
+		next.ReplacedAddress, next.ReplacedHost = member.Address, member.Host
 	}
 }
 

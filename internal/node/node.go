@@ -17,6 +17,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	Seeds []string
 	// Version is the release that Status reports.
 	Version string
+	// Supervisor is the nodes command that Status reports.
+	Supervisor wire.Supervisor
 	// RecoveryGracePeriod defaults to recovery.DefaultGracePeriod.
 	RecoveryGracePeriod time.Duration
 	Logger              *slog.Logger

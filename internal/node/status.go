@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -18,6 +19,15 @@ func (n *Node) getState(current *replica.Snapshot) wire.State {
 	return current.State
 }
 
+// getReportedState returns the state that operators see. A member of a removed group reports wire.StateRetired, but
+// still answers, so that a coordinator with an old directory learns the new placements from it (R9).
+func (n *Node) getReportedState(current *replica.Snapshot) wire.State {
+	if current.Group.State == directory.GroupRemoved {
+		return wire.StateRetired
+	}
+	return n.getState(current)
+}
+
 // Status describes the node. It omits the secret.
 func (n *Node) Status() wire.NodeStatus { return n.buildStatus(n.Snapshot()) }
 
@@ -25,12 +35,14 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 	store := n.replica.Store
 	stats := store.Stats()
 	status := wire.NodeStatus{
-		Member: n.replica.Member, Target: current.Target, NodeID: current.Metadata.NodeID, State: n.getState(current),
+		Member: n.replica.Member, Target: current.Target, NodeID: current.Metadata.NodeID,
+		State: n.getReportedState(current), Supervisor: n.config.Supervisor,
 		Version: n.config.Version, StartID: n.startID,
 		IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
 		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(quorum.MemberCount),
-		ReplacedAddress: current.Metadata.ReplacedAddress, RelayPort: n.config.Relay.Port,
+		ReplacedAddress: current.Metadata.ReplacedAddress, ReplacedHost: current.Metadata.ReplacedHost,
+		RelayPort: n.config.Relay.Port,
 
 		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
 		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes,
@@ -62,7 +74,7 @@ func (n *Node) CheckLive() error { return n.replica.Store.Err() }
 
 // CheckReady returns the reason why the node cannot count in a quorum, or nil.
 func (n *Node) CheckReady() error {
-	state, failure := n.getState(n.Snapshot()), n.getFailure()
+	state, failure := n.getReportedState(n.Snapshot()), n.getFailure()
 	switch {
 	case state == wire.StateServing && (failure == nil || errors.Is(failure, register.ErrNoSpace)):
 		return nil // A full node serves everything but growth.

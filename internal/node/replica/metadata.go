@@ -29,6 +29,8 @@ type Metadata struct {
 	IsReplacing bool `json:"is_replacing"`
 	// ReplacedAddress is the address that the member had before this node took it over.
 	ReplacedAddress string `json:"replaced_address,omitempty"`
+	// ReplacedHost is the host name that belongs to ReplacedAddress.
+	ReplacedHost string `json:"replaced_host,omitempty"`
 }
 
 func newMetadata(runtime platform.Runtime) Metadata {

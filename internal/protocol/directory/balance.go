@@ -72,12 +72,12 @@ func (d *Directory) PlanBalance() []Move {
 	return d.listMoves(d.assignShards(true), func(*Placement) bool { return true })
 }
 
-// PlanRemoval is like PlanBalance, but moves only the shards whose placement names group, which must be draining.
+// PlanRemoval is like PlanBalance, but moves only the shards whose placement names one of the draining groups.
 // They go to the groups with the fewest shards. It also finishes the moves from active groups: a concurrent command
 // may have changed the owner of a shard after the removal added a target to it.
-func (d *Directory) PlanRemoval(group GroupID) []Move {
+func (d *Directory) PlanRemoval(groups ...GroupID) []Move {
 	return d.listMoves(d.assignShards(false), func(placement *Placement) bool {
-		return placement.Contains(group) ||
+		return slices.ContainsFunc(groups, placement.Contains) ||
 			(len(placement.Targets) > 0 && d.GetGroupState(placement.Owner.Group) == GroupActive)
 	})
 }

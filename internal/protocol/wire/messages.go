@@ -36,12 +36,16 @@ type NodeStatus struct {
 	StartID uint64 `json:"start_id,string"`
 	// RelayPort is the port of a relay on the node's host that forwards queries and stores to it, or 0.
 	RelayPort int `json:"relay_port,omitempty"`
+	// Supervisor is zero unless the nodes command of release 0.3 or later runs the node.
+	Supervisor Supervisor `json:"supervisor,omitzero"`
 	// Failure is the storage error of a node in StateFailed.
 	Failure     string       `json:"failure,omitempty"`
 	IsTrusted   bool         `json:"is_trusted"`
 	Incarnation register.Tag `json:"incarnation"`
 	// ReplacedAddress is the address that the member had before this node took it over.
 	ReplacedAddress string `json:"replaced_address,omitempty"`
+	// ReplacedHost is the host name that belongs to ReplacedAddress.
+	ReplacedHost string `json:"replaced_host,omitempty"`
 	// HasData reports that the disk has belonged to a group, even if the node has lost its identity.
 	HasData       bool                    `json:"has_data"`
 	GroupManifest directory.GroupManifest `json:"group_manifest,omitzero"`
@@ -88,6 +92,12 @@ type ClockSample struct {
 	Age time.Duration `json:"age_ns"`
 	// Clock is the lowest of those samples in Unix microseconds, each advanced by the monotonic time since.
 	Clock uint64 `json:"clock"`
+}
+
+// Supervisor describes a nodes command. Its nodes have consecutive ports.
+type Supervisor struct {
+	FirstAddress string `json:"first_address"`
+	NodeCount    int    `json:"node_count"`
 }
 
 // ExchangeReply is the reply of ExchangeDirectory.

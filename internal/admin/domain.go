@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// memberEntry is a member with its position in the cluster.
+type memberEntry struct {
+	directory.Member
+	wire.Target
+}
+
+// listMembers returns the members of the live groups and of otherGroups, sorted by address.
+func listMembers(current *directory.Directory, otherGroups ...directory.GroupID) (members []memberEntry) {
+	for _, id := range slices.Concat(current.ListLiveGroups(), otherGroups) {
+		for memberIndex, member := range current.GetGroup(id).Members {
+			members = append(members, memberEntry{member, getMemberTarget(current, id, memberIndex)})
+		}
+	}
+	slices.SortFunc(members, func(a, b memberEntry) int { return cmp.Compare(a.Address, b.Address) })
+	return members
+}
+
+func getMemberAddresses(members []memberEntry) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}
+
+// getGroupIDs returns the distinct groups of members in ascending order.
+func getGroupIDs(members []memberEntry) (groups []directory.GroupID) {
+	for _, member := range members {
+		groups = append(groups, member.Group)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+func describeMembers(current *directory.Directory, groups []directory.GroupID) (described []GroupMembers) {
+	for _, id := range groups {
+		described = append(described, GroupMembers{Group: id, Members: current.GetGroup(id).Members})
+	}
+	return described
+}
+
+// Domain is a failure domain: a Host or a Zone. Letter case and surrounding white space are ignored.
+type Domain interface {
+	// selectMembers returns those of members that are in the domain, and fails if there is none. It modifies members.
+	selectMembers(members []memberEntry) ([]memberEntry, error)
+}
+
+// Zone is the name of a zone.
+type Zone string
+
+func (z Zone) selectMembers(members []memberEntry) ([]memberEntry, error) {
+	name := strings.TrimFunc(string(z), hostport.IsBlank)
+	return filterMembers(members, "zone", name, func(member memberEntry) bool {
+		return strings.EqualFold(member.Zone, name)
+	})
+}
+
+// Host denotes a machine by its name, by the host part of its nodes' addresses, or by the address of one of them.
+type Host string
+
+func (h Host) selectMembers(members []memberEntry) ([]memberEntry, error) {
+	text := strings.TrimFunc(string(h), hostport.IsBlank)
+	address, err := hostport.NormalizeDialAddress(text)
+	index := slices.IndexFunc(members, func(member memberEntry) bool { return member.Address == address })
+	if err == nil && index >= 0 {
+		name := members[index].Host
+		return filterMembers(members, "host", text, func(member memberEntry) bool {
+			return member.Host == name && getAddressHost(member.Address) == getAddressHost(address)
+		})
+	}
+	return filterMembers(members, "host", text, func(member memberEntry) bool {
+		return strings.EqualFold(member.Host, text) ||
+			strings.EqualFold(getAddressHost(member.Address), strings.Trim(text, "[]"))
+	})
+}
+
+func filterMembers(members []memberEntry, kind, name string, isSelected func(memberEntry) bool) ([]memberEntry, error) {
+	members = slices.DeleteFunc(members, func(member memberEntry) bool { return !isSelected(member) })
+	if len(members) == 0 || name == "" {
+		return nil, fmt.Errorf("%w: no member has the %s %q; status lists the zones and hosts",
+			register.ErrInvalidArgument, kind, name)
+	}
+	return members, nil
+}

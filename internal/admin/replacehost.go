@@ -1,0 +1,189 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// ReplaceHostOptions are the parameters of ReplaceHost.
+type ReplaceHostOptions struct {
+	Old Host
+	// NewAddress is the address of a node of the supervisor that takes over the members.
+	NewAddress      string
+	AllowColocation bool
+}
+
+// HostReplacement is the result of ReplaceHost. It includes the members that earlier runs have replaced.
+type HostReplacement struct {
+	Members []MemberReplacement `json:"members"`
+}
+
+// MemberReplacement pairs a member with the node that takes it over.
+type MemberReplacement struct {
+	Group      directory.GroupID `json:"group"`
+	OldAddress string            `json:"old_address"`
+	NewAddress string            `json:"new_address"`
+
+	member wire.Target
+	node   *wire.NodeStatus
+}
+
+func (r MemberReplacement) needsJoin() bool {
+	return r.node.State == wire.StateUninitialized || r.node.State == wire.StateRetired
+}
+
+// ReplaceHost is Replace for every member on a host, concurrently.
+func (c *Client) ReplaceHost(ctx context.Context, options ReplaceHostOptions) (HostReplacement, error) {
+	addresses, err := c.listSupervisedAddresses(ctx, options.NewAddress)
+	if err != nil {
+		return HostReplacement{}, err
+	}
+	s, err := c.probeCluster(ctx, c.getCallTimeout())
+	if err != nil {
+		return HostReplacement{}, err
+	}
+	plan, err := c.planHostReplacement(ctx, s.connection.Directory(), options.Old, addresses)
+	if err == nil {
+		err = s.checkReplacements(plan, options.AllowColocation)
+	}
+	if err != nil {
+		return HostReplacement{}, err
+	}
+	err = c.runConcurrently(len(plan), func(index int) error { return c.executeReplacement(ctx, s, plan[index]) })
+	if err != nil {
+		return HostReplacement{}, err
+	}
+	return HostReplacement{Members: plan}, c.announceDirectory(ctx, s.connection)
+}
+
+// listSupervisedAddresses returns the addresses of all nodes of the supervisor that runs the node at address.
+func (c *Client) listSupervisedAddresses(ctx context.Context, address string) (addresses []string, err error) {
+	node, err := c.fetchCandidate(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	host, firstPort, err := hostport.Parse(node.Supervisor.FirstAddress)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s is not run by a nodes command of release 0.3 or later",
+			register.ErrInvalidArgument, address)
+	}
+	for index := range min(node.Supervisor.NodeCount, math.MaxUint16) {
+		addresses = append(addresses, hostport.Format(host, firstPort+index))
+	}
+	return addresses, nil
+}
+
+// planHostReplacement waits for the nodes at addresses only while too few of them answer, because a supervisor does not
+// start the nodes of removed groups.
+func (c *Client) planHostReplacement(
+	ctx context.Context, current *directory.Directory, old Host, addresses []string,
+) (plan []MemberReplacement, err error) {
+	retryErr := c.retryCall(ctx, func() error {
+		answers := make([]*probe, len(addresses))
+		_ = c.runConcurrently(len(addresses), func(index int) error { // No task returns an error.
+			answers[index] = runProbe(addresses[index], c.getEndpoint(addresses[index]))
+			return nil
+		})
+		var members []memberEntry
+		if members, err = old.selectMembers(listReplaceableMembers(current, answers)); err != nil {
+			return nil
+		}
+		plan, err = pairMembers(current, members, answers)
+		for _, answer := range answers {
+			if err != nil && answer.err != nil {
+				return fmt.Errorf("%w: %w", err, answer.err)
+			}
+		}
+		return nil
+	})
+	return plan, cmp.Or(retryErr, err)
+}
+
+// listReplaceableMembers returns the members as they were before the nodes of answers took over any of them.
+func listReplaceableMembers(current *directory.Directory, answers []*probe) []memberEntry {
+	members := listMembers(current)
+	for index, member := range members {
+		for _, answer := range answers {
+			if answer.address == member.Address {
+				node := &answer.node
+				members[index].Member = directory.Member{Address: node.ReplacedAddress, Host: node.ReplacedHost}
+			}
+		}
+	}
+	return members
+}
+
+// pairMembers gives each member the node that has joined as that member, or else the next empty one. The order makes
+// repeated and concurrent runs choose the same pairs.
+func pairMembers(current *directory.Directory, members []memberEntry, answers []*probe) ([]MemberReplacement, error) {
+	empty := slices.DeleteFunc(slices.Clone(answers), func(answer *probe) bool {
+		_, isMember := findMember(current, answer.address)
+		return answer.node.State != wire.StateUninitialized || answer.node.HasData || isMember
+	})
+	var plan []MemberReplacement
+	for _, member := range members {
+		var chosen *probe
+		index := slices.IndexFunc(answers, func(answer *probe) bool { return answer.node.Target == member.Target })
+		switch {
+		case index >= 0:
+			chosen = answers[index]
+		case len(empty) > 0:
+			chosen, empty = empty[0], empty[1:]
+		default:
+			continue
+		}
+		plan = append(plan, MemberReplacement{
+			Group: member.Group, OldAddress: member.Address, NewAddress: chosen.address,
+			member: member.Target, node: &chosen.node,
+		})
+	}
+	if len(plan) < len(members) {
+		return nil, fmt.Errorf("the old host has %d members, but the nodes command at %s has empty nodes for %d",
+			len(members), answers[0].address, len(plan))
+	}
+	return plan, nil
+}
+
+// checkReplacements validates the whole plan, so that a mistake in the arguments changes nothing.
+func (s *probeRound) checkReplacements(plan []MemberReplacement, allowColocation bool) error {
+	for _, checked := range plan {
+		if !checked.needsJoin() {
+			continue
+		}
+		members := s.connection.Directory().GetGroup(checked.Group).Members
+		if err := s.checkStopped(members[checked.member.MemberIndex].Address, checked.member, *checked.node); err != nil {
+			return err
+		}
+		for _, other := range plan {
+			if other.Group == checked.Group {
+				members[other.member.MemberIndex] = other.node.Member
+			}
+		}
+		if err := checkColocation(members); err != nil && !allowColocation {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) executeReplacement(ctx context.Context, s *probeRound, replacement MemberReplacement) error {
+	if replacement.needsJoin() {
+		// checkReplacements has checked the colocation of the final members.
+		options := ReplaceOptions{OldAddress: replacement.OldAddress, AllowColocation: true}
+		if err := c.joinReplacement(ctx, s.connection, replacement.member, *replacement.node, options); err != nil {
+			return err
+		}
+	}
+	if err := c.waitForRecovery(ctx, replacement.NewAddress); err != nil {
+		return err
+	}
+	return c.syncGroup(ctx, s.connection, replacement.Group)
+}

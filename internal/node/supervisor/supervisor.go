@@ -1,0 +1,178 @@
+// Package supervisor keeps the nodes and the relay of one host running, and reports their combined health.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	// A start has failed if the process exits within minUptime. After failedStartLimit consecutive failed starts, the
+	// health checks report the process.
+	minUptime        = 10 * time.Second
+	failedStartLimit = 3
+)
+
+// Child describes a quoreg command that a Supervisor keeps running.
+type Child struct {
+	// Command and Address identify the process in messages.
+	Command, Address string
+	Arguments        []string
+	Environment      []string
+	PIDFile          string
+	// DataDirectory and ListenAddress are empty unless the process is a node.
+	DataDirectory, ListenAddress string
+}
+
+func (c Child) isNode() bool { return c.DataDirectory != "" }
+
+// hasRecords reports whether the process may have records to replay or to recover.
+func (c Child) hasRecords(isFirstRun bool) bool {
+	_, err := os.Stat(c.DataDirectory)
+	return c.isNode() && (err == nil || !isFirstRun)
+}
+
+// childState is a Child with the outcome of its starts.
+type childState struct {
+	Child
+	isRunning, isRemoved atomic.Bool
+	restartCount         atomic.Uint64
+	// failedStartCount counts the consecutive failed starts.
+	failedStartCount atomic.Int64
+	// lastExitErr is set before failedStartCount rises.
+	lastExitErr atomic.Pointer[error]
+}
+
+// Config configures a Supervisor.
+type Config struct {
+	Children     []Child
+	RestartDelay time.Duration
+	// UsageExitCode is the exit code with which a child refuses its flags.
+	UsageExitCode int
+	// Network reaches Child.ListenAddress.
+	Network platform.Network
+	Logger  *slog.Logger
+}
+
+// Supervisor restarts child processes.
+type Supervisor struct {
+	config     Config
+	binaryPath string
+	children   []*childState
+	pacer      *process.StartPacer
+	pool       *rpc.Pool
+}
+
+// New returns a Supervisor without starting a process.
+func New(config Config) (*Supervisor, error) {
+	binaryPath, err := findBinary()
+	if err != nil {
+		return nil, fmt.Errorf("find the path of the quoreg binary: %w", err)
+	}
+	s := &Supervisor{
+		config: config, binaryPath: binaryPath, pacer: process.NewStartPacer(max(len(config.Children), 1)),
+		pool: rpc.NewPool(platform.System{}, config.Network),
+	}
+	for _, child := range config.Children {
+		s.children = append(s.children, &childState{Child: child})
+	}
+	return s, nil
+}
+
+// findBinary returns the path through which this process was started. Unlike os.Executable, it leaves symbolic links
+// unresolved, because their targets may be removed after an upgrade.
+func findBinary() (string, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	path, _ := exec.LookPath(os.Args[0])
+	pathInfo, _ := os.Stat(path)
+	executableInfo, _ := os.Stat(executable)
+	if !os.SameFile(pathInfo, executableInfo) { // The parent process may have set os.Args[0] to any text.
+		return executable, nil
+	}
+	return filepath.Abs(path)
+}
+
+// Run keeps the children running until ctx ends, and then drains them.
+func (s *Supervisor) Run(ctx context.Context) error {
+	defer s.pool.Close()
+	group, err := process.NewGroup()
+	if err != nil {
+		return err
+	}
+	defer group.Close()
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, child := range s.children {
+		tasks.Go(func() error { return s.superviseChild(ctx, group, child) })
+	}
+	<-ctx.Done() // A service manager would restart a supervisor that exited because all its nodes are removed.
+	return tasks.Wait()
+}
+
+func (s *Supervisor) superviseChild(ctx context.Context, group *process.Group, child *childState) error {
+	for isFirstRun := true; ; isFirstRun = false {
+		if child.hasRecords(isFirstRun) {
+			s.pacer.WaitForTurn(ctx)
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		err := s.runChild(ctx, group, child)
+		exitErr, hasExitCode := errors.AsType[*exec.ExitError](err)
+		switch {
+		case hasExitCode && exitErr.ExitCode() == s.config.UsageExitCode && isFirstRun:
+			return fmt.Errorf("%w: %s %s refused its flags", register.ErrInvalidArgument, child.Command, child.Address)
+		case child.isNode() && IsRemoved(child.DataDirectory):
+			child.isRemoved.Store(true)
+			s.config.Logger.Info("node stays stopped because its group is removed", "node", child.Address)
+			return nil
+		case err == nil && ctx.Err() != nil:
+			return nil
+		case err == nil:
+			err = os.ErrProcessDone
+		}
+		s.config.Logger.Warn(child.Command+" exited", child.Command, child.Address, "error", err)
+		child.lastExitErr.Store(&err)
+		child.failedStartCount.Add(1)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(s.config.RestartDelay):
+			child.restartCount.Add(1)
+		}
+	}
+}
+
+func (s *Supervisor) runChild(ctx context.Context, group *process.Group, child *childState) error {
+	command := exec.Command(s.binaryPath, append([]string{child.Command}, child.Arguments...)...)
+	command.Env, command.Stderr = child.Environment, os.Stderr
+	started, err := group.Start(command)
+	if err != nil {
+		return err
+	}
+	child.isRunning.Store(true)
+	defer child.isRunning.Store(false)
+	defer time.AfterFunc(minUptime, func() { child.failedStartCount.Store(0) }).Stop()
+	if err := os.WriteFile(child.PIDFile, fmt.Appendln(nil, started.PID()), 0o600); err != nil {
+		s.config.Logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
+	}
+	defer os.Remove(child.PIDFile)
+	defer context.AfterFunc(ctx, func() { _ = started.Terminate() })()
+	return started.Wait()
+}
