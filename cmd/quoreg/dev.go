@@ -25,6 +25,7 @@ type devCommand struct {
 	DataDir       string      `default:"quoreg-data" help:"Directory of the data and logs. Delete it to start over."`
 	Listen        dialAddress `placeholder:"ADDR" help:"Loopback address of the first node; the others take the next ports (default: ${default_node_address}, or that of the previous run)."`
 	GatewayListen dialAddress `default:"${default_gateway_address}" help:"Loopback address of the gateway."`
+	HashTags      *bool       `help:"Keep the names with one hash tag in one shard (default: off, or the setting of the previous run)."`
 	outputFlags
 }
 
@@ -32,6 +33,7 @@ type devCommand struct {
 type devLayout struct {
 	GroupCount   int    `json:"group_count"`
 	FirstAddress string `json:"first_address"`
+	UsesHashTags bool   `json:"hash_tags"`
 }
 
 type devProcess struct {
@@ -105,6 +107,7 @@ func (c *devCommand) startCluster(ctx context.Context) (*localcluster.Cluster, e
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: binary, Directory: c.DataDir, GroupCount: layout.GroupCount, GatewayCount: 1, SkipInit: isInitialized,
 		NodeAddresses: addresses, GatewayAddresses: []string{string(c.GatewayListen)},
+		InitFlags: []string{fmt.Sprintf("--hash-tags=%t", layout.UsesHashTags)},
 	})
 	if err != nil || isInitialized {
 		return cluster, err
@@ -129,11 +132,15 @@ func (c *devCommand) resolveLayout(path string) (layout devLayout, isInitialized
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return layout, false, fmt.Errorf("read %q: %w", path, err)
 	}
-	layout = devLayout{*cmp.Or(c.Groups, &previous.GroupCount), cmp.Or(string(c.Listen), previous.FirstAddress)}
+	layout = devLayout{
+		GroupCount:   *cmp.Or(c.Groups, &previous.GroupCount),
+		FirstAddress: cmp.Or(string(c.Listen), previous.FirstAddress),
+		UsesHashTags: *cmp.Or(c.HashTags, &previous.UsesHashTags),
+	}
 	if isInitialized && layout != previous {
-		return layout, true, newUsageError("--data-dir=%q holds a cluster with --groups=%d --listen=%s; "+
-			"use those values or another directory",
-			c.DataDir, previous.GroupCount, previous.FirstAddress)
+		return layout, true, newUsageError("--data-dir=%q holds a cluster with --groups=%d --listen=%s "+
+			"--hash-tags=%t; use those values or another directory",
+			c.DataDir, previous.GroupCount, previous.FirstAddress, previous.UsesHashTags)
 	}
 	return layout, isInitialized, nil
 }

@@ -12,6 +12,7 @@ import (
 type initCommand struct {
 	Addresses  addressList `arg:"" name:"addr" help:"Addresses of a multiple of 5 empty nodes."`
 	ShardCount *int        `placeholder:"N" help:"Number of shards, which never changes and limits the number of groups. The default is 4096."`
+	HashTags   bool        `help:"Keep the names with one hash tag, such as driver/{lagos}/42, in one shard. This never changes."`
 	DryRun     bool        `help:"Print the groups and change nothing."`
 	colocationFlags
 	waitFlags
@@ -20,7 +21,9 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
-	options := admin.InitOptions{Addresses: c.Addresses, AllowColocation: c.AllowColocation, DryRun: c.DryRun}
+	options := admin.InitOptions{
+		Addresses: c.Addresses, UsesHashTags: c.HashTags, AllowColocation: c.AllowColocation, DryRun: c.DryRun,
+	}
 	if c.ShardCount != nil {
 		options.ShardCount = *c.ShardCount
 		if options.ShardCount < 1 || options.ShardCount > directory.MaxShardCount {

@@ -26,6 +26,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		if len(status.Groups) > 0 {
 			fmt.Fprintln(output)
 			printGroupReports(output, status.Groups)
+			printHashTagStatus(output, status)
 		}
 		if len(status.UnfinishedMoves) > 0 {
 			fmt.Fprintln(output, "\nUnfinished moves (if no command is running, quoreg rebalance finishes them):")

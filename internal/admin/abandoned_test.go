@@ -6,6 +6,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -17,7 +18,7 @@ func TestGroupIsRemovedOnlyIfItsNodesAreInOtherGroups(t *testing.T) {
 		owner.Founders[index].ID, added.Founders[index].ID = directory.NodeID(index+1), directory.NodeID(index+11)
 		added.Founders[index].Address = fmt.Sprintf("127.0.0.1:%d", index+1)
 	}
-	manifest, err := directory.NewManifest(1, []directory.GroupManifest{owner})
+	manifest, err := directory.NewManifest(1, register.Hasher{}, []directory.GroupManifest{owner})
 	testkit.RequireNoError(t, err)
 	current := directory.New(manifest).Merge(added.Registers())
 	expectedRepairs := map[directory.GroupID]groupRepair{owner.ID(): repairByRemoval, added.ID(): repairNothing}

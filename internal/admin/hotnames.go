@@ -47,7 +47,7 @@ func (c *Client) GetHotNames(ctx context.Context) ([]HotName, error) {
 	}
 	names := make([]HotName, 0, len(rates))
 	for name, rate := range rates {
-		shard := current.GetShard(register.HashNameString(name))
+		shard := current.GetShardOfName(name)
 		names = append(names,
 			HotName{Name: name, RatePerSecond: rate, Shard: shard, Group: current.GetPlacement(shard).Owner.Group})
 	}

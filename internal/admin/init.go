@@ -8,6 +8,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -15,16 +16,19 @@ import (
 type InitOptions struct {
 	Addresses []string
 	// ShardCount of zero means that of an earlier Init of the same nodes, or else directory.DefaultShardCount.
-	ShardCount      int
+	ShardCount int
+	// UsesHashTags must equal the setting of an earlier Init of the same nodes.
+	UsesHashTags    bool
 	AllowColocation bool
 	DryRun          bool
 }
 
 // InitResult describes the cluster that Init formed or found.
 type InitResult struct {
-	Cluster    directory.ClusterID `json:"cluster"`
-	ShardCount int                 `json:"shard_count"`
-	Groups     []GroupMembers      `json:"groups"`
+	Cluster      directory.ClusterID `json:"cluster"`
+	ShardCount   int                 `json:"shard_count"`
+	UsesHashTags bool                `json:"hash_tags"`
+	Groups       []GroupMembers      `json:"groups"`
 }
 
 // Init forms a cluster and returns when every node serves (R20).
@@ -54,10 +58,17 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (InitResult, err
 		return InitResult{}, fmt.Errorf("cluster %v already has the shard count %d, which cannot change to %d",
 			manifest.ClusterID, manifest.ShardCount, options.ShardCount)
 	}
+	if options.UsesHashTags != manifest.Hasher.UsesHashTags {
+		return InitResult{}, fmt.Errorf("cluster %v was formed with --hash-tags=%t, which cannot change",
+			manifest.ClusterID, manifest.Hasher.UsesHashTags)
+	}
 	if !options.DryRun {
 		err = c.joinFounders(ctx, nodes, requests, initial)
 	}
-	return InitResult{Cluster: manifest.ClusterID, ShardCount: manifest.ShardCount, Groups: listFounders(groups)}, err
+	return InitResult{
+		Cluster: manifest.ClusterID, ShardCount: manifest.ShardCount, UsesHashTags: options.UsesHashTags,
+		Groups: listFounders(groups),
+	}, err
 }
 
 func deriveDirectory(nodes []wire.NodeStatus, options InitOptions) (*directory.Directory, error) {
@@ -65,7 +76,8 @@ func deriveDirectory(nodes []wire.NodeStatus, options InitOptions) (*directory.D
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := directory.NewManifest(cmp.Or(options.ShardCount, directory.DefaultShardCount), groups)
+	hasher := register.Hasher{UsesHashTags: options.UsesHashTags}
+	manifest, err := directory.NewManifest(cmp.Or(options.ShardCount, directory.DefaultShardCount), hasher, groups)
 	if err != nil {
 		return nil, err
 	}

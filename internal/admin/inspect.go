@@ -52,7 +52,8 @@ func (c *Client) InspectName(ctx context.Context, name string) (inspection NameI
 	if err != nil {
 		return inspection, err
 	}
-	current, hash := s.connection.Directory(), register.HashNameString(name)
+	current := s.connection.Directory()
+	hash := current.Manifest.Hasher.HashNameString(name)
 	inspection.Shard = current.GetShard(hash)
 	placement := current.GetPlacement(inspection.Shard)
 	inspection.Replicas = make([]NameReplica, len(placement.Groups)*quorum.MemberCount)

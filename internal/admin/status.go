@@ -11,8 +11,9 @@ import (
 
 // Status describes a cluster. If no seed belongs to one, it has only Nodes.
 type Status struct {
-	Cluster    directory.ClusterID `json:"cluster,omitzero"`
-	ShardCount int                 `json:"shard_count"`
+	Cluster      directory.ClusterID `json:"cluster,omitzero"`
+	ShardCount   int                 `json:"shard_count"`
+	UsesHashTags bool                `json:"hash_tags"`
 	// Nodes lists the members by group and member index, and then the seeds that answered and are not members.
 	Nodes  []NodeReport  `json:"nodes"`
 	Groups []GroupReport `json:"groups"`
@@ -76,6 +77,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if s.connection != nil {
 		current := s.connection.Directory()
 		status.Cluster, status.ShardCount = current.Manifest.ClusterID, current.Manifest.ShardCount
+		status.UsesHashTags = current.Manifest.Hasher.UsesHashTags
 		status.UnfinishedMoves = append(status.UnfinishedMoves, current.ListUnfinishedMoves()...)
 		shardCounts := current.CountShards()
 		for _, id := range current.ListLiveGroups() {

@@ -28,7 +28,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
 	scratch.answers, scratch.replacedBytes = scratch.answers[:0], 0
-	entryCount := 0
+	entryCount, hasher := 0, snapshot.Directory.Manifest.Hasher
 	for len(body) > 0 {
 		count := 0
 		for ; count < lookupBatchLength && len(body) > 0; count++ {
@@ -39,7 +39,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 					wire.ErrMalformed, entryCount, wire.MaxBatchEntries)
 			}
 			body, scratch.queries[count] = remaining, query
-			scratch.keys[count] = table.Key{Hash: register.HashName(query.Name()), Name: query.Name()}
+			scratch.keys[count] = table.Key{Hash: hasher.HashName(query.Name()), Name: query.Name()}
 		}
 		n.answerQueries(scratch, count, r.header.Flags)
 		n.hotNames.sample(scratch.queries[:count], n.config.Runtime)

@@ -62,7 +62,7 @@ func (n *Node) handleStore(r request, body []byte) error {
 func (p *pendingStore) selectMatchingRecords(store wire.Store) []byte {
 	current, records, offset := p.snapshot.Directory, store.Records, 0
 	for record := range register.Records(store.Records) {
-		hash, index := register.HashName(record.Name()), len(p.shards)
+		hash, index := current.Manifest.Hasher.HashName(record.Name()), len(p.shards)
 		if current.GetFingerprint(hash) != store.GetFingerprint(index) {
 			if p.mismatches == nil {
 				records, p.mismatches = bytes.Clone(records[:offset]), make([]byte, store.RecordCount)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // LoadOptions are the parameters of Load.
@@ -70,7 +69,7 @@ type loader struct {
 }
 
 func (l *loader) addRecord(name, value []byte) error {
-	hash := register.HashName(name)
+	hash := l.destination.Hasher().HashName(name)
 	if l.pendingHashes[hash] {
 		if err := l.submitBatch(0); err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // ErrReclaimed reports a record whose shard has been swept (R28), so that storing it could undo a deletion.
@@ -22,7 +21,7 @@ func (s Source) CheckReclaimed(ctx context.Context, client *cluster.Client, time
 		return err
 	}
 	return s(ctx, func(name, _ []byte) error {
-		if client.Directory().GetSweep(register.HashName(name)) > 0 {
+		if current := client.Directory(); current.GetSweep(current.Manifest.Hasher.HashName(name)) > 0 {
 			return fmt.Errorf("name %q: %w", name, ErrReclaimed)
 		}
 		return nil

@@ -10,12 +10,13 @@ import (
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestHedgedGatherReplacesAFaultyMemberAndThenAvoidsIt(t *testing.T) {
-	manifest, err := directory.NewManifest(1, make([]directory.GroupManifest, 1))
+	manifest, err := directory.NewManifest(1, register.Hasher{}, make([]directory.GroupManifest, 1))
 	testkit.RequireNoError(t, err)
 	group := directory.New(manifest).GetGroup(manifest.Groups()[0].ID())
 	for failureDelay, hedgeDelay := range map[time.Duration]time.Duration{0: 0, time.Second: pollInterval} {

@@ -17,6 +17,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // Config configures a Coordinator.
@@ -46,6 +47,7 @@ type Config struct {
 type Coordinator struct {
 	config Config
 	client *cluster.Client
+	hasher register.Hasher
 	routes atomic.Pointer[routingTable]
 	// The first activeLoopCount of loops get new calls.
 	loops           [maxLoopCount]*loop
@@ -66,7 +68,7 @@ func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 		pool.Close()
 		return nil, err
 	}
-	c := &Coordinator{config: config, client: client}
+	c := &Coordinator{config: config, client: client, hasher: client.Directory().Manifest.Hasher}
 	c.routes.Store(new(routingTable).update(client.Directory()))
 	c.activeLoopCount.Store(uint32(config.MinLoopCount))
 	for index := range c.loops {
@@ -78,6 +80,9 @@ func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 
 // Cluster returns the cached directory and the connections for control calls.
 func (c *Coordinator) Cluster() *cluster.Client { return c.client }
+
+// Hasher returns the hash function of the names of the cluster.
+func (c *Coordinator) Hasher() register.Hasher { return c.hasher }
 
 // CheckCapacity refuses operationCount operations if Submit would refuse them whatever their names. It costs nothing
 // per operation, so a caller that uses it before it builds a large Call keeps overload from reducing goodput.
@@ -131,7 +136,7 @@ func (c *Coordinator) startOperations(operations []Operation) (hasValidOperation
 		if wallClock == 0 && !operation.Kind.IsRead() { // Only a write uses its time of invocation.
 			wallClock = platform.ReadUnixMicroseconds(c.config.Runtime)
 		}
-		if operation.Start(wallClock) == abd.ActionSend {
+		if operation.Start(wallClock, c.hasher) == abd.ActionSend {
 			hasValidOperation = true
 		}
 	}

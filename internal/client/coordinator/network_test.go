@@ -65,7 +65,7 @@ func runScript(t *testing.T, config Config, script func(t *testing.T, n *scripte
 			ID: directory.NodeID(index + 1), Member: directory.Member{Address: fmt.Sprintf("127.0.0.1:%d", index+1)},
 		}
 	}
-	manifest, err := directory.NewManifest(len(groups), groups)
+	manifest, err := directory.NewManifest(len(groups), register.Hasher{}, groups)
 	testkit.RequireNoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		n := &scriptedNetwork{t: t}

@@ -60,7 +60,7 @@ func ReadChunk(
 		}
 	}
 	covered := register.HashRange{First: request.Hashes.First, Last: chunk.LastHash}
-	chunk.Entries = payloads.mergeEntries(covered, placement.Fence)
+	chunk.Entries = payloads.mergeEntries(client.Directory().Manifest.Hasher, covered, placement.Fence)
 	return chunk, nil
 }
 

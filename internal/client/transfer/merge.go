@@ -34,7 +34,7 @@ func (p replyPayloads) compareCopies(a, b recordCopy) int {
 }
 
 // mergeEntries returns one Entry for each name within hashes, in ascending order of hash.
-func (p replyPayloads) mergeEntries(hashes register.HashRange, fence uint64) []Entry {
+func (p replyPayloads) mergeEntries(hasher register.Hasher, hashes register.HashRange, fence uint64) []Entry {
 	recordCount := 0
 	for _, payload := range p {
 		recordCount += register.CountRecords(payload)
@@ -43,7 +43,7 @@ func (p replyPayloads) mergeEntries(hashes register.HashRange, fence uint64) []E
 	for replyIndex, payload := range p {
 		offset := 0
 		for record := range register.Records(payload) {
-			if hash := register.HashName(record.Name()); hashes.First <= hash && hash <= hashes.Last {
+			if hash := hasher.HashName(record.Name()); hashes.First <= hash && hash <= hashes.Last {
 				copies = append(copies, recordCopy{hash: hash, replyIndex: uint32(replyIndex), offset: uint32(offset)})
 			}
 			offset += len(record)

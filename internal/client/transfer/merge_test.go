@@ -39,7 +39,7 @@ func TestMergeEntriesSelectsOneVersionPerName(t *testing.T) {
 		for _, counter := range testCase.counters {
 			payloads = append(payloads, encodeRecords(recordCount, counter))
 		}
-		entries := payloads.mergeEntries(allHashes, 0)
+		entries := payloads.mergeEntries(register.Hasher{}, allHashes, 0)
 		isSorted := slices.IsSortedFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Hash, b.Hash) })
 		if len(entries) != recordCount || !isSorted {
 			t.Fatalf("%+v: %d entries, isSorted=%t, expected %d sorted ones", testCase, len(entries), isSorted, recordCount)
@@ -55,14 +55,14 @@ func TestMergeEntriesSelectsOneVersionPerName(t *testing.T) {
 func TestMergeEntriesOmitsNamesOutsideTheRange(t *testing.T) {
 	records := encodeRecords(100, 1)
 	payloads := replyPayloads{records, records, records}
-	all := payloads.mergeEntries(allHashes, 0)
+	all := payloads.mergeEntries(register.Hasher{}, allHashes, 0)
 	for _, expectedCount := range []int{1, 2, 50} {
 		hashes := register.HashRange{First: all[10].Hash, Last: all[10+expectedCount-1].Hash}
-		if actual := len(payloads.mergeEntries(hashes, 0)); actual != expectedCount {
+		if actual := len(payloads.mergeEntries(register.Hasher{}, hashes, 0)); actual != expectedCount {
 			t.Errorf("%+v has %d entries, expected %d", hashes, actual, expectedCount)
 		}
 	}
-	if actual := (replyPayloads{nil, nil, nil}).mergeEntries(allHashes, 0); len(actual) > 0 {
+	if actual := (replyPayloads{nil, nil, nil}).mergeEntries(register.Hasher{}, allHashes, 0); len(actual) > 0 {
 		t.Errorf("empty replies have %d entries, expected 0", len(actual))
 	}
 }
@@ -71,7 +71,7 @@ func BenchmarkMergeEntries(b *testing.B) {
 	const recordCount = 1800
 	records := encodeRecords(recordCount, 1)
 	for b.Loop() {
-		replyPayloads{records, records, records}.mergeEntries(allHashes, 0)
+		replyPayloads{records, records, records}.mergeEntries(register.Hasher{}, allHashes, 0)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*recordCount), "ns/name")
 }

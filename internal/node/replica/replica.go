@@ -111,6 +111,9 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 	next = new(*previous)
 	update(next)
 	next.derive(r.Member.Address)
+	if previous.Directory == nil && next.Directory != nil {
+		r.Store.Table().SetHasher(next.Directory.Manifest.Hasher)
+	}
 	r.storeSnapshot(previous, next)
 	r.mutex.Unlock()
 	if next.State != previous.State {

@@ -39,7 +39,7 @@ func BenchmarkRounds(b *testing.B) {
 	for b.Loop() {
 		builder.Reset(abd.PhaseQuery, operationCount)
 		for index := range operations {
-			operations[index].Start(abd.MinTimestamp)
+			operations[index].Start(abd.MinTimestamp, register.Hasher{})
 			operations[index].SetPlacement(placement)
 			builder.Add(&operations[index])
 		}

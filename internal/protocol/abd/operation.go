@@ -136,8 +136,8 @@ type state struct {
 
 // Start validates the operation and resets its results. wallClock is the time in Unix microseconds. The caller then
 // passes the placement for Hash to SetPlacement, unless the result is ActionReturn.
-func (o *Operation) Start(wallClock uint64) Action {
-	o.state = state{hash: register.HashNameString(o.Name)}
+func (o *Operation) Start(wallClock uint64, hasher register.Hasher) Action {
+	o.state = state{hash: hasher.HashNameString(o.Name)}
 	o.Found, o.lacksClocks, o.Location = false, false, nil
 	switch {
 	case o.Kind == KindGet:

@@ -54,7 +54,7 @@ func startTrace(t *testing.T, kind abd.Kind, value string, timestamp uint64) *tr
 		Operation: abd.Operation{Kind: kind, Name: "driver/1", Value: []byte(value), Timestamp: timestamp},
 		t:         t, writer: abd.NewWriter(7), header: wire.ReplyHeader{Flags: wire.FlagExpectedStamp, Clock: now},
 	}
-	r.checkAction(r.Start(now), abd.ActionSend)
+	r.checkAction(r.Start(now, register.Hasher{}), abd.ActionSend)
 	r.checkAction(r.SetPlacement(newPlacement(1, 1, 0)), abd.ActionSend)
 	return r
 }

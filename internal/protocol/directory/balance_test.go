@@ -20,7 +20,7 @@ func newBalanceDirectory(t rapid.TB, shardCount, groupCount int) *Directory {
 	for index := range groups {
 		groups[index] = newBalanceGroup(index)
 	}
-	manifest, err := NewManifest(shardCount, groups)
+	manifest, err := NewManifest(shardCount, register.Hasher{}, groups)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -19,7 +19,7 @@ func createDirectory(t rapid.TB, shardCount, groupCount int) *directory.Director
 			Member: directory.Member{Address: fmt.Sprint("n", index)},
 		}
 	}
-	manifest, err := directory.NewManifest(shardCount, groups)
+	manifest, err := directory.NewManifest(shardCount, register.Hasher{}, groups)
 	if err != nil {
 		t.Fatalf("NewManifest(%d, %d groups): %v", shardCount, groupCount, err)
 	}

@@ -20,6 +20,9 @@ const (
 	MaxShardCount = 16384
 
 	founderHeaderBytes = 10
+	// hashTagsFlag is set in the encoded shard count of a cluster with hash tags. A release that does not know hash tags
+	// therefore refuses the manifest, whose shard count it takes to exceed MaxShardCount.
+	hashTagsFlag = 1 << 30
 )
 
 // InitialTag is the tag of every register that a manifest implies.
@@ -61,11 +64,12 @@ func (g GroupManifest) Registers() []Register {
 }
 
 // Manifest is the immutable initial configuration of a cluster. It implies the initial directory, in which each
-// group owns an equal, contiguous run of shards. Its encoding is the shard count (4 bytes), then for each founder its
-// node ID (8), the length of its member value (2) and that value.
+// group owns an equal, contiguous run of shards. Its encoding is the shard count with hashTagsFlag (4 bytes), then for
+// each founder its node ID (8), the length of its member value (2) and that value.
 type Manifest struct {
 	ClusterID  ClusterID
 	ShardCount int
+	Hasher     register.Hasher
 	// Encoded is the input of ParseManifest. It must not be modified.
 	Encoded []byte
 
@@ -79,11 +83,15 @@ type Manifest struct {
 var lastManifest atomic.Pointer[Manifest]
 
 // NewManifest returns the manifest of a cluster with these groups, whose order has no effect.
-func NewManifest(shardCount int, groups []GroupManifest) (*Manifest, error) {
-	if err := validateShardCount(shardCount, len(groups)); err != nil {
+func NewManifest(shardCount int, hasher register.Hasher, groups []GroupManifest) (*Manifest, error) {
+	if err := validateShardCount(shardCount, len(groups), hasher); err != nil {
 		return nil, err
 	}
-	encoded := binary.LittleEndian.AppendUint32(nil, uint32(shardCount))
+	header := uint32(shardCount)
+	if hasher.UsesHashTags {
+		header |= hashTagsFlag
+	}
+	encoded := binary.LittleEndian.AppendUint32(nil, header)
 	compareGroups := func(a, b GroupManifest) int { return cmp.Compare(a.Founders[0].ID, b.Founders[0].ID) }
 	for _, group := range slices.SortedFunc(slices.Values(groups), compareGroups) {
 		for _, founder := range group.Founders {
@@ -104,14 +112,16 @@ func ParseManifest(encoded []byte) (*Manifest, error) {
 	if !isValid || len(founders) == 0 || len(founders)%quorum.MemberCount != 0 {
 		return nil, fmt.Errorf("manifest of %d bytes is malformed after %d nodes", len(encoded), len(founders))
 	}
+	header := binary.LittleEndian.Uint32(encoded)
 	manifest := &Manifest{
 		ClusterID:  ClusterID(computeIdentifier(encoded)),
-		ShardCount: int(binary.LittleEndian.Uint32(encoded)),
+		ShardCount: int(header &^ hashTagsFlag),
+		Hasher:     register.Hasher{UsesHashTags: header&hashTagsFlag != 0},
 		Encoded:    bytes.Clone(encoded),
 		groups:     make(map[GroupID]*GroupManifest),
 	}
 	groupCount := len(founders) / quorum.MemberCount
-	if err := validateShardCount(manifest.ShardCount, groupCount); err != nil {
+	if err := validateShardCount(manifest.ShardCount, groupCount, manifest.Hasher); err != nil {
 		return nil, err
 	}
 	for members := range slices.Chunk(founders, quorum.MemberCount) {
@@ -165,10 +175,16 @@ func (m *Manifest) getRegister(key Key) Register {
 	return Register{Key: key}
 }
 
-func validateShardCount(shardCount, groupCount int) error {
+// validateShardCount checks the shard count of a new cluster. With hash tags it must be a power of two, so that no
+// boundary of a shard divides the hashes of one hash tag.
+func validateShardCount(shardCount, groupCount int, hasher register.Hasher) error {
 	if shardCount < max(groupCount, 1) || shardCount > MaxShardCount {
 		return fmt.Errorf("%w: shard count is %d, expected %d (the group count) to %d",
 			register.ErrInvalidArgument, shardCount, groupCount, MaxShardCount)
+	}
+	if hasher.UsesHashTags && shardCount&(shardCount-1) != 0 {
+		return fmt.Errorf("%w: shard count is %d, expected a power of two with hash tags",
+			register.ErrInvalidArgument, shardCount)
 	}
 	return nil
 }

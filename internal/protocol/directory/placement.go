@@ -72,6 +72,11 @@ func (d *Directory) GetShard(hash uint64) int {
 	return int(shard)
 }
 
+// GetShardOfName returns the shard of name.
+func (d *Directory) GetShardOfName(name string) int {
+	return d.GetShard(d.Manifest.Hasher.HashNameString(name))
+}
+
 // GetHashRange returns the name hashes of the shards from firstShard to lastShard inclusive.
 func (d *Directory) GetHashRange(firstShard, lastShard int) register.HashRange {
 	return computeHashRange(firstShard, lastShard, d.Manifest.ShardCount)

@@ -13,6 +13,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
@@ -34,7 +35,7 @@ func newDirectory(shardCount int) *directory.Directory {
 			ID: directory.NodeID(index + 1), Member: directory.Member{Address: fmt.Sprintf("node%d:7400", index)},
 		}
 	}
-	manifest, err := directory.NewManifest(shardCount, groups[:1])
+	manifest, err := directory.NewManifest(shardCount, register.Hasher{}, groups[:1])
 	if err != nil {
 		panic(err)
 	}

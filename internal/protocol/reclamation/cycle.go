@@ -190,7 +190,7 @@ func (c *cycle) scanTombstones(
 			}
 			for _, record := range records {
 				if record.IsTombstone() {
-					visit(layout.GetShard(register.HashName(record.Name())), record)
+					visit(layout.GetShard(layout.Manifest.Hasher.HashName(record.Name())), record)
 				}
 			}
 			if shouldEnd() {

@@ -76,7 +76,7 @@ func (t *task) reachQuorum(group directory.GroupID, visit func(memberIndex int, 
 
 // runOperation drives operation as a coordinator does. Its first query uses the current delivery.
 func (t *task) runOperation(operation *abd.Operation, writer abd.Writer) (err error) {
-	action, wasStoring := operation.Start(t.clock), false
+	action, wasStoring := operation.Start(t.clock, register.Hasher{}), false
 	for action != abd.ActionReturn && err == nil {
 		if isStoring := operation.Phase() == abd.PhaseStore; isStoring != wasStoring {
 			if err := t.awaitDelivery(); err != nil {

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // RecordHeaderBytes is the size of a Record without its name and value.
@@ -139,16 +137,4 @@ func ValidateRecordsWithFlags(records []byte, allowedFlags Flags) (recordCount i
 		records = records[size:]
 	}
 	return recordCount, nil
-}
-
-// HashName returns the hash that selects the shard and the table partition of name.
-func HashName(name []byte) uint64 { return xxhash.Sum64(name) }
-
-// HashNameString is HashName for a string.
-func HashNameString(name string) uint64 { return xxhash.Sum64String(name) }
-
-// HashRange is the inclusive range of name hashes from First to Last. A shard is one such range.
-type HashRange struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
 }

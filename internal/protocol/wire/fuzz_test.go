@@ -10,7 +10,7 @@ import (
 
 // FuzzParseFrame checks that no parser panics, and that what one accepts encodes back to its input.
 func FuzzParseFrame(f *testing.F) {
-	manifest, err := directory.NewManifest(4, make([]directory.GroupManifest, 1))
+	manifest, err := directory.NewManifest(4, register.Hasher{}, make([]directory.GroupManifest, 1))
 	if err != nil {
 		f.Fatal(err)
 	}

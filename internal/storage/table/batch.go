@@ -124,7 +124,7 @@ func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 			length := 0
 			for ; length < chunkLength && len(records) > unlockLength; length++ {
 				chunk[length], records = cutRecord(records)
-				lookups[length].hash = register.HashName(chunk[length].Name())
+				lookups[length].hash = t.hasher.HashName(chunk[length].Name())
 			}
 			t.mergeChunk(chunk[:length], lookups[:length], generation)
 			recordCount += length

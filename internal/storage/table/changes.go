@@ -13,7 +13,7 @@ func (t *Table) VisitChanges(records []byte, visit func(stored, record register.
 			t.prefetchVersions(records)
 		}
 		record := register.FirstRecord(records)
-		key := makeKey(record)
+		key := t.makeKey(record)
 		stored := t.findInPartition(selectPartition(record, key.Hash), key)
 		isChange := !t.isVoid(record, key.Hash) && (stored == nil || !stored.Version().Supersedes(record.Version()))
 		if isChange && !visit(stored, record) {
@@ -30,7 +30,7 @@ func (t *Table) prefetchVersions(records []byte) {
 	length := 0
 	for ; length < chunkLength && len(records) > 0; length++ {
 		record, records = cutRecord(records)
-		lookups[length].hash = register.HashName(record.Name())
+		lookups[length].hash = t.hasher.HashName(record.Name())
 	}
 	t.findCells(lookups[:length], len(record)-len(record.Value()))
 }

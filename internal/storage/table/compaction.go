@@ -55,7 +55,7 @@ func (t *Table) AdvancePass(
 	defer visitCells()
 	through := pass.Through
 	for remainingBytes := t.generations.sumBytes(through); remainingBytes > 0; pass.scannedCount++ {
-		partitionIndex := systemPartitionIndex - pass.scannedCount
+		partitionIndex := systemPartitionIndex - pass.scannedCount%(systemPartitionIndex+1) // SetHasher can move records.
 		if !t.hasGroup(partitionIndex) {
 			continue
 		}

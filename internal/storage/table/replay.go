@@ -42,7 +42,7 @@ func (t *Table) VisitCombined(records []byte, visit func(register.Record)) {
 		if record.IsSystem() || record.Mark() > t.highestRaisedMark {
 			continue
 		}
-		key := makeKey(record)
+		key := t.makeKey(record)
 		if t.isVoid(record, key.Hash) {
 			continue
 		}
@@ -86,7 +86,7 @@ func (t *Table) deferConflict(first, second register.Record) register.Record {
 // later returns with a lower mark, because drops are not logged. A damaged log may lack the sweep that voids them.
 func (t *Table) FinishReplay(isLogIntact bool) {
 	for record := range register.Records(t.conflictingRecords) {
-		if key := makeKey(record); isLogIntact && !t.isVoid(record, key.Hash) {
+		if key := t.makeKey(record); isLogIntact && !t.isVoid(record, key.Hash) {
 			found, _ := t.getPartition(key.Hash>>partitionShift).find(key, &t.arena)
 			t.mergeRecord(record, key.Hash, found.generation)
 			t.unloggedRecords = append(t.unloggedRecords, t.Find(key)...)

@@ -23,7 +23,7 @@ const (
 	partitionsPerGroup = 16
 )
 
-// Key is a name with its register.HashName.
+// Key is a name with its hash under the register.Hasher of the table.
 type Key struct {
 	Hash uint64
 	Name []byte
@@ -52,6 +52,7 @@ type Table struct {
 	// hasLayoutLock is guarded by mutex.
 	hasLayoutLock bool
 
+	hasher      register.Hasher
 	digest      uint64
 	stats       Stats
 	arena       arena
@@ -77,10 +78,14 @@ var emptyGroup [partitionsPerGroup]partition
 // New returns an empty table.
 func New() *Table {
 	t := &Table{}
+	t.clearGroups()
+	return t
+}
+
+func (t *Table) clearGroups() {
 	for index := range t.groups {
 		t.groups[index] = emptyGroup[:]
 	}
-	return t
 }
 
 // RLock locks the table for reading. It is not reentrant.
@@ -145,7 +150,9 @@ func (t *Table) AppendSystemRecords(buffer []byte) []byte {
 	return buffer
 }
 
-func makeKey(record register.Record) Key { return Key{register.HashName(record.Name()), record.Name()} }
+func (t *Table) makeKey(record register.Record) Key {
+	return Key{t.hasher.HashName(record.Name()), record.Name()}
+}
 
 func selectPartition(record register.Record, hash uint64) (partitionIndex uint64) {
 	if record.IsSystem() {
@@ -158,6 +165,14 @@ func (t *Table) getPartition(index uint64) *partition {
 	return &t.groups[index/partitionsPerGroup][index%partitionsPerGroup]
 }
 
+// allocatePartition is getPartition for a caller that modifies the partition.
+func (t *Table) allocatePartition(index uint64) *partition {
+	if !t.hasGroup(index) {
+		t.groups[index/partitionsPerGroup] = make([]partition, partitionsPerGroup)
+	}
+	return t.getPartition(index)
+}
+
 func (t *Table) hasGroup(partitionIndex uint64) bool {
 	return &t.groups[partitionIndex/partitionsPerGroup][0] != &emptyGroup[0]
 }
@@ -167,11 +182,7 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	if t.isVoid(record, hash) {
 		return
 	}
-	partitionIndex := selectPartition(record, hash)
-	if !t.hasGroup(partitionIndex) {
-		t.groups[partitionIndex/partitionsPerGroup] = make([]partition, partitionsPerGroup)
-	}
-	owner := t.getPartition(partitionIndex)
+	owner := t.allocatePartition(selectPartition(record, hash))
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
 	if found == nil {
 		t.resizeIndex(owner, owner.recordCount+1)
@@ -223,7 +234,7 @@ func (t *Table) freeCell(freed *slot) {
 	last := t.arena.locateLastCell(freed)
 	if !freed.hasLocationOf(&last) {
 		moved := t.arena.getRecord(&last)
-		hash := register.HashName(moved.Name())
+		hash := t.hasher.HashName(moved.Name())
 		movedSlot := t.getPartition(selectPartition(moved, hash)).findByLocation(hash, &last)
 		copy(t.arena.getCell(freed), moved)
 		movedSlot.pageNumber, movedSlot.cellIndex = freed.pageNumber, freed.cellIndex

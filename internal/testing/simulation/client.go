@@ -127,7 +127,7 @@ func (c *client) scanPage(request coordinator.ScanRequest) (nextCursor uint64, e
 		return 0, err
 	}
 	for _, name := range log.names {
-		hash := register.HashNameString(name)
+		hash := c.coordinator.Hasher().HashNameString(name)
 		if hash < request.Cursor || hash > page.NextCursor-1 || !strings.HasPrefix(name, request.Prefix) {
 			continue
 		}

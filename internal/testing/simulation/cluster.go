@@ -9,7 +9,6 @@ import (
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
@@ -111,7 +110,7 @@ func (c *cluster) listMembers(current *directory.Directory, group directory.Grou
 }
 
 func (c *cluster) getShard(name string) int {
-	return c.versions.merged.GetShard(register.HashNameString(name))
+	return c.versions.merged.GetShardOfName(name)
 }
 
 func areServing(machines ...*machine) bool {

@@ -12,7 +12,6 @@ import (
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // BuildGroupFilter returns a function that reports whether one of groups owns a name, by the current directory. Each
@@ -38,6 +37,6 @@ func BuildGroupFilter(ctx context.Context, config quoreg.Config, groups []string
 		}
 	}
 	return func(name string) bool {
-		return isSelected[current.GetPlacement(current.GetShard(register.HashNameString(name))).Groups[0]]
+		return isSelected[current.GetPlacement(current.GetShardOfName(name)).Groups[0]]
 	}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -23,7 +24,7 @@ func Open(t testing.TB, disk *vfstest.MemoryDisk) *replica.Replica {
 		member := directory.Member{Address: fmt.Sprintf("member%d:7400", index)}
 		group.Founders[index] = directory.Founder{ID: directory.NodeID(index + 1), Member: member}
 	}
-	manifest, err := directory.NewManifest(1, []directory.GroupManifest{group})
+	manifest, err := directory.NewManifest(1, register.Hasher{}, []directory.GroupManifest{group})
 	testkit.RequireNoError(t, err)
 	opened, err := replica.Open(replica.Config{
 		Runtime: platform.System{}, Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data"},

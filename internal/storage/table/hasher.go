@@ -1,0 +1,38 @@
+package table
+
+import "github.com/korimo/quoreg/internal/protocol/register"
+
+// SetHasher indexes the records by hasher from now on. A node learns the hasher of its cluster after it has replayed
+// its records, or, if it has lost its metadata, only when it joins again. SetHasher holds the write lock while it
+// rebuilds the indexes, so the caller must not be serving yet.
+func (t *Table) SetHasher(hasher register.Hasher) {
+	t.mutex.Lock()
+	defer t.unlock()
+	if hasher == t.hasher {
+		return
+	}
+	t.lockLayout()
+	previousGroups := t.groups
+	t.hasher, t.digest = hasher, 0
+	t.clearGroups()
+	for _, group := range previousGroups {
+		for index := range group {
+			t.reindexPartition(&group[index])
+		}
+	}
+}
+
+// reindexPartition adds the slots of previous, which is no longer part of the table, to the current partitions.
+func (t *Table) reindexPartition(previous *partition) {
+	t.stats.MemoryBytes -= int64(len(previous.slots)) * slotBytes
+	for occupied := range previous.occupiedSlots {
+		record := t.arena.getRecord(occupied)
+		occupied.hash = t.hasher.HashName(record.Name())
+		owner := t.allocatePartition(selectPartition(record, occupied.hash))
+		t.resizeIndex(owner, owner.recordCount+1)
+		*owner.insert(occupied.hash) = *occupied
+		if !record.IsSystem() {
+			t.addDigest(owner, computeDigest(occupied.hash, record))
+		}
+	}
+}
