@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,11 +36,6 @@ const (
 	opcodeSync          = 2 // IOCB_CMD_FSYNC
 	opcodeDataSync      = 3 // IOCB_CMD_FDSYNC
 	flagEventDescriptor = 1 // IOCB_FLAG_RESFD
-
-	// maxSubmitDuration is several times the duration of a submission that does not wait for the device.
-	maxSubmitDuration = 200 * time.Microsecond
-	// maxSlowSubmitCount tolerates the submissions that are slow because the thread was preempted.
-	maxSlowSubmitCount = 3
 )
 
 // This fails to compile where controlBlock has another layout.
@@ -76,10 +68,6 @@ var idleContexts struct {
 	sync.Mutex
 	contexts []*asyncContext
 }
-
-// rawSubmitCredit is positive if one of the last maxSlowSubmitCount submissions of a durable write took at most
-// maxSubmitDuration. It stays 0 on file systems that complete such a write inside io_submit, as btrfs does.
-var rawSubmitCredit atomic.Int32
 
 func acquireContext() (*asyncContext, error) {
 	idleContexts.Lock()
@@ -155,20 +143,10 @@ func (c *asyncContext) poll(uintptr) (isDone bool) {
 	return eventCount != 0 && c.errno != unix.EINTR
 }
 
-// submitRequest can block, on a full journal, a congested device or a frozen file system. A raw system call then stops
-// the whole process, which coordinators treat as a pause. A process with one processor accepts that for commits while
-// their submissions are fast, because an accounted call wakes another thread each time (journal/thread-wakeups.md).
-func (c *asyncContext) submitRequest() (errno syscall.Errno) {
-	request, isCommit, startTime := &c.request, c.request.writeFlags != 0, time.Now()
-	if isCommit && rawSubmitCredit.Load() > 0 && runtime.GOMAXPROCS(0) == 1 {
-		_, _, errno = unix.RawSyscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
-	} else {
-		_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
-	}
-	if isCommit && time.Since(startTime) <= maxSubmitDuration {
-		rawSubmitCredit.Store(maxSlowSubmitCount)
-	} else if isCommit {
-		rawSubmitCredit.Store(max(0, rawSubmitCredit.Load()-1))
-	}
+// submitRequest can block on a full journal, a congested device or a frozen file system, the last even with RWF_NOWAIT.
+// It therefore must not be a raw system call, which would keep its processor (journal/blocked-submissions.md).
+func (c *asyncContext) submitRequest() syscall.Errno {
+	request := &c.request
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
 	return errno
 }

@@ -65,21 +65,37 @@ func TestBlockedSubmissionDoesNotBlockGarbageCollection(t *testing.T) {
 	requireError(t, errors.Join(err, <-result), nil)
 }
 
-// F42. A full pipe blocks io_submit as btrfs does. With one processor, the reader can only run if the scheduler knows
-// of the system call.
+// requireBlockedWriteCompletes fills a pipe, which blocks a submission as btrfs or a frozen file system does. With one
+// processor, the reader can only run if the submission releases the processor.
+func requireBlockedWriteCompletes(t *testing.T) {
+	t.Helper()
+	reader, writer, err := os.Pipe()
+	requireError(t, err, nil)
+	result := make(chan error, 1)
+	go func() {
+		time.Sleep(50 * time.Millisecond)
+		_, err := io.Copy(io.Discard, reader)
+		result <- errors.Join(err, reader.Close())
+	}()
+	requireError(t, errors.Join(vfs.WrapOSFile(writer).WriteDurably(makeBlocks(512, 1), 0), writer.Close()), nil)
+	requireError(t, <-result, nil)
+}
+
 func TestF42SubmissionAfterBlockedOnesLetsOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for _, processorCount := range []int{2, 2, 2, 1, 1} {
+	for _, processorCount := range []int{2, 1, 1} {
 		runtime.GOMAXPROCS(processorCount)
-		reader, writer, err := os.Pipe()
-		requireError(t, err, nil)
-		result := make(chan error, 1)
-		go func() {
-			time.Sleep(50 * time.Millisecond)
-			_, err := io.Copy(io.Discard, reader)
-			result <- errors.Join(err, reader.Close())
-		}()
-		requireError(t, errors.Join(vfs.WrapOSFile(writer).WriteDurably(makeBlocks(512, 1), 0), writer.Close()), nil)
-		requireError(t, <-result, nil)
+		requireBlockedWriteCompletes(t)
 	}
+}
+
+func TestF63BlockedSubmissionAfterFastOnesLetsOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	nullDevice, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	requireError(t, err, nil)
+	defer nullDevice.Close()
+	for range 100 {
+		requireError(t, vfs.WrapOSFile(nullDevice).WriteDurably(makeBlocks(1, 1), 0), nil)
+	}
+	requireBlockedWriteCompletes(t)
 }
