@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -23,6 +25,7 @@ const (
 	absent = "absent"
 	// The clock advances by clockStep at each Put, Delete and cycle. A fast clock is ahead by fastClockLead.
 	clockStep, fastClockLead = 10, 1000
+	initialClock             = abd.MinTimestamp + 100
 )
 
 // getInitialDirectory returns a directory of one shard and two groups, of which the first owns the shard.
@@ -55,13 +58,16 @@ type cluster struct {
 	violation error
 }
 
-// runSchedule executes a schedule, checks its history, and returns the result of its last Get.
+// runSchedule executes a schedule, checks its history, and returns the result of its last Get, or the error of a later
+// PutAt or DeleteAt.
 //
 // A statement names a task and the members that each of its next phases reaches. A digit before the members limits them
 // to one group, and * runs the task to its end. The phases of a cycle are first scan, floor, second scan and sweep; a
 // scan takes more if it writes back. The clock of cycle1+ is fast, and that of cycle1= has not advanced since the last
 // cycle. An odd move goes to group 1 and an even one to group 0. repairXY sends the records of X to Y, and restartX
 // replays the log of X, in both groups. restore1- refuses a swept shard, as the commands do by default.
+// cycle1~ begins with the directories of all members, and so repeats an unfinished cycle. The number of putat50 or
+// deleteat50 is its timestamp, on a clock that starts at 100, and deleteat50= is a repetition.
 func runSchedule(schedule string) (lastResult string, err error) {
 	c := newCluster()
 	for statement := range strings.SplitSeq(schedule, ";") {
@@ -76,6 +82,8 @@ func runSchedule(schedule string) (lastResult string, err error) {
 		if operation, _ := recorded.Input.(*abd.Operation); operation.Kind == abd.KindGet && recorded.Output == true {
 			lastResult = describeResult(operation)
 			results = append(results, lastResult)
+		} else if operation.Kind.IsTimestamped() && operation.Err != nil {
+			lastResult = operation.Err.Error()
 		}
 	}
 	model := porcupine.Model{Init: func() any { return absent }, Step: c.applyOperation}
@@ -87,7 +95,7 @@ func runSchedule(schedule string) (lastResult string, err error) {
 
 func newCluster() *cluster {
 	initial := getInitialDirectory()
-	c := &cluster{groupIDs: initial.ListLiveGroups(), tasks: make(map[string]*task), clock: clockStep}
+	c := &cluster{groupIDs: initial.ListLiveGroups(), tasks: make(map[string]*task), clock: initialClock}
 	if c.groupIDs[0] != initial.GetPlacement(0).Owner.Group {
 		c.groupIDs[0], c.groupIDs[1] = c.groupIDs[1], c.groupIDs[0]
 	}
@@ -151,17 +159,22 @@ func (c *cluster) startTask(name string) {
 
 var operationKinds = map[string]abd.Kind{
 	"get": abd.KindGet, "put": abd.KindPut, "delete": abd.KindDelete,
-	"create": abd.KindCreate, "restore": abd.KindRestore,
+	"create": abd.KindCreate, "restore": abd.KindRestore, "putat": abd.KindPutAt, "deleteat": abd.KindDeleteAt,
 }
 
 func (t *task) run(name string) error {
-	verb := strings.TrimRight(name, "0123456789+=-")
+	verb := strings.TrimRight(name, "0123456789+=-~")
 	if verb == "put" || verb == "delete" || (verb == "cycle" && !strings.HasSuffix(name, "=")) {
 		t.clock += clockStep
 	}
 	switch {
 	case verb == "cycle" && strings.HasSuffix(name, "+"):
 		return t.runCycle(t.clock + fastClockLead)
+	case verb == "cycle" && strings.HasSuffix(name, "~"):
+		for _, m := range slices.Concat(t.members...) {
+			t.directory = t.directory.Merge(m.directory.Registers())
+		}
+		return t.runCycle(t.clock)
 	case verb == "cycle":
 		return t.runCycle(t.clock)
 	}
@@ -171,6 +184,13 @@ func (t *task) run(name string) error {
 	}
 	operation, index := &abd.Operation{Kind: operationKinds[verb], Name: testName, Value: []byte(name)}, len(t.history)
 	operation.AllowsReclaimed = !strings.HasSuffix(name, "-")
+	if operation.Kind.IsTimestamped() {
+		offset, err := strconv.ParseUint(strings.TrimSuffix(name[len(verb):], "="), 10, 64)
+		if err != nil {
+			return err
+		}
+		operation.Timestamp = abd.MinTimestamp + offset
+	}
 	t.history = append(t.history, porcupine.Operation{Input: operation, Call: t.stepCount, Return: math.MaxInt64})
 	err := t.runOperation(operation, abd.NewWriter(2*uint64(index+1)))
 	if err == nil && operation.Err == nil {
@@ -193,7 +213,9 @@ func (c *cluster) applyOperation(state, input, output any) (isLegal bool, nextSt
 	switch {
 	case operation.Kind == abd.KindGet:
 		return output != true || describeResult(operation) == value, value
-	case operation.Kind == abd.KindDelete:
+	case errors.Is(operation.Err, register.ErrSuperseded), errors.Is(operation.Err, register.ErrExpired):
+		return true, value
+	case operation.Kind.IsDelete():
 		return true, absent
 	case operation.Kind == abd.KindCreate && value == absent:
 		return true, ""

@@ -113,7 +113,8 @@ func drawSchedule(random *rand.Rand) string {
 		return letters
 	}
 	candidates := strings.Fields(
-		"put2 delete1 delete2 create1 create2 restore1 restore2- get1 get2 cycle2 cycle3+ cycle4= move1 move2",
+		"put2 delete1 delete2 create1 create2 restore1 restore2- get1 get2 cycle2 cycle3+ cycle4= move1 move2 " +
+			"cycle5~ putat115 putat135 deleteat115 deleteat115= deleteat125 deleteat125=",
 	)
 	names := []string{"cycle1", "cycle1", "delete1"}
 	for range 2 + random.IntN(6) {

@@ -1,0 +1,59 @@
+package reclamation_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/reclamation"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+func TestR30DeleteAt(t *testing.T) {
+	superseded, expired := register.ErrSuperseded.Error(), register.ErrExpired.Error()
+	for name, testCase := range map[string]struct{ schedule, expected string }{
+		"equal timestamp": {"putat50 ABC*; deleteat50 CDE*; get1 ABC*", absent},
+		"absent name":     {"deleteat60 ABC*; putat50 CDE*", superseded},
+		"below the fence": {"putat40 ABC*; cycle1 ABC*; deleteat50 CDE*", expired},
+		"value is marked at one member": {
+			"putat40 BCD*; cycle1 CDE CDE; get1 ABC A; deleteat50 CDE*; cycle1 CDE*; get2 ABC*", absent,
+		},
+		"repetition overlaps a sweep": {
+			"deleteat50 ABCDE*; cycle1 ABC ABC; deleteat50= ABC; cycle1 ABC*; deleteat50= E; create1 ABC*; get1 CDE*", "",
+		},
+		"repetition follows a Create": {"deleteat50 ABC*; create1 ABC*; deleteat50= CDE*", superseded},
+	} {
+		actual, err := runSchedule(testCase.schedule)
+		if actual != testCase.expected && !strings.HasPrefix(actual, testCase.expected+":") || err != nil {
+			t.Errorf("safety violation: %s: result = %q, %v, expected %q", name, actual, err, testCase.expected)
+		}
+	}
+}
+
+// backfilledCluster gets a DeleteAt with a timestamp just above the fence after each rise of its floor.
+type backfilledCluster struct {
+	*quietCluster
+	lastTimestamp uint64
+}
+
+func (c *backfilledCluster) StoreThresholds(registers []directory.Register, groups []directory.GroupID) error {
+	if registers[0].Key.Kind == directory.KindFloor {
+		c.lastTimestamp = max(c.lastTimestamp, c.directory.GetPlacement(0).Fence) + 1
+		c.table.Merge(c.encodeTombstone(0, c.lastTimestamp), 0)
+	}
+	return c.quietCluster.StoreThresholds(registers, groups)
+}
+
+func TestR30OldDeleteAtsDoNotStarveReclamation(t *testing.T) {
+	const interval = 100
+	c := &backfilledCluster{quietCluster: newQuietCluster()}
+	for mark := uint64(interval); mark < 10*interval; mark += interval {
+		c.table.Merge(c.encodeTombstone(0, mark), 0)
+		_, err := reclamation.Run(c, []int{0}, mark+interval/2)
+		testkit.RequireNoError(t, err)
+		if actual := c.directory.GetPlacement(0).Sweep; actual < mark-interval {
+			t.Fatalf("sweep = %d, expected at least the previous mark %d", actual, mark-interval)
+		}
+	}
+}
