@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,7 +22,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.printResult(status, func(output io.Writer) {
+	err = c.printResult(status, func(output io.Writer) {
 		printNodeReports(output, status.Nodes)
 		if len(status.Groups) > 0 {
 			fmt.Fprintln(output)
@@ -33,6 +34,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			printMoves(output, status.UnfinishedMoves)
 		}
 	})
+	return cmp.Or(err, status.CheckThresholds())
 }
 
 func printNodeReports(output io.Writer, nodes []admin.NodeReport) {

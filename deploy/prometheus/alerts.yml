@@ -83,6 +83,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 of group {{ $labels.group }} is over 20 ms."}
 
+      - alert: QuoregThresholdInFuture
+        expr: max by (job) (quoreg_node_reclamation_threshold_timestamp_seconds) > time() + 60
+        labels: {severity: critical}
+        annotations: {summary: "A reclamation threshold is in the future, so current timestamped writes expire."}
+
       - alert: QuoregConnectionsRefused
         expr: rate(quoreg_gateway_refused_connections_total[5m]) > 0
         labels: {severity: warning}

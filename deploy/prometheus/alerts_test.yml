@@ -188,3 +188,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, group: g}
             exp_annotations: {summary: "The p99 of group g is over 20 ms."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'quoreg_node_reclamation_threshold_timestamp_seconds{job="a", instance="m"}', values: '86400+0x30'}
+      - {series: 'quoreg_node_reclamation_threshold_timestamp_seconds{job="a", instance="n"}', values: '86400+0x30'}
+      - {series: 'quoreg_node_reclamation_threshold_timestamp_seconds{job="b", instance="o"}', values: '0+29x30'}
+    alert_rule_test:
+      - alertname: QuoregThresholdInFuture
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: a}
+            exp_annotations: {summary: "A reclamation threshold is in the future, so current timestamped writes expire."}

@@ -72,3 +72,23 @@ func (r *reclaimRun) fetchMemberStatuses(group directory.GroupID) []wire.NodeSta
 	})
 	return nodes
 }
+
+// findFutureThreshold returns the highest threshold of current if it is ahead of the local clock, or the zero time.
+func (c *Client) findFutureThreshold(current *directory.Directory) time.Time {
+	const toleratedClockError = time.Minute
+	threshold := time.UnixMicro(int64(current.GetHighestFloor())).UTC()
+	if threshold.Sub(time.Unix(0, int64(c.config.Runtime.WallClock()))) <= toleratedClockError {
+		return time.Time{}
+	}
+	return threshold
+}
+
+// CheckThresholds returns an error that says what to do if the status has a FutureThreshold.
+func (s Status) CheckThresholds() error {
+	if s.FutureThreshold.IsZero() {
+		return nil
+	}
+	return fmt.Errorf("a reclamation threshold is ahead of this machine's clock, so timestamped writes can expire "+
+		"until %s; correct the clocks, and then wait, or run backup and restore into a new cluster",
+		s.FutureThreshold.Format(time.RFC3339))
+}

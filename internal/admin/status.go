@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -19,6 +20,8 @@ type Status struct {
 	Groups []GroupReport `json:"groups"`
 	// UnfinishedMoves are running or were abandoned. Rebalance finishes them.
 	UnfinishedMoves []directory.Move `json:"unfinished_moves"`
+	// FutureThreshold is the highest threshold of reclamation (R25), if it is in the future.
+	FutureThreshold time.Time `json:"future_threshold,omitzero"`
 }
 
 // NodeReport describes one node.
@@ -79,6 +82,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		status.Cluster, status.ShardCount = current.Manifest.ClusterID, current.Manifest.ShardCount
 		status.UsesHashTags = current.Manifest.Hasher.UsesHashTags
 		status.UnfinishedMoves = append(status.UnfinishedMoves, current.ListUnfinishedMoves()...)
+		status.FutureThreshold = c.findFutureThreshold(current)
 		shardCounts := current.CountShards()
 		for _, id := range current.ListLiveGroups() {
 			group, members := s.describeGroup(id)
