@@ -4,12 +4,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
-	"os/signal"
 	"reflect"
 	"strings"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
@@ -61,12 +60,7 @@ type commandLine struct {
 	PrintVersion kong.VersionFlag `name:"version" env:"-" help:"Print the version."`
 }
 
-func main() {
-	if err := runCommand(os.Args[1:]); err != nil {
-		fmt.Fprintln(os.Stderr, "quoreg:", formatError(err))
-		os.Exit(getExitCode(err))
-	}
-}
+func main() { os.Exit(runCommand(os.Args[1:])) }
 
 // ignoreOtherCommands omits every command but the one that arguments begin with, if there is one. Building all of them
 // takes 15 ms, which is most of the start of a node or of a short command.
@@ -106,24 +100,11 @@ func newParser(commands *commandLine, arguments ...string) *kong.Kong {
 		})
 }
 
-// trimEnvironment removes the line ending that an environment file with CRLF leaves on each QUOREG_ variable.
-func trimEnvironment() error {
-	for _, variable := range os.Environ() {
-		if name, value, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "QUOREG_") {
-			if err := os.Setenv(name, strings.TrimRight(value, "\r\n")); err != nil {
-				return fmt.Errorf("set %q: %w", name, err)
-			}
-		}
-	}
-	return nil
-}
-
-func runCommand(arguments []string) error {
+func parseArguments(commands *commandLine, arguments []string) (*kong.Context, error) {
 	if err := trimEnvironment(); err != nil {
-		return err
+		return nil, err
 	}
-	var commands commandLine
-	parser := newParser(&commands, arguments...)
+	parser := newParser(commands, arguments...)
 	kongplete.Complete(parser)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
@@ -132,14 +113,36 @@ func runCommand(arguments []string) error {
 	}
 	parsed, err := parser.Parse(arguments)
 	if err != nil {
-		return explainParseError(err)
+		return nil, explainParseError(err)
 	}
-	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	return parsed, nil
+}
+
+func runCommand(arguments []string) (exitCode int) {
+	var commands commandLine
+	parsed, err := parseArguments(&commands, arguments)
+	if err != nil {
+		return reportError(os.Stderr, err)
+	}
+	ctx, stopSignals := handleSignals(parsed.Command())
 	defer stopSignals()
-	context.AfterFunc(ctx, stopSignals) // A second signal ends the process at once.
+	var stderr io.Writer = os.Stderr
+	if isServerCommand(parsed.Command()) {
+		queue := logging.NewQueuedWriter(os.Stderr)
+		defer queue.Flush()
+		stderr = queue
+	}
 	if command := parsed.Command(); command == "gateway" || command == "node" || command == "relay" {
 		go process.ScaleProcessors(ctx, command == "node")
 	}
 	parsed.BindTo(ctx, (*context.Context)(nil))
-	return parsed.Run(logging.NewLogger(os.Stderr, commands.LogLevel, commands.LogFormat == "json"))
+	if err := parsed.Run(logging.NewLogger(stderr, commands.LogLevel, commands.LogFormat == "json")); err != nil {
+		return reportError(stderr, err)
+	}
+	return 0
+}
+
+func reportError(stderr io.Writer, err error) (exitCode int) {
+	fmt.Fprintln(stderr, "quoreg:", formatError(err))
+	return getExitCode(err)
 }

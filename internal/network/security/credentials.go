@@ -17,8 +17,11 @@ import (
 // Files holds the paths of a PEM certificate, its private key and a bundle of one or more CA certificates.
 type Files struct{ Certificate, Key, CA string }
 
-// Environment returns the environment variables that pass the paths to a quoreg process.
+// Environment returns the environment variables that pass the paths to a quoreg process, or nil if f is zero.
 func (f Files) Environment() []string {
+	if f == (Files{}) {
+		return nil
+	}
 	return []string{"QUOREG_TLS_CERT=" + f.Certificate, "QUOREG_TLS_KEY=" + f.Key, "QUOREG_TLS_CA=" + f.CA}
 }
 

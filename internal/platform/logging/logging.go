@@ -39,10 +39,8 @@ type messageLimits struct {
 	byMessage map[string]*messageLimit
 }
 
-func (l *messageLimits) admitRecord(record slog.Record) (isAdmitted bool, suppressedCount int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	key := record.Message
+// getLimit returns the limit of the message key. The caller holds the mutex.
+func (l *messageLimits) getLimit(key string) *messageLimit {
 	if l.byMessage[key] == nil && len(l.byMessage) >= maxMessageCount {
 		key = ""
 	}
@@ -51,6 +49,19 @@ func (l *messageLimits) admitRecord(record slog.Record) (isAdmitted bool, suppre
 		limit = &messageLimit{limiter: rate.NewLimiter(recordsPerSecond, burstRecordCount)}
 		l.byMessage[key] = limit
 	}
+	return limit
+}
+
+func (l *messageLimits) addSuppressedCount(message string, count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.getLimit(message).suppressedCount += count
+}
+
+func (l *messageLimits) admitRecord(record slog.Record) (isAdmitted bool, suppressedCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	limit := l.getLimit(record.Message)
 	if !limit.limiter.AllowN(record.Time, 1) {
 		limit.suppressedCount++
 		return false, 0
@@ -73,7 +84,11 @@ func (h rateLimitedHandler) Handle(ctx context.Context, record slog.Record) erro
 		record = record.Clone()
 		record.AddAttrs(slog.Int("suppressed_count", suppressedCount))
 	}
-	return h.Handler.Handle(ctx, record)
+	err := h.Handler.Handle(ctx, record)
+	if err != nil {
+		h.limits.addSuppressedCount(record.Message, suppressedCount+1)
+	}
+	return err
 }
 
 func (h rateLimitedHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
