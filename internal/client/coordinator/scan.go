@@ -76,6 +76,11 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 	if err := register.ValidateNameLength(max(len(request.Prefix), 1)); err != nil {
 		return transfer.Chunk{}, err
 	}
+	matching := request.Hashes.Intersect(c.hasher.GetPrefixRange(request.Prefix))
+	if matching.IsEmpty() {
+		return transfer.Chunk{LastHash: request.Hashes.Last}, nil
+	}
+	request.Hashes = matching
 	for {
 		current := c.client.Directory()
 		shard := current.GetShard(request.Hashes.First)

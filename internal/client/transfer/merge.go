@@ -63,7 +63,7 @@ func (p replyPayloads) mergeEntries(hasher register.Hasher, hashes register.Hash
 	return entries
 }
 
-// sortCopies is a bucket sort. Hashes are uniform within their range, so a bucket holds the copies of about one name.
+// sortCopies is a bucket sort. A bucket holds the copies of about one name, unless hashes covers several hash tags.
 func (p replyPayloads) sortCopies(copies []recordCopy, hashes register.HashRange) []recordCopy {
 	width := hashes.Last - hashes.First
 	shift := max(bits.Len64(width)-bits.Len(uint(len(copies))), 0)

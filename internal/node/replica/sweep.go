@@ -25,14 +25,15 @@ func (r *Replica) storeSnapshot(previous, next *Snapshot) {
 // dropVoidRecords frees the records that are void under the sweeps that have risen from previous to next.
 func (r *Replica) dropVoidRecords(previous, next *directory.Directory) {
 	sliceStartTime := r.Runtime.Now()
-	for shard := range next.Manifest.ShardCount {
-		if next.GetPlacement(shard).Sweep == previous.GetPlacement(shard).Sweep {
-			continue
-		}
-		r.Store.Table().DropVoid(next.GetHashRange(shard, shard))
+	sleepIfDue := func() {
 		if r.Runtime.Now()-sliceStartTime > dropSliceDuration {
 			platform.Sleep(r.Runtime, dropSliceDuration)
 			sliceStartTime = r.Runtime.Now()
+		}
+	}
+	for shard := range next.Manifest.ShardCount {
+		if next.GetPlacement(shard).Sweep != previous.GetPlacement(shard).Sweep {
+			r.Store.Table().DropVoid(next.GetHashRange(shard, shard), sleepIfDue)
 		}
 	}
 	// A commit makes the store recompute its space limits. If it is refused, others are queued or none can follow.

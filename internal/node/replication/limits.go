@@ -6,16 +6,19 @@ const (
 	// chunkBytes is the size of the records at which a chunk ends. Three streams with two chunks each have 1.5 MiB in
 	// flight, which gives 150 MB/s if a round trip and a commit take 10 ms together.
 	chunkBytes = 256 << 10
-	// comparisonFactor enlarges a chunk of partitions that have been merged from another peer, because few of their
+	// comparisonFactor enlarges a chunk of ranges that have been merged from another peer, because few of their
 	// records are sent. Its sender hashes about 14,000 records of 150 bytes, which takes under 1 ms.
 	comparisonFactor = 8
-	// maxListingBytes keeps two requests below the 4 MiB of a send queue. The sender treats a record that the listing
-	// omits as missing, which costs only bytes.
+	// maxListingBytes keeps two requests below the 4 MiB of a send queue. A chunk ends where its listing does.
 	maxListingBytes = 1 << 20
 	// recordBytesPerListingByte sizes the buffer of a listing for records of at least 128 bytes.
 	recordBytesPerListingByte = 16
 
-	// reservationTimeout is the longest time for which a stream waits for the partitions that other streams are
+	// With hash tags, a range of a summary has at most 1/maxRangeFraction of a large table. Each larger one is divided
+	// into 16, so a summary has about 4,096 + 16 * 1,024 entries of 30 bytes at most, or 600 KiB.
+	maxRangeFraction = 1024
+
+	// reservationTimeout is the longest time for which a stream waits for the ranges that other streams are
 	// fetching, and so the longest time by which a slow peer delays a transfer.
 	reservationTimeout      = 100 * time.Millisecond
 	reservationPollInterval = 2 * time.Millisecond

@@ -1,36 +1,36 @@
 package replication
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/wire"
-	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// partitionState tells the streams of a Receiver whether the values of a partition still have to be fetched. It
-// affects only the order and the size of chunks: every stream compares every partition of its peer.
-type partitionState uint8
+// rangeState tells the streams of a Receiver whether the values of a range still have to be fetched. It
+// affects only the order and the size of chunks: every stream compares every range of its peer.
+type rangeState uint8
 
 const (
-	partitionUnfetched partitionState = iota
-	partitionReserved
-	partitionFetched
+	rangeUnfetched rangeState = iota
+	rangeReserved
+	rangeFetched
 )
 
-// Receiver merges the tables of several peers concurrently, and fetches the values of each partition from one of them.
+// Receiver merges the tables of several peers concurrently, and fetches the values of each range from one of them.
 type Receiver struct {
 	local *replica.Replica
 
 	// mutex guards states, and the fields of the streams that say so.
 	mutex  sync.Mutex
-	states [table.PartitionCount]partitionState
+	states map[register.HashRange]rangeState
 }
 
 // NewReceiver returns a Receiver for one recovery or one repair pass of local.
-func NewReceiver(local *replica.Replica) *Receiver { return &Receiver{local: local} }
+func NewReceiver(local *replica.Replica) *Receiver {
+	return &Receiver{local: local, states: make(map[register.HashRange]rangeState)}
+}
 
 // MergeTable durably merges every record that peer held when the call began.
 func (r *Receiver) MergeTable(peer Peer) error {
@@ -45,69 +45,71 @@ func (r *Receiver) MergeTable(peer Peer) error {
 	})
 }
 
-// mergePending merges the pending partitions of s until none remains or a chunk fails.
+// mergePending merges the pending ranges of s until none remains or a chunk fails.
 func (r *Receiver) mergePending(s *stream) error {
 	for {
-		indexes, isComplete := r.reservePartitions(s)
+		ranges, isComplete := r.reserveRanges(s)
 		if isComplete {
 			return nil
 		}
-		if len(indexes) == 0 {
+		if len(ranges) == 0 {
 			platform.Sleep(r.local.Runtime, reservationPollInterval)
 			continue
 		}
-		err := s.mergePartitions(indexes)
-		r.releasePartitions(s, indexes, err)
+		err := s.mergeRanges(ranges)
+		r.releaseRanges(s, ranges, err)
 		if err != nil {
 			return err
 		}
 	}
 }
 
-// reservePartitions removes the partitions of one chunk from s.pending, and those that no longer differ. It skips the
-// partitions that another stream is fetching, until s has waited for reservationTimeout in total.
-func (r *Receiver) reservePartitions(s *stream) (indexes []int, isComplete bool) {
+// reserveRanges removes the ranges of one chunk from s.pending, and those that no longer differ. It skips the
+// ranges that another stream is fetching, until s has waited for reservationTimeout in total.
+func (r *Receiver) reserveRanges(s *stream) (ranges []peerRange, isComplete bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	records, remainingBytes := r.local.Store.Table(), int64(chunkBytes)
-	records.RLock()
-	defer records.RUnlock()
-	s.pending = slices.DeleteFunc(s.pending, func(partition wire.PartitionDigest) bool {
-		state, expectedBytes := &r.states[partition.Index], s.partitionBytes
-		if *state == partitionFetched {
+	var skipped []peerRange
+	remainingBytes, visitedCount := int64(chunkBytes), 0
+	for _, candidate := range s.pending {
+		state, expectedBytes := r.states[candidate.Hashes], candidate.expectedBytes
+		if state == rangeFetched {
 			expectedBytes /= comparisonFactor
 		}
-		switch {
-		case len(indexes) > 0 && expectedBytes > remainingBytes:
-			return false
-		case partition.Digest == records.PartitionDigest(partition.Index):
-			return true
-		case *state == partitionReserved && s.waitDuration < reservationTimeout:
-			return false
+		if len(ranges) > 0 && expectedBytes > remainingBytes {
+			break
 		}
-		*state = max(*state, partitionReserved)
-		indexes = append(indexes, partition.Index)
-		remainingBytes -= expectedBytes
-		return true
-	})
-	if len(indexes) == 0 {
+		visitedCount++
+		switch {
+		case candidate.Digest == r.local.Store.Table().SummarizeRange(candidate.Hashes).Digest:
+		case state == rangeReserved && s.waitDuration < reservationTimeout:
+			skipped = append(skipped, candidate)
+		default:
+			r.states[candidate.Hashes] = max(state, rangeReserved)
+			ranges = append(ranges, candidate)
+			remainingBytes -= expectedBytes
+		}
+	}
+	s.pending = s.pending[visitedCount-len(skipped):]
+	copy(s.pending, skipped)
+	if len(ranges) == 0 {
 		s.waitDuration += reservationPollInterval
 	}
-	return indexes, len(indexes)+len(s.pending) == 0
+	return ranges, len(ranges)+len(s.pending) == 0
 }
 
-// releasePartitions ends the reservation of indexes. A failure also ends the other task of s.
-func (r *Receiver) releasePartitions(s *stream, indexes []int, failure error) {
+// releaseRanges ends the reservation of ranges. A failure also ends the other task of s.
+func (r *Receiver) releaseRanges(s *stream, ranges []peerRange, failure error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if failure != nil {
 		s.pending = nil
 	}
-	for _, index := range indexes {
+	for _, released := range ranges {
 		if failure == nil {
-			r.states[index] = partitionFetched
-		} else if r.states[index] == partitionReserved {
-			r.states[index] = partitionUnfetched
+			r.states[released.Hashes] = rangeFetched
+		} else if r.states[released.Hashes] == rangeReserved {
+			r.states[released.Hashes] = rangeUnfetched
 		}
 	}
 }

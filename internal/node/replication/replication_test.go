@@ -19,6 +19,8 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
+const hashesPerPartition = math.MaxUint64/table.PartitionCount + 1
+
 // listNames returns nameCount names that lie in the first partitionCount partitions.
 func listNames(nameCount, partitionCount int) (names []string) {
 	for index := 0; len(names) < nameCount; index++ {
@@ -150,12 +152,12 @@ func TestSamplesCoverTheTableAndIgnoreStoresInFlight(t *testing.T) {
 
 func FuzzAppendReply(f *testing.F) {
 	sender := openReplica(f, listNames(20, 4), 1, 10)
-	for _, index := range []int{1, table.PartitionCount} {
-		listing := wire.Listing{Partitions: []wire.PartitionListing{{Index: index, RecordDigests: make([]byte, 9)}}}
+	for _, hashes := range []register.HashRange{{Last: hashesPerPartition - 1}, {First: 1, Last: 1 << 60}, {First: 1}} {
+		listing := wire.Listing{Ranges: []wire.RangeListing{{Hashes: hashes, RecordDigests: make([]byte, 9)}}}
 		f.Add(uint64(0), listing.Encode())
 	}
 	f.Fuzz(func(t *testing.T, firstHash uint64, input []byte) {
-		_, _ = wire.ParseSummary(input, table.PartitionCount)
+		_, _ = wire.ParseSummary(input)
 		_, _, _ = wire.ParseChunk(input)
 		request := wire.TransferRequest{Hashes: register.HashRange{First: firstHash, Last: math.MaxUint64}}
 		payload, reply, err := AppendReply(nil, sender, request, input)

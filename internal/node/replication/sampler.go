@@ -6,8 +6,8 @@ import (
 )
 
 // Sampler looks for missed stores while tables differ anyway, because stores are in flight. Successive samples cover
-// the whole table. The zero value starts at the first partition.
-type Sampler struct{ nextIndex int }
+// the whole table. The zero value starts at the first hash.
+type Sampler struct{ nextHash uint64 }
 
 // MergeSample compares the next part of the table of peer with local, and merges the records that local has missed.
 // isBehind reports that these are so many that local should merge the whole table.
@@ -16,29 +16,29 @@ func (m *Sampler) MergeSample(local *replica.Replica, peer Peer) (isBehind bool,
 	if err != nil || len(s.pending) == 0 {
 		return false, err
 	}
-	indexes := m.selectPartitions(s)
-	newer, _, err := s.fetchChunk(getHashRange(indexes), indexes)
+	ranges := m.selectRanges(s.pending)
+	newer, _, err := s.fetchChunk(getHashRange(ranges), ranges)
 	if err != nil || len(newer) == 0 {
 		return false, err
 	}
 	// The stores that were in flight arrive during this delay, so a healthy member commits nothing here.
 	platform.Sleep(local.Runtime, storeDeliveryTimeout)
 	missed := s.keepNewerRecords(newer)
-	return int64(len(missed))*maxMissedFraction > int64(len(indexes))*s.partitionBytes, s.commitRecords(missed)
+	return int64(len(missed))*maxMissedFraction > sumExpectedBytes(ranges), s.commitRecords(missed)
 }
 
-// selectPartitions returns the indexes of the next sample, of which there is at least one.
-func (m *Sampler) selectPartitions(s *stream) (indexes []int) {
-	if m.nextIndex > s.pending[len(s.pending)-1].Index {
-		m.nextIndex = 0
+// selectRanges returns the ranges of the next sample, of which there is at least one.
+func (m *Sampler) selectRanges(summary []peerRange) (ranges []peerRange) {
+	if m.nextHash > summary[len(summary)-1].Hashes.Last {
+		m.nextHash = 0
 	}
-	tableBytes := int64(len(s.pending)) * s.partitionBytes
-	sampleBytes := min(max(tableBytes/samplesPerTable, minSampleBytes), comparisonFactor*chunkBytes)
-	for _, partition := range s.pending {
-		if partition.Index >= m.nextIndex && int64(len(indexes))*s.partitionBytes < sampleBytes {
-			indexes = append(indexes, partition.Index)
-			m.nextIndex = partition.Index + 1
+	remainingBytes := min(max(sumExpectedBytes(summary)/samplesPerTable, minSampleBytes), comparisonFactor*chunkBytes)
+	for _, candidate := range summary {
+		if candidate.Hashes.Last >= m.nextHash && remainingBytes > 0 {
+			ranges = append(ranges, candidate)
+			remainingBytes -= candidate.expectedBytes
+			m.nextHash = candidate.Hashes.Last + 1
 		}
 	}
-	return indexes
+	return ranges
 }

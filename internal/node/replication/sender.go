@@ -2,9 +2,10 @@
 // clients do not link the table.
 //
 // Recovery and repair merge a peer's table in two steps. The receiver first reads a summary with one digest per
-// partition. For the partitions that differ, it then sends listings with one digest per record that it holds, and the
-// peer replies with its other records. The first peer therefore sends the values of a partition, and later peers send
-// only the versions that differ. The sender keeps no state between requests.
+// range of hashes. For the ranges that differ, it then sends listings with one digest per record that it holds, and the
+// peer replies with its other records. The first peer therefore sends the values of a range, and later peers send
+// only the versions that differ. The sender keeps no state between requests. A range is a table partition, or with hash
+// tags a part of a large one.
 package replication
 
 import (
@@ -20,15 +21,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage/table"
 )
-
-const hashesPerPartition = math.MaxUint64/table.PartitionCount + 1
-
-// intersectPartition returns the part of hashes that lies in a partition. Its First exceeds its Last if it is empty.
-func intersectPartition(hashes register.HashRange, partitionIndex int) register.HashRange {
-	firstHash := uint64(partitionIndex) * hashesPerPartition
-	lastHash := firstHash + (hashesPerPartition - 1)
-	return register.HashRange{First: max(hashes.First, firstHash), Last: min(hashes.Last, lastHash)}
-}
 
 // computeRecordDigest covers the name, the tag and the mark of record (R28). The tag determines the value.
 func computeRecordDigest(record register.Record) uint64 {
@@ -63,33 +55,38 @@ func AppendReply(
 ) (payload []byte, reply wire.TransferReply, err error) {
 	records := source.Store.Table()
 	if request.IsSummary {
-		return appendSummary(buffer, records), wire.TransferReply{RecordBytes: records.Stats().RecordBytes}, nil
+		payload = appendSummary(buffer, records, source.Directory().Manifest.Hasher)
+		return payload, wire.TransferReply{RecordBytes: records.Stats().RecordBytes}, nil
 	}
 	listing, err := wire.ParseListing(encodedListing)
 	if err != nil {
 		return buffer, reply, err
 	}
-	payload, reply.LastHash, err = appendUnlistedRecords(buffer, records, request.Hashes, listing.Partitions)
+	payload, reply.LastHash, err = appendUnlistedRecords(buffer, records, request.Hashes, listing.Ranges)
 	// The directory is read after the records, so it has every sweep that the records depend on (R28).
 	registers := source.Directory().GetDifference(listing.DirectoryDigests, 0)
 	return wire.AppendChunkRegisters(payload, registers), reply, err
 }
 
-func appendSummary(summary []byte, source *table.Table) []byte {
-	source.RLock()
-	defer source.RUnlock()
-	for index := range table.PartitionCount {
-		if digest := source.PartitionDigest(index); digest != 0 {
-			summary = wire.PartitionDigest{Index: index, Digest: digest}.Append(summary)
-		}
+func appendSummary(summary []byte, source *table.Table, hasher register.Hasher) []byte {
+	maxRecordCount := math.MaxInt
+	if hasher.UsesHashTags {
+		stats := source.Stats()
+		maxRecordCount = int((stats.RecordCount + stats.TombstoneCount) / maxRangeFraction)
 	}
+	source.VisitSummaries(maxRecordCount, func(entry table.RangeSummary) {
+		if !hasher.UsesHashTags {
+			entry.RecordCount = 0
+		}
+		summary = wire.RangeDigest(entry).Append(summary)
+	})
 	return summary
 }
 
-// appendUnlistedRecords appends the records of partitions that are within hashes and that the listings lack. It stops
+// appendUnlistedRecords appends the records of ranges that are within hashes and that the listings lack. It stops
 // after about chunkBytes, and returns the last hash that it covered.
 func appendUnlistedRecords(
-	records []byte, source *table.Table, hashes register.HashRange, partitions []wire.PartitionListing,
+	records []byte, source *table.Table, hashes register.HashRange, ranges []wire.RangeListing,
 ) (_ []byte, lastHash uint64, err error) {
 	listed := make(map[uint64]struct{})
 	appendIfUnlisted := func(record register.Record) {
@@ -97,25 +94,35 @@ func appendUnlistedRecords(
 			records = append(records, record...)
 		}
 	}
-	for _, partition := range partitions {
-		remaining := intersectPartition(hashes, partition.Index)
-		if partition.Index >= table.PartitionCount || remaining.First > remaining.Last {
-			return records, 0, fmt.Errorf("%w: partition %d is outside %+v", wire.ErrMalformed, partition.Index, hashes)
+	isFull := func() bool { return len(records) >= chunkBytes }
+	for _, listing := range ranges {
+		remaining := hashes.Intersect(listing.Hashes)
+		if remaining.IsEmpty() {
+			return records, 0, fmt.Errorf("%w: range %+v is outside %+v", wire.ErrMalformed, listing.Hashes, hashes)
 		}
 		clear(listed)
-		for digests := partition.RecordDigests; len(digests) >= wire.RecordDigestBytes; {
+		for digests := listing.RecordDigests; len(digests) >= wire.RecordDigestBytes; {
 			listed[binary.LittleEndian.Uint64(digests)] = struct{}{}
 			digests = digests[wire.RecordDigestBytes:]
 		}
-		for isComplete := false; !isComplete; remaining.First = lastHash + 1 {
-			source.RLock()
-			lastHash = source.VisitRange(remaining, chunkBytes, appendIfUnlisted)
-			source.RUnlock()
-			if len(records) >= chunkBytes {
-				return records, lastHash, nil
-			}
-			isComplete = lastHash == remaining.Last
+		if lastHash := visitInSteps(source, remaining, appendIfUnlisted, isFull); isFull() {
+			return records, lastHash, nil
 		}
 	}
 	return records, hashes.Last, nil
+}
+
+// visitInSteps visits the records from hashes.First to lastHash, and takes the lock of source for chunkBytes of them at
+// a time. lastHash is hashes.Last, unless isFull returns true after an earlier step.
+func visitInSteps(
+	source *table.Table, hashes register.HashRange, visit func(register.Record), isFull func() bool,
+) (lastHash uint64) {
+	for ; ; hashes.First = lastHash + 1 {
+		source.RLock()
+		lastHash = source.VisitRange(hashes, chunkBytes, visit)
+		source.RUnlock()
+		if lastHash == hashes.Last || isFull() {
+			return lastHash
+		}
+	}
 }

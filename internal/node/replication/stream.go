@@ -10,7 +10,6 @@ import (
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-	"github.com/korimo/quoreg/internal/storage/table"
 )
 
 // Peer is the sender of a transfer. Its functions are called concurrently.
@@ -25,12 +24,17 @@ type Peer struct {
 type stream struct {
 	local *replica.Replica
 	peer  Peer
-	// partitionBytes is the mean size of the records in a nonempty partition of the peer. It is positive.
-	partitionBytes int64
 
-	// Receiver.mutex guards the remaining fields. pending holds the partitions that no chunk has covered.
-	pending      []wire.PartitionDigest
+	// Receiver.mutex guards the remaining fields. pending holds the ranges that no chunk has covered.
+	pending      []peerRange
 	waitDuration time.Duration
+}
+
+// peerRange is one entry of the summary of a peer.
+type peerRange struct {
+	wire.RangeDigest
+	// expectedBytes estimates the size of its records. It is positive.
+	expectedBytes int64
 }
 
 // openStream reads the summary of peer.
@@ -39,22 +43,34 @@ func openStream(local *replica.Replica, peer Peer) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	partitions, err := wire.ParseSummary(reply.Payload, table.PartitionCount)
-	partitionBytes := min(max(reply.Message.RecordBytes/int64(max(len(partitions), 1)), 1), math.MaxInt32)
-	return &stream{local: local, peer: peer, partitionBytes: partitionBytes, pending: partitions}, err
+	summary, err := wire.ParseSummary(reply.Payload)
+	totalWeight, pending := 0, make([]peerRange, len(summary))
+	for _, entry := range summary {
+		totalWeight += max(entry.RecordCount, 1)
+	}
+	for index, entry := range summary {
+		bytesPerWeight := min(max(reply.Message.RecordBytes/int64(totalWeight), 1), math.MaxInt32)
+		pending[index] = peerRange{RangeDigest: entry, expectedBytes: bytesPerWeight * int64(max(entry.RecordCount, 1))}
+	}
+	return &stream{local: local, peer: peer, pending: pending}, err
 }
 
-// getHashRange returns the hashes from the first to the last of the partitions at indexes.
-func getHashRange(indexes []int) register.HashRange {
-	all := register.HashRange{Last: math.MaxUint64}
-	first, last := intersectPartition(all, indexes[0]), intersectPartition(all, indexes[len(indexes)-1])
-	return register.HashRange{First: first.First, Last: last.Last}
+// getHashRange returns the hashes from the first to the last of ranges.
+func getHashRange(ranges []peerRange) register.HashRange {
+	return register.HashRange{First: ranges[0].Hashes.First, Last: ranges[len(ranges)-1].Hashes.Last}
 }
 
-// mergePartitions durably merges the peer's records in the partitions at indexes, which are in ascending order.
-func (s *stream) mergePartitions(indexes []int) error {
-	for hashes := getHashRange(indexes); ; {
-		records, lastHash, err := s.fetchChunk(hashes, indexes)
+func sumExpectedBytes(ranges []peerRange) (totalBytes int64) {
+	for _, summed := range ranges {
+		totalBytes += summed.expectedBytes
+	}
+	return totalBytes
+}
+
+// mergeRanges durably merges the peer's records in ranges, which are in ascending order.
+func (s *stream) mergeRanges(ranges []peerRange) error {
+	for hashes := getHashRange(ranges); ; {
+		records, lastHash, err := s.fetchChunk(hashes, ranges)
 		if err == nil {
 			err = s.commitRecords(records)
 		}
@@ -65,12 +81,12 @@ func (s *stream) mergePartitions(indexes []int) error {
 	}
 }
 
-// fetchChunk returns the peer's newer records in the partitions at indexes, from hashes.First to lastHash.
-func (s *stream) fetchChunk(hashes register.HashRange, indexes []int) (records []byte, lastHash uint64, err error) {
-	request := wire.TransferRequest{Hashes: hashes, IsReplication: true}
-	reply, err := s.peer.Call(request, s.encodeListing(hashes, indexes))
+// fetchChunk returns the peer's newer records in ranges, from hashes.First to lastHash.
+func (s *stream) fetchChunk(hashes register.HashRange, ranges []peerRange) (records []byte, lastHash uint64, _ error) {
+	listing, listedHashes := s.listRecords(hashes, ranges)
+	reply, err := s.peer.Call(wire.TransferRequest{Hashes: listedHashes, IsReplication: true}, listing.Encode())
 	if err == nil {
-		err = transfer.ValidateLastHash(reply.Message.LastHash, hashes)
+		err = transfer.ValidateLastHash(reply.Message.LastHash, listedHashes)
 	}
 	if err != nil {
 		return nil, 0, err
@@ -86,27 +102,30 @@ func (s *stream) fetchChunk(hashes register.HashRange, indexes []int) (records [
 	return s.keepNewerRecords(records), reply.Message.LastHash, nil
 }
 
-// encodeListing describes the local directory, and the local records within hashes of the partitions at indexes.
-func (s *stream) encodeListing(hashes register.HashRange, indexes []int) []byte {
-	records, listing := s.local.Store.Table(), wire.Listing{DirectoryDigests: s.local.Directory().Digests()}
-	digests := make([]byte, 0, min(int64(len(indexes))*s.partitionBytes/recordBytesPerListingByte, maxListingBytes))
+// listRecords describes the local directory, and the local records of ranges that are within listedHashes. That is
+// hashes, or the initial part of it whose listing has about maxListingBytes.
+func (s *stream) listRecords(
+	hashes register.HashRange, ranges []peerRange,
+) (listing wire.Listing, listedHashes register.HashRange) {
+	listing.DirectoryDigests = s.local.Directory().Digests()
+	digests := make([]byte, 0, min(sumExpectedBytes(ranges)/recordBytesPerListingByte, maxListingBytes))
 	appendDigest := func(record register.Record) {
-		if len(digests) < maxListingBytes {
-			digests = binary.LittleEndian.AppendUint64(digests, computeRecordDigest(record))
-		}
+		digests = binary.LittleEndian.AppendUint64(digests, computeRecordDigest(record))
 	}
-	for _, index := range indexes {
-		listed, start := intersectPartition(hashes, index), len(digests)
-		if listed.First > listed.Last {
+	isFull := func() bool { return len(digests) >= maxListingBytes }
+	for _, current := range ranges {
+		remaining, start := hashes.Intersect(current.Hashes), len(digests)
+		if remaining.IsEmpty() {
 			continue
 		}
-		records.RLock()
-		records.VisitRange(listed, math.MaxInt, appendDigest)
-		records.RUnlock()
-		partition := wire.PartitionListing{Index: index, RecordDigests: digests[start:]}
-		listing.Partitions = append(listing.Partitions, partition)
+		lastHash := visitInSteps(s.local.Store.Table(), remaining, appendDigest, isFull)
+		listed := wire.RangeListing{Hashes: current.Hashes, RecordDigests: digests[start:]}
+		listing.Ranges = append(listing.Ranges, listed)
+		if isFull() {
+			return listing, register.HashRange{First: hashes.First, Last: lastHash}
+		}
 	}
-	return listing.Encode()
+	return listing, hashes
 }
 
 // keepNewerRecords removes, in place, the records that would not change the local table.

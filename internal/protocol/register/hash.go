@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"math"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,6 +19,14 @@ const (
 type HashRange struct {
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
+}
+
+// IsEmpty reports whether r has no hash.
+func (r HashRange) IsEmpty() bool { return r.First > r.Last }
+
+// Intersect returns the hashes that are in both r and other.
+func (r HashRange) Intersect(other HashRange) HashRange {
+	return HashRange{First: max(r.First, other.First), Last: min(r.Last, other.Last)}
 }
 
 // Hasher computes the hash that selects the shard and the table partition of a name. The manifest of a cluster fixes
@@ -42,6 +51,16 @@ func (h Hasher) HashName(name []byte) uint64 {
 // HashNameString is HashName for a string.
 func (h Hasher) HashNameString(name string) uint64 {
 	return h.HashName(unsafe.Slice(unsafe.StringData(name), len(name)))
+}
+
+// GetPrefixRange returns a range with the hashes of all names that begin with prefix. It is smaller than the range of
+// all hashes only if prefix contains a hash tag.
+func (h Hasher) GetPrefixRange(prefix []byte) HashRange {
+	if !h.UsesHashTags || len(FindHashTag(prefix)) == 0 {
+		return HashRange{Last: math.MaxUint64}
+	}
+	hash := h.HashName(prefix)
+	return HashRange{First: hash &^ wholeNameMask, Last: hash | wholeNameMask}
 }
 
 // FindHashTag returns the text between the first '{' of name and the next '}'. It is empty if name has no hash tag.

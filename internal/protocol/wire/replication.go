@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,9 +14,13 @@ import (
 
 const (
 	// RecordDigestBytes is the size of one element of PartitionListing.RecordDigests.
-	RecordDigestBytes    = 8
-	partitionDigestBytes = 10
-	listingHeaderBytes   = 6
+	RecordDigestBytes = 8
+	// partitionShift is the number of low bits in which the hashes of one of the 4,096 table partitions differ.
+	partitionShift = 52
+	// explicitRangeIndex replaces the index of a partition before an explicit range.
+	explicitRangeIndex    = math.MaxUint16
+	explicitRangeBytes    = 18
+	maxListingHeaderBytes = explicitRangeBytes + 4
 )
 
 // Silence describes the heartbeats that one member has sent to another (R17).
@@ -46,59 +51,106 @@ type Announcements struct {
 	Members [quorum.MemberCount]Announcement `json:"members"`
 }
 
-// PartitionDigest is the digest of one nonempty table partition. A summary is a sequence of them, in ascending order:
+// appendHashes encodes a whole table partition as its index (2), or any range as:
 //
-//	partition index (2) | digest (8)
-type PartitionDigest struct {
-	Index  int
-	Digest uint64
-}
-
-// Append appends the encoding of p to summary.
-func (p PartitionDigest) Append(summary []byte) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint16(summary, uint16(p.Index)), p.Digest)
-}
-
-// ParseSummary decodes the summary of a table that has partitionCount partitions.
-func ParseSummary(summary []byte, partitionCount int) ([]PartitionDigest, error) {
-	partitions := make([]PartitionDigest, 0, len(summary)/partitionDigestBytes)
-	for ; len(summary) > 0; summary = summary[partitionDigestBytes:] {
-		if len(summary) < partitionDigestBytes || int(binary.LittleEndian.Uint16(summary)) >= partitionCount {
-			return nil, fmt.Errorf("%w: entry %d of a table summary is invalid", ErrMalformed, len(partitions))
-		}
-		index, digest := binary.LittleEndian.Uint16(summary), binary.LittleEndian.Uint64(summary[2:])
-		partitions = append(partitions, PartitionDigest{Index: int(index), Digest: digest})
+//	explicitRangeIndex (2) | first hash (8) | last hash (8)
+//
+// Only clusters with hash tags use the second form, which earlier releases do not know.
+func appendHashes(payload []byte, hashes register.HashRange, isExplicit bool) []byte {
+	if index := hashes.First >> partitionShift; !isExplicit && hashes == getPartitionRange(index) {
+		return binary.LittleEndian.AppendUint16(payload, uint16(index))
 	}
-	return partitions, nil
+	payload = binary.LittleEndian.AppendUint16(payload, explicitRangeIndex)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(payload, hashes.First), hashes.Last)
 }
 
-// PartitionListing lists the records that the receiver of a transfer holds in one table partition:
+func getPartitionRange(index uint64) register.HashRange {
+	return register.HashRange{First: index << partitionShift, Last: (index+1)<<partitionShift - 1}
+}
+
+// decodeHashes decodes the output of appendHashes at the start of payload. byteCount is 0 if that is invalid.
+func decodeHashes(payload []byte) (hashes register.HashRange, byteCount int) {
+	if len(payload) < 2 {
+		return hashes, 0
+	}
+	switch index := uint64(binary.LittleEndian.Uint16(payload)); {
+	case index <= math.MaxUint64>>partitionShift:
+		return getPartitionRange(index), 2
+	case index == explicitRangeIndex && len(payload) >= explicitRangeBytes:
+		hashes.First, hashes.Last = binary.LittleEndian.Uint64(payload[2:]), binary.LittleEndian.Uint64(payload[10:])
+		if !hashes.IsEmpty() {
+			return hashes, explicitRangeBytes
+		}
+	}
+	return hashes, 0
+}
+
+// RangeDigest is the digest of one nonempty range of a table. A summary is a sequence of them, in ascending order:
 //
-//	partition index (2) | length of the record digests (4) | record digests
-type PartitionListing struct {
-	Index         int
+//	hashes | digest (8) | record count (4), if the range is explicit
+type RangeDigest struct {
+	Hashes register.HashRange
+	Digest uint64
+	// RecordCount is 0 in a cluster without hash tags, whose ranges are partitions of about equal size.
+	RecordCount int
+}
+
+// Append appends the encoding of d to summary.
+func (d RangeDigest) Append(summary []byte) []byte {
+	summary = binary.LittleEndian.AppendUint64(appendHashes(summary, d.Hashes, d.RecordCount > 0), d.Digest)
+	if d.RecordCount > 0 {
+		summary = binary.LittleEndian.AppendUint32(summary, uint32(d.RecordCount))
+	}
+	return summary
+}
+
+// ParseSummary decodes the summary of a table.
+func ParseSummary(summary []byte) (ranges []RangeDigest, _ error) {
+	for len(summary) > 0 {
+		hashes, offset := decodeHashes(summary)
+		entry, end := RangeDigest{Hashes: hashes}, offset+8
+		if offset == explicitRangeBytes {
+			end += 4
+		}
+		if offset == 0 || end > len(summary) {
+			return nil, fmt.Errorf("%w: entry %d of a table summary is invalid", ErrMalformed, len(ranges))
+		}
+		entry.Digest = binary.LittleEndian.Uint64(summary[offset:])
+		if offset == explicitRangeBytes {
+			entry.RecordCount = int(binary.LittleEndian.Uint32(summary[offset+8:]))
+		}
+		ranges, summary = append(ranges, entry), summary[end:]
+	}
+	return ranges, nil
+}
+
+// RangeListing lists the records that the receiver of a transfer holds in one range of the sender's summary:
+//
+//	hashes | length of the record digests (4) | record digests
+type RangeListing struct {
+	Hashes        register.HashRange
 	RecordDigests []byte
 }
 
 // Listing is the request payload of a replication chunk. It describes what the receiver holds:
 //
-//	directory digests (512) | partition listings in ascending order
+//	directory digests (512) | range listings in ascending order
 type Listing struct {
 	DirectoryDigests directory.Digests
-	Partitions       []PartitionListing
+	Ranges           []RangeListing
 }
 
 // Encode returns the encoding of l.
 func (l *Listing) Encode() []byte {
-	partitionBytes := 0
-	for _, partition := range l.Partitions {
-		partitionBytes += listingHeaderBytes + len(partition.RecordDigests)
+	maxBytes := 0
+	for _, listed := range l.Ranges {
+		maxBytes += maxListingHeaderBytes + len(listed.RecordDigests)
 	}
-	payload := slices.Grow(encodeDirectoryDigests(l.DirectoryDigests), partitionBytes)
-	for _, partition := range l.Partitions {
-		payload = binary.LittleEndian.AppendUint16(payload, uint16(partition.Index))
-		payload = binary.LittleEndian.AppendUint32(payload, uint32(len(partition.RecordDigests)))
-		payload = append(payload, partition.RecordDigests...)
+	payload := slices.Grow(encodeDirectoryDigests(l.DirectoryDigests), maxBytes)
+	for _, listed := range l.Ranges {
+		payload = appendHashes(payload, listed.Hashes, false)
+		payload = binary.LittleEndian.AppendUint32(payload, uint32(len(listed.RecordDigests)))
+		payload = append(payload, listed.RecordDigests...)
 	}
 	return payload
 }
@@ -106,10 +158,14 @@ func (l *Listing) Encode() []byte {
 // ParseListing decodes the output of Listing.Encode. The result aliases payload.
 func ParseListing(payload []byte) (listing Listing, err error) {
 	listing.DirectoryDigests, payload, err = cutDirectoryDigests(payload)
-	for err == nil && len(payload) >= listingHeaderBytes {
-		partition := PartitionListing{Index: int(binary.LittleEndian.Uint16(payload))}
-		partition.RecordDigests, payload, err = cutSections(payload[2:], MaxFrameBytes)
-		listing.Partitions = append(listing.Partitions, partition)
+	for err == nil {
+		hashes, offset := decodeHashes(payload)
+		if offset == 0 || offset+4 > len(payload) {
+			break
+		}
+		listed := RangeListing{Hashes: hashes}
+		listed.RecordDigests, payload, err = cutSections(payload[offset:], MaxFrameBytes)
+		listing.Ranges = append(listing.Ranges, listed)
 	}
 	if err == nil && len(payload) > 0 {
 		err = fmt.Errorf("%w: listing has %d trailing bytes", ErrMalformed, len(payload))

@@ -36,7 +36,11 @@ func (t *Table) findCells(lookups []lookup, prefixBytes int) {
 		prefetch.Value(current.owner)
 	}
 	for index := range lookups {
-		if current := &lookups[index]; len(current.owner.slots) > 0 {
+		current := &lookups[index]
+		if current.owner.children != nil {
+			current.owner, _ = current.owner.findLeaf(current.hash)
+		}
+		if len(current.owner.slots) > 0 {
 			prefetch.Range(unsafe.Pointer(current.owner.getSlot(current.hash)), 4*int(slotBytes))
 		}
 	}

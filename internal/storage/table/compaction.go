@@ -16,29 +16,39 @@ const (
 // Through. While it lasts, every call of Merge and AdvancePass must pass a later generation.
 type CompactionPass struct {
 	Through Generation
-	// scannedCount counts partitions, in descending order. System records are rarely rewritten, so they are often the
-	// only ones to visit, and come first.
-	scannedCount uint64
-	isComplete   bool
+	// System records are rarely rewritten, so they are often the only ones to visit, and come first.
+	hasScannedSystemRecords bool
+	// The leaves follow in descending order. The next one has the hash before lowestScannedHash, which wraps around,
+	// because SetHasher can move records into leaves that have been scanned.
+	lowestScannedHash uint64
+	isComplete        bool
 }
 
 // IsComplete reports whether no record has a generation at or below Through.
 func (s *CompactionPass) IsComplete() bool { return s.isComplete }
 
-// CountPassPartitions returns the number of partitions that a pass scans at most. It takes the lock.
+// finishLeaf moves the pass past its next leaf, whose hashes differ in their low shift bits.
+func (s *CompactionPass) finishLeaf(shift uint) {
+	if s.hasScannedSystemRecords {
+		s.lowestScannedHash = getAlignedRange(s.lowestScannedHash-1, shift).First
+	}
+	s.hasScannedSystemRecords = true
+}
+
+// CountPassPartitions returns the number of leaves that a pass scans at most. It takes the lock.
 func (t *Table) CountPassPartitions() (partitionCount int) {
 	t.RLock()
 	defer t.RUnlock()
-	for index := uint64(0); index <= systemPartitionIndex; index += partitionsPerGroup {
+	for index := uint64(0); index <= systemPartitionIndex; index++ {
 		if t.hasGroup(index) {
-			partitionCount += partitionsPerGroup
+			partitionCount += t.getPartition(index).countLeaves()
 		}
 	}
 	return partitionCount
 }
 
 // AdvancePass visits the next records of pass and marks them with newGeneration, which is at or before that of every
-// later Merge. It stops after maxPartitionCount partitions, or near maxBytes of records. It takes the lock.
+// later Merge. It stops after maxPartitionCount leaves, or near maxBytes of records. It takes the lock.
 func (t *Table) AdvancePass(
 	pass *CompactionPass, newGeneration Generation, maxPartitionCount, maxBytes int, visit func(register.Record),
 ) {
@@ -54,9 +64,14 @@ func (t *Table) AdvancePass(
 	}
 	defer visitCells()
 	through := pass.Through
-	for remainingBytes := t.generations.sumBytes(through); remainingBytes > 0; pass.scannedCount++ {
-		partitionIndex := systemPartitionIndex - pass.scannedCount%(systemPartitionIndex+1) // SetHasher can move records.
+	for remainingBytes := t.generations.sumBytes(through); remainingBytes > 0; {
+		partitionIndex, hash := uint64(systemPartitionIndex), pass.lowestScannedHash-1
+		if pass.hasScannedSystemRecords {
+			partitionIndex = hash >> partitionShift
+		}
+		leaf, shift := t.getPartition(partitionIndex).findLeaf(hash)
 		if !t.hasGroup(partitionIndex) {
+			pass.finishLeaf(shift)
 			continue
 		}
 		if maxPartitionCount <= 0 {
@@ -65,8 +80,8 @@ func (t *Table) AdvancePass(
 		maxPartitionCount--
 		laterSlots := t.getPartition(partitionIndex - min(partitionIndex, prefetchPartitionCount)).slots
 		prefetch.Slice(laterSlots[:min(len(laterSlots), prefetchSlotCount)])
-		// An interrupted partition is scanned again from its start, because its slots may have moved.
-		slots := t.getPartition(partitionIndex).slots
+		// An interrupted leaf is scanned again from its start, because its slots may have moved.
+		slots := leaf.slots
 		for index := range slots {
 			copied := &slots[index]
 			distance := copied.generation.subtract(through)
@@ -86,6 +101,7 @@ func (t *Table) AdvancePass(
 				visitCells()
 			}
 		}
+		pass.finishLeaf(shift)
 	}
 	pass.isComplete = true
 }

@@ -24,13 +24,18 @@ func (t *Table) SetHasher(hasher register.Hasher) {
 
 // reindexPartition adds the slots of previous, which is no longer part of the table, to the current partitions.
 func (t *Table) reindexPartition(previous *partition) {
+	if previous.children != nil {
+		t.stats.MemoryBytes -= childrenBytes
+		for index := range previous.children {
+			t.reindexPartition(&previous.children[index])
+		}
+	}
 	t.stats.MemoryBytes -= int64(len(previous.slots)) * slotBytes
 	for occupied := range previous.occupiedSlots {
 		record := t.arena.getRecord(occupied)
 		occupied.hash = t.hasher.HashName(record.Name())
-		owner := t.allocatePartition(selectPartition(record, occupied.hash))
-		t.resizeIndex(owner, owner.recordCount+1)
-		*owner.insert(occupied.hash) = *occupied
+		owner, claimed := t.insertSlot(selectPartition(record, occupied.hash), occupied.hash)
+		*claimed = *occupied
 		if !record.IsSystem() {
 			t.addDigest(owner, computeDigest(occupied.hash, record))
 		}

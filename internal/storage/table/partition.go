@@ -32,6 +32,8 @@ type partition struct {
 	slots       []slot
 	digest      uint64
 	recordCount int
+	// children is nil for a leaf. Otherwise the other fields are zero.
+	children *[childCount]partition
 }
 
 // getSlot returns the slot at position modulo the slot count.

@@ -10,7 +10,7 @@ import (
 const (
 	// windowFillFactor leaves room for the random variation in the number of records in a window.
 	windowFillFactor = 0.9
-	// minWindowShare is the least share of a partition in a window. It bounds the passes over the partition's index.
+	// minWindowShare is the least share of a leaf in a window. It bounds the passes over the leaf's index.
 	minWindowShare = 1.0 / 16
 )
 
@@ -24,13 +24,12 @@ func containsHash(hashes register.HashRange, hash uint64) bool {
 func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(register.Record)) (lastHash uint64) {
 	remainingBytes := max(maxBytes, 1)
 	var selected []slot
-	for index := hashes.First >> partitionShift; index <= hashes.Last>>partitionShift; {
-		owner := t.getPartition(index)
-		if owner.recordCount == 0 {
-			index++
-			continue
+	for {
+		owner, covered := t.findNonemptyLeaf(hashes)
+		if owner == nil {
+			break
 		}
-		window := t.selectWindow(index, hashes, remainingBytes)
+		window := t.selectWindow(owner, covered, hashes, remainingBytes)
 		selected = slices.Grow(selected[:0], min(owner.recordCount, remainingBytes/register.RecordHeaderBytes))
 		selectedCellBytes := 0
 		for _, candidate := range owner.slots {
@@ -59,21 +58,27 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 			break
 		}
 		hashes.First = window.Last + 1
-		index = hashes.First >> partitionShift
 	}
 	return hashes.Last
 }
 
-// selectWindow returns the initial subrange of hashes in a nonempty partition. Their records probably have a little
-// less than maxBytes, so that only the last, small window of a visit needs sorting.
-func (t *Table) selectWindow(partitionIndex uint64, hashes register.HashRange, maxBytes int) register.HashRange {
-	const hashesPerPartition = 1 << partitionShift
+// selectWindow returns the initial subrange of hashes in a nonempty leaf, whose hashes are covered. Its records
+// probably have a little less than maxBytes, so that only the last, small window of a visit needs sorting.
+func (t *Table) selectWindow(leaf *partition, covered, hashes register.HashRange, maxBytes int) register.HashRange {
 	meanRecordBytes := float64(t.stats.RecordBytes) / float64(t.stats.RecordCount+t.stats.TombstoneCount)
-	partitionBytes := meanRecordBytes * float64(t.getPartition(partitionIndex).recordCount)
-	share := windowFillFactor * float64(maxBytes) / partitionBytes
-	width := uint64(min(max(share, minWindowShare), 1) * hashesPerPartition)
-	first := max(hashes.First, partitionIndex*hashesPerPartition)
-	return register.HashRange{First: first, Last: min(hashes.Last, first+min(width-1, ^first%hashesPerPartition))}
+	share := windowFillFactor * float64(maxBytes) / (meanRecordBytes * float64(leaf.recordCount))
+	width := uint64(min(max(share, minWindowShare), 1) * float64(covered.Last-covered.First+1))
+	window := hashes.Intersect(covered)
+	window.Last = window.First + min(width-1, window.Last-window.First)
+	return window
+}
+
+// findNonemptyLeaf returns the first of nonemptyLeaves, or nil.
+func (t *Table) findNonemptyLeaf(hashes register.HashRange) (*partition, register.HashRange) {
+	for leaf, covered := range t.nonemptyLeaves(hashes) {
+		return leaf, covered
+	}
+	return nil, register.HashRange{}
 }
 
 func (t *Table) prefetchCells(slots []slot) {
@@ -83,46 +88,53 @@ func (t *Table) prefetchCells(slots []slot) {
 }
 
 // DropRange removes up to maxCount user records with a hash in hashes. It takes the write lock for one nonempty
-// partition at a time.
+// leaf at a time.
 func (t *Table) DropRange(hashes register.HashRange, maxCount int) (droppedCount int) {
 	shouldDrop := func(candidate *slot) bool {
-		if droppedCount == maxCount || !containsHash(hashes, candidate.hash) {
+		if droppedCount == maxCount {
 			return false
 		}
 		droppedCount++
 		return true
 	}
-	for _, partitionIndex := range t.listNonemptyPartitions(hashes) {
-		if droppedCount < maxCount {
-			t.dropFromPartition(partitionIndex, shouldDrop)
-		}
-	}
+	t.dropRecords(hashes, shouldDrop, func() bool { return droppedCount < maxCount })
 	return droppedCount
 }
 
-func (t *Table) listNonemptyPartitions(hashes register.HashRange) (partitionIndexes []uint64) {
-	t.RLock()
-	defer t.RUnlock()
-	for index := hashes.First >> partitionShift; index <= hashes.Last>>partitionShift; index++ {
-		if t.getPartition(index).recordCount > 0 {
-			partitionIndexes = append(partitionIndexes, index)
+// dropRecords removes the user records within hashes that shouldDrop selects. Before each nonempty leaf, it calls
+// shouldContinue with no lock held.
+func (t *Table) dropRecords(hashes register.HashRange, shouldDrop func(*slot) bool, shouldContinue func() bool) {
+	for {
+		t.RLock()
+		leaf, covered := t.findNonemptyLeaf(hashes)
+		t.RUnlock()
+		if leaf == nil || !shouldContinue() {
+			return
 		}
+		lastHash := t.dropFromLeaf(hashes.Intersect(covered), shouldDrop)
+		if lastHash == hashes.Last {
+			return
+		}
+		hashes.First = lastHash + 1
 	}
-	return partitionIndexes
 }
 
-func (t *Table) dropFromPartition(partitionIndex uint64, shouldDrop func(*slot) bool) {
+// dropFromLeaf is dropRecords for the leaf of hashes.First. It returns the last of hashes that the leaf covers.
+func (t *Table) dropFromLeaf(hashes register.HashRange, shouldDrop func(*slot) bool) (lastHash uint64) {
 	t.mutex.Lock()
 	defer t.unlock()
 	t.lockLayout()
-	owner := t.getPartition(partitionIndex)
+	owner, covered := t.findUserLeaf(hashes.First)
 	for position := range owner.slots {
 		// A removal can move a later slot to this position.
-		for dropped := &owner.slots[position]; !dropped.isEmpty() && shouldDrop(dropped); {
+		dropped := &owner.slots[position]
+		for !dropped.isEmpty() && containsHash(hashes, dropped.hash) && shouldDrop(dropped) {
 			t.countRecord(owner, dropped.hash, t.arena.getRecord(dropped), -1)
 			t.freeCell(dropped)
 			owner.removeAt(uint64(position))
 		}
 	}
 	t.resizeIndex(owner, owner.recordCount)
+	t.pruneChildren(t.getPartition(hashes.First>>partitionShift), hashes.First, partitionShift)
+	return min(covered.Last, hashes.Last)
 }

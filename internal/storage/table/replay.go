@@ -87,13 +87,13 @@ func (t *Table) deferConflict(first, second register.Record) register.Record {
 func (t *Table) FinishReplay(isLogIntact bool) {
 	for record := range register.Records(t.conflictingRecords) {
 		if key := t.makeKey(record); isLogIntact && !t.isVoid(record, key.Hash) {
-			found, _ := t.getPartition(key.Hash>>partitionShift).find(key, &t.arena)
+			found, _ := t.getLeaf(key.Hash>>partitionShift, key.Hash).find(key, &t.arena)
 			t.mergeRecord(record, key.Hash, found.generation)
 			t.unloggedRecords = append(t.unloggedRecords, t.Find(key)...)
 		}
 	}
 	t.conflictingRecords = nil
 	if t.highestSweep > 0 {
-		t.DropVoid(register.HashRange{Last: math.MaxUint64})
+		t.DropVoid(allHashes, func() {})
 	}
 }

@@ -117,18 +117,14 @@ func (t *Table) Find(key Key) register.Record {
 }
 
 func (t *Table) findInPartition(partitionIndex uint64, key Key) register.Record {
-	_, record := t.getPartition(partitionIndex).find(key, &t.arena)
+	_, record := t.getLeaf(partitionIndex, key.Hash).find(key, &t.arena)
 	if record == nil || t.isVoid(record, key.Hash) {
 		return nil
 	}
 	return record
 }
 
-// PartitionDigest returns an order-independent checksum of the name hashes, tags and marks in one partition, or 0 if
-// it is empty. The caller holds RLock.
-func (t *Table) PartitionDigest(index int) uint64 { return t.getPartition(uint64(index)).digest }
-
-// Digest returns the sum of all partition digests. The caller holds RLock.
+// Digest returns the RangeSummary.Digest of all hashes. The caller holds RLock.
 func (t *Table) Digest() uint64 { return t.digest }
 
 // Stats returns the current totals. It takes the lock.
@@ -165,14 +161,6 @@ func (t *Table) getPartition(index uint64) *partition {
 	return &t.groups[index/partitionsPerGroup][index%partitionsPerGroup]
 }
 
-// allocatePartition is getPartition for a caller that modifies the partition.
-func (t *Table) allocatePartition(index uint64) *partition {
-	if !t.hasGroup(index) {
-		t.groups[index/partitionsPerGroup] = make([]partition, partitionsPerGroup)
-	}
-	return t.getPartition(index)
-}
-
 func (t *Table) hasGroup(partitionIndex uint64) bool {
 	return &t.groups[partitionIndex/partitionsPerGroup][0] != &emptyGroup[0]
 }
@@ -182,11 +170,11 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	if t.isVoid(record, hash) {
 		return
 	}
-	owner := t.allocatePartition(selectPartition(record, hash))
+	partitionIndex := selectPartition(record, hash)
+	owner := t.getLeaf(partitionIndex, hash)
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
 	if found == nil {
-		t.resizeIndex(owner, owner.recordCount+1)
-		found = owner.insert(hash)
+		owner, found = t.insertSlot(partitionIndex, hash)
 		t.allocateCell(found, len(record), generation)
 	} else {
 		record = t.selectReplacement(stored, record, hash)
@@ -235,7 +223,7 @@ func (t *Table) freeCell(freed *slot) {
 	if !freed.hasLocationOf(&last) {
 		moved := t.arena.getRecord(&last)
 		hash := t.hasher.HashName(moved.Name())
-		movedSlot := t.getPartition(selectPartition(moved, hash)).findByLocation(hash, &last)
+		movedSlot := t.getLeaf(selectPartition(moved, hash), hash).findByLocation(hash, &last)
 		copy(t.arena.getCell(freed), moved)
 		movedSlot.pageNumber, movedSlot.cellIndex = freed.pageNumber, freed.cellIndex
 	}

@@ -15,8 +15,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-var allHashes = register.HashRange{Last: math.MaxUint64}
-
 type modelKey struct {
 	name     string
 	isSystem bool
@@ -202,8 +200,9 @@ func (m *modelTest) checkTotals() {
 			rebuilt.Digest())
 	}
 	for index := range PartitionCount {
-		if actual, expected := m.table.PartitionDigest(index), rebuilt.PartitionDigest(index); actual != expected {
-			m.Fatalf("PartitionDigest(%d) = %x, expected %x", index, actual, expected)
+		hashes := getAlignedRange(uint64(index)<<partitionShift, partitionShift)
+		if actual, expected := m.table.SummarizeRange(hashes), rebuilt.SummarizeRange(hashes); actual != expected {
+			m.Fatalf("summary of partition %d = %+v, expected %+v", index, actual, expected)
 		}
 	}
 }

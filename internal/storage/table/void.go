@@ -29,17 +29,19 @@ func (t *Table) isBelowSweep(record register.Record, hash uint64) bool {
 	return !record.IsSystem() && record.Mark() < t.sweeps.GetSweep(hash)
 }
 
-// DropVoid frees the void records with a hash in hashes. It takes the write lock for one nonempty partition at a time,
-// and any task may call it.
-func (t *Table) DropVoid(hashes register.HashRange) {
-	for _, partitionIndex := range t.listNonemptyPartitions(hashes) {
-		t.dropFromPartition(partitionIndex, func(candidate *slot) bool {
-			record := t.arena.getRecord(candidate)
-			isDropped := containsHash(hashes, candidate.hash) && t.isVoid(record, candidate.hash)
-			if isDropped && record.IsTombstone() {
-				t.stats.ReclaimedTombstoneCount++
-			}
-			return isDropped
-		})
+// DropVoid frees the void records with a hash in hashes. It takes the write lock for one nonempty leaf at a time, and
+// calls beforeStep without the lock before each. Any task may call it.
+func (t *Table) DropVoid(hashes register.HashRange, beforeStep func()) {
+	shouldDrop := func(candidate *slot) bool {
+		record := t.arena.getRecord(candidate)
+		isDropped := t.isVoid(record, candidate.hash)
+		if isDropped && record.IsTombstone() {
+			t.stats.ReclaimedTombstoneCount++
+		}
+		return isDropped
 	}
+	t.dropRecords(hashes, shouldDrop, func() bool {
+		beforeStep()
+		return true
+	})
 }

@@ -19,12 +19,18 @@ import (
 // replica when t ends.
 func Open(t testing.TB, disk *vfstest.MemoryDisk) *replica.Replica {
 	t.Helper()
+	return OpenWithHasher(t, disk, register.Hasher{})
+}
+
+// OpenWithHasher is Open for a cluster that hashes names with hasher.
+func OpenWithHasher(t testing.TB, disk *vfstest.MemoryDisk, hasher register.Hasher) *replica.Replica {
+	t.Helper()
 	var group directory.GroupManifest
 	for index := range group.Founders {
 		member := directory.Member{Address: fmt.Sprintf("member%d:7400", index)}
 		group.Founders[index] = directory.Founder{ID: directory.NodeID(index + 1), Member: member}
 	}
-	manifest, err := directory.NewManifest(1, register.Hasher{}, []directory.GroupManifest{group})
+	manifest, err := directory.NewManifest(1, hasher, []directory.GroupManifest{group})
 	testkit.RequireNoError(t, err)
 	opened, err := replica.Open(replica.Config{
 		Runtime: platform.System{}, Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data"},
