@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -52,6 +53,9 @@ func (c *certsCommand) Run() error {
 		}
 		issued = append(issued, issuedCertificate{role, files.Certificate, files.Key, files.CA, request.NotAfter})
 	}
+	if err := c.reportOmittedCertificates(requests); err != nil {
+		return err
+	}
 	return c.printResult(map[string][]issuedCertificate{"certificates": issued}, func(output io.Writer) {
 		fmt.Fprintln(output, "ROLE\t--tls-cert\t--tls-key\t--tls-ca\tEXPIRY")
 		for _, row := range issued {
@@ -60,6 +64,31 @@ func (c *certsCommand) Run() error {
 				quoteIfNeeded(row.CA), row.Expiry.Format(time.DateOnly))
 		}
 	})
+}
+
+// reportOmittedCertificates names the certificates that a run without arguments has not renewed. Renewing them
+// unasked would extend the access of former users, and give every server the same hosts.
+func (c *certsCommand) reportOmittedCertificates(requests []certificates.Request) error {
+	if len(c.Names) > 0 {
+		return nil
+	}
+	entries, err := os.ReadDir(c.OutputDir)
+	if err != nil {
+		return err
+	}
+	var omittedNames []string
+	for _, entry := range entries {
+		name, isCertificate := strings.CutSuffix(entry.Name(), ".crt")
+		request, err := buildNamedRequest(name, requests)
+		if isCertificate && err == nil && strings.Contains(request.Name, "-") {
+			omittedNames = append(omittedNames, request.Name)
+		}
+	}
+	if len(omittedNames) > 0 {
+		fmt.Fprintf(os.Stderr, "Not renewed: %s\nTo renew them, repeat the command with these names as arguments.\n",
+			strings.Join(omittedNames, " "))
+	}
+	return nil
 }
 
 func (c *certsCommand) buildRequests() ([]certificates.Request, error) {

@@ -15,8 +15,13 @@ type httpFlags struct {
 	Pprof bool          `help:"Also serve /debug/pprof/ on --http."`
 }
 
-// startHTTP serves the monitoring endpoints if --http is set, until stop is called.
+// startHTTP serves the monitoring endpoints if --http is set, until stop is called. With or without it, problems with
+// config.Credentials go to logger.
 func (f httpFlags) startHTTP(config metrics.Config, logger *slog.Logger) (stop func(), err error) {
+	config.Credentials.SetLogger(logger)
+	if err := config.Credentials.CheckValidity(); err != nil {
+		logger.Error("peers will refuse the TLS files", "error", err)
+	}
 	if f.HTTP == "" {
 		if f.Pprof {
 			return nil, newUsageError("--pprof needs --http")

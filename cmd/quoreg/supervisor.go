@@ -9,8 +9,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/node"
@@ -58,7 +56,6 @@ func (c *nodesCommand) superviseChildren(
 	if err != nil {
 		return err
 	}
-	tasks, ctx := errgroup.WithContext(ctx)
 	stopHTTP, err := httpFlags{HTTP: c.HostHTTP, Pprof: c.Pprof && c.HostHTTP != ""}.startHTTP(metrics.Config{
 		Source: metrics.NewHostSource(parent), Credentials: credentials, CheckLive: parent.CheckLive,
 		CheckReady: func() error { return cmp.Or(context.Cause(ctx), parent.CheckReady()) },
@@ -68,9 +65,12 @@ func (c *nodesCommand) superviseChildren(
 	}
 	defer stopHTTP()
 	output.HTTPAddress = string(c.HostHTTP)
-	tasks.Go(func() error { return parent.Run(ctx) })
-	tasks.Go(func() error { return c.printWhenListening(ctx, output) })
-	return tasks.Wait()
+	go func() { // A closed or blocked stdout must neither stop the nodes nor delay the exit.
+		if err := c.printWhenListening(ctx, output); err != nil {
+			logger.Warn("cannot print the addresses of the nodes", "error", err)
+		}
+	}()
+	return parent.Run(ctx)
 }
 
 // printWhenListening does not wait for the relay, without which the nodes serve too.

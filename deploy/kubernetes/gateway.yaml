@@ -50,6 +50,7 @@ spec:
             - gateway
             - --listen=:7379
             - --http=:8379
+            - --advertise=quoreg-gateway.$(POD_NAMESPACE).svc:7379 # For cluster-mode clients. The certificate needs it.
             - --seeds=quoreg:7400 # The name resolves to every node of the first group.
             - --password-file=/tls/password
           ports:
@@ -66,6 +67,7 @@ spec:
           resources:
             requests: {cpu: "2", memory: 1Gi}
           env:
+            - {name: POD_NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: QUOREG_TLS_CERT, value: /tls/gateway.crt}
             - {name: QUOREG_TLS_KEY, value: /tls/gateway.key}
             - {name: QUOREG_TLS_CA, value: /tls/ca.crt}

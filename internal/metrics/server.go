@@ -73,7 +73,7 @@ func newHandler(config Config) http.Handler {
 		DisableCompression:  true, // A gzip writer takes about 1 MB for a reply of about 15 kB.
 	}))
 	mux.Handle("GET /livez", newCheckHandler(config.CheckLive))
-	mux.Handle("GET /readyz", newCheckHandler(config.CheckReady))
+	mux.Handle("GET /readyz", newCheckHandler(config.CheckReady, config.Credentials.CheckValidity))
 	if config.EnablePprof {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -82,10 +82,13 @@ func newHandler(config Config) http.Handler {
 	return mux
 }
 
-// newCheckHandler answers with status 503 and the error of check, or with status 200 if there is no error or no check.
-func newCheckHandler(check func() error) http.HandlerFunc {
+// newCheckHandler answers with status 503 and the first error of checks, or else with status 200. A check may be nil.
+func newCheckHandler(checks ...func() error) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		if check != nil {
+		for _, check := range checks {
+			if check == nil {
+				continue
+			}
 			if err := check(); err != nil {
 				http.Error(response, err.Error(), getFailureStatus(request, err))
 				return

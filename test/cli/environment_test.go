@@ -18,7 +18,7 @@ func TestF54EmptySecuritySettingIsUsageError(t *testing.T) {
 		"get x":                                          tlsFlags,
 		"status":                                         tlsFlags,
 		"bench":                                          "password password-file" + tlsFlags,
-		"import redis://" + reservePorts(t, 1).Address:   "source-password source-ca source-cert source-key",
+		"import redis://" + reservePorts(t, 1).Address: "source-password source-ca source-cert source-key",
 	} {
 		for flag := range strings.FieldsSeq(flags) {
 			variable := "QUOREG_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))

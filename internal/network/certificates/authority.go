@@ -2,6 +2,7 @@
 package certificates
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -62,12 +63,15 @@ type Request struct {
 	Username string   // If not empty, the certificate names this user of the gateways, and has no role.
 	Hosts    []string // DNS names and IP addresses. A certificate without any cannot authenticate a server.
 	NotAfter time.Time
+	// NotBefore defaults to clockSkewAllowance before the current time.
+	NotBefore time.Time
 }
 
 // Issue creates a key and a certificate for it.
 func (a *Authority) Issue(request Request) (KeyPair, error) {
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: request.Name},
+		NotBefore:             request.NotBefore,
 		NotAfter:              request.NotAfter,
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -97,7 +101,7 @@ func createKeyPair(template *x509.Certificate, issuer *Authority) (KeyPair, erro
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("generate key: %w", err)
 	}
-	template.NotBefore = time.Now().Add(-clockSkewAllowance)
+	template.NotBefore = cmp.Or(template.NotBefore, time.Now().Add(-clockSkewAllowance))
 	parent, signingKey := template, crypto.PrivateKey(key)
 	if issuer != nil {
 		parent, signingKey = issuer.parsed.Leaf, issuer.parsed.PrivateKey

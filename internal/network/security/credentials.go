@@ -6,8 +6,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
@@ -26,13 +28,16 @@ func (f Files) Environment() []string {
 }
 
 // Credentials is the current content of Files. Every handshake reads the files again, which costs far less than the
-// handshake itself. While they are unreadable or inconsistent, as in the middle of a rotation, the last valid content
-// stays in use.
+// handshake itself. While they are unreadable, inconsistent as in the middle of a rotation, or outside their validity
+// period, the last valid content stays in use.
 type Credentials struct {
-	files Files
+	files    Files
+	isServer atomic.Bool // ServerConfig has been called.
 
-	mutex   sync.Mutex
-	current *snapshot
+	mutex           sync.Mutex
+	current         *snapshot
+	logger          *slog.Logger
+	hasReloadFailed bool
 }
 
 // snapshot is one immutable, parsed version of Files.
@@ -49,17 +54,37 @@ func Load(files Files) (*Credentials, error) {
 		return nil, fmt.Errorf("TLS needs a certificate, a key and a CA bundle: certificate=%q key=%q ca=%q",
 			files.Certificate, files.Key, files.CA)
 	}
-	credentials := &Credentials{files: files}
+	credentials := &Credentials{files: files, logger: slog.New(slog.DiscardHandler)}
 	if _, err := credentials.reload(); err != nil {
 		return nil, err
 	}
 	return credentials, nil
 }
 
+// SetLogger makes logger receive the first error of each series of failed reloads. It does nothing if c is nil.
+func (c *Credentials) SetLogger(logger *slog.Logger) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.logger = logger
+}
+
 // reload returns the last valid snapshot, and an error if the files do not hold a valid one now.
 func (c *Credentials) reload() (*snapshot, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	next, err := c.readSnapshot()
+	if err != nil && !c.hasReloadFailed {
+		c.logger.Error("TLS reload failed; the previous files stay in effect", "error", err)
+	}
+	c.current, c.hasReloadFailed = next, err != nil
+	return next, err
+}
+
+// readSnapshot returns c.current if the files are unchanged or invalid. The caller holds the mutex.
+func (c *Credentials) readSnapshot() (*snapshot, error) {
 	var contents [3]string
 	for index, path := range []string{c.files.Certificate, c.files.Key, c.files.CA} {
 		content, err := ReadPEMFile(path)
@@ -79,8 +104,13 @@ func (c *Credentials) reload() (*snapshot, error) {
 	if err != nil {
 		return c.current, fmt.Errorf("load CA bundle %q: %w", c.files.CA, err)
 	}
-	c.current = &snapshot{contents: contents, certificate: certificate, authorities: authorities, caExpiry: caExpiry}
-	return c.current, nil
+	next := &snapshot{contents: contents, certificate: certificate, authorities: authorities, caExpiry: caExpiry}
+	if c.current != nil && c.current.checkValidity() == nil {
+		if err := next.checkReplacementOf(c.current, c.isServer.Load()); err != nil {
+			return c.current, fmt.Errorf("load %q with CA bundle %q: %w", c.files.Certificate, c.files.CA, err)
+		}
+	}
+	return next, nil
 }
 
 // ReadPEMFile returns the text of path with each PEM block on a line of its own, also if path is a concatenation of
@@ -142,6 +172,7 @@ func (c *Credentials) ServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
 	if c == nil {
 		return nil
 	}
+	c.isServer.Store(true)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ClientAuth: clientAuth,
