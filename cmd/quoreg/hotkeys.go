@@ -10,7 +10,7 @@ import (
 )
 
 type hotkeysCommand struct {
-	Limit int `default:"20" help:"Maximum number of names to print."`
+	Limit int `default:"20" help:"Maximum number of names, and of hash tags, to print."`
 	diagnosisFlags
 }
 
@@ -21,12 +21,19 @@ type hotkeysEntry struct {
 	Group         directory.GroupID `json:"group"`
 }
 
+type hotkeysResult struct {
+	Names []hotkeysEntry `json:"names"`
+	admin.HashTagRanking
+}
+
 func (c *hotkeysCommand) Run(ctx context.Context) error {
 	if c.Limit < 1 {
 		return newUsageError("--limit is %d, expected at least 1", c.Limit)
 	}
-	names, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) ([]admin.HotName, error) {
-		return client.GetHotNames(ctx)
+	var ranking admin.HashTagRanking
+	names, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (names []admin.HotName, err error) {
+		names, ranking, err = client.GetHotNames(ctx)
+		return names, err
 	})
 	if err != nil {
 		return err
@@ -36,11 +43,13 @@ func (c *hotkeysCommand) Run(ctx context.Context) error {
 	for index, name := range names {
 		entries[index] = hotkeysEntry{newJSONName(name.Name), int64(name.RatePerSecond), name.Shard, name.Group}
 	}
-	return c.printResult(map[string][]hotkeysEntry{"names": entries}, func(output io.Writer) {
+	ranking = ranking.Truncate(c.Limit)
+	return c.printResult(hotkeysResult{Names: entries, HashTagRanking: ranking}, func(output io.Writer) {
 		fmt.Fprintln(output, "OPERATIONS/S\tSHARD\tGROUP\tNAME")
 		for _, name := range names {
 			fmt.Fprintf(output, "%.0f\t%d\t%v\t%s\n",
 				name.RatePerSecond, name.Shard, name.Group, quoteIfNeeded(name.Name))
 		}
+		printHashTagRanking(output, ranking)
 	})
 }

@@ -15,6 +15,7 @@ type Status struct {
 	Cluster      directory.ClusterID `json:"cluster,omitzero"`
 	ShardCount   int                 `json:"shard_count"`
 	UsesHashTags bool                `json:"hash_tags"`
+	HashTagRanking
 	// Nodes lists the members by group and member index, and then the seeds that answered and are not members.
 	Nodes  []NodeReport  `json:"nodes"`
 	Groups []GroupReport `json:"groups"`
@@ -81,6 +82,10 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		current := s.connection.Directory()
 		status.Cluster, status.ShardCount = current.Manifest.ClusterID, current.Manifest.ShardCount
 		status.UsesHashTags = current.Manifest.Hasher.UsesHashTags
+		if status.UsesHashTags {
+			samples, _ := c.fetchSamples(s) // The other members have the hash tags of a node that fails to answer.
+			status.HashTagRanking = rankHashTags(current, samples).Truncate(statusHashTagCount)
+		}
 		status.UnfinishedMoves = append(status.UnfinishedMoves, current.ListUnfinishedMoves()...)
 		status.FutureThreshold = c.findFutureThreshold(current)
 		shardCounts := current.CountShards()

@@ -61,7 +61,13 @@ func (n *Node) handleGetManifest(call controlCall[wire.Empty, wire.Empty]) error
 }
 
 func (n *Node) handleGetHotNames(call controlCall[wire.Empty, wire.HotNames]) error {
-	return call.respond(wire.HotNames{Names: n.hotNames.list(n.config.Runtime.Now())}, nil)
+	now := n.config.Runtime.Now()
+	reply := wire.HotNames{Names: n.hotNames.list(now)}
+	if manifest := call.snapshot.Metadata.Manifest; manifest != nil && manifest.Hasher.UsesHashTags {
+		reply.BusiestHashTags = n.hotNames.listHashTags(now)
+		reply.LargestHashTags = n.replica.Store.Table().ListLargestHashTags(maxListedNames)
+	}
+	return call.respond(reply, nil)
 }
 
 func (n *Node) handleExchange(call controlCall[wire.Empty, wire.ExchangeReply]) error {

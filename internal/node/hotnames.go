@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -23,9 +24,12 @@ type hotNameSampler struct {
 }
 
 type sampleWindow struct {
-	startTime time.Duration
-	counts    map[string]int
+	startTime       time.Duration
+	names, hashTags sampleCounts
 }
+
+// sampleCounts holds the most frequent of the sampled names or hash tags.
+type sampleCounts map[string]int
 
 func (s *hotNameSampler) sample(queries []wire.Query, runtime platform.Runtime) {
 	countdown := s.countdown.Load()
@@ -42,7 +46,13 @@ func (s *hotNameSampler) sample(queries []wire.Query, runtime platform.Runtime) 
 func (s *hotNameSampler) add(name []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	counts := s.current.counts
+	s.current.names.add(name)
+	if hashTag := register.FindHashTag(name); len(hashTag) > 0 {
+		s.current.hashTags.add(hashTag)
+	}
+}
+
+func (counts sampleCounts) add(name []byte) {
 	counts[string(name)]++
 	if len(counts) <= maxSampledNames {
 		return
@@ -59,16 +69,28 @@ func (s *hotNameSampler) add(name []byte) {
 func (s *hotNameSampler) rotate(now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.current.counts == nil || now-s.current.startTime >= hotNameWindow {
-		s.previous, s.current = s.current, sampleWindow{startTime: now, counts: make(map[string]int)}
+	if s.current.names == nil || now-s.current.startTime >= hotNameWindow {
+		s.previous = s.current
+		s.current = sampleWindow{startTime: now, names: sampleCounts{}, hashTags: sampleCounts{}}
 	}
 }
 
-func (s *hotNameSampler) list(now time.Duration) (names []wire.HotName) {
+func (s *hotNameSampler) list(now time.Duration) []wire.HotName {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	counts := maps.Clone(s.current.counts)
-	for name, count := range s.previous.counts {
+	return s.computeRates(s.current.names, s.previous.names, now)
+}
+
+func (s *hotNameSampler) listHashTags(now time.Duration) []wire.HotName {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.computeRates(s.current.hashTags, s.previous.hashTags, now)
+}
+
+// computeRates returns the highest rates over both windows. The caller holds mutex.
+func (s *hotNameSampler) computeRates(current, previous sampleCounts, now time.Duration) (names []wire.HotName) {
+	counts := maps.Clone(current)
+	for name, count := range previous {
 		counts[name] += count
 	}
 	elapsed := max(now-cmp.Or(s.previous.startTime, s.current.startTime), time.Second)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -68,4 +69,52 @@ func TestHashTagsCannotChange(t *testing.T) {
 	c.requireExit(0, "serves", "init", "--hash-tags", addresses)
 	c.requireExit(1, "--hash-tags=true, which cannot change", "init", addresses)
 	c.requireExit(0, "Hash tags are on", "status")
+}
+
+func TestStatusAndHotkeysRankHashTags(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{GroupCount: 2, InitFlags: []string{"--hash-tags"}})
+	c.putTaggedRecords(map[string]string{}, "lagos", 3000)
+	for range 60 {
+		c.putTaggedRecords(map[string]string{}, "acc\nra", 1000)
+	}
+	for _, command := range []string{"status", "hotkeys"} {
+		ranking := runForJSON[admin.HashTagRanking](c, command)
+		if largest := ranking.LargestHashTags; len(largest) != 2 || largest[0].HashTag != "lagos" ||
+			largest[0].RecordCount != 3000 || largest[1].RecordCount != 1000 {
+			t.Errorf("largest hash tags of %s = %+v, expected lagos with 3000 records and one with 1000", command, largest)
+		}
+		if busiest := ranking.BusiestHashTags; len(busiest) == 0 || busiest[0].HashTag != "acc\nra" {
+			t.Errorf("busiest hash tags of %s = %+v, expected %q first", command, busiest, "acc\nra")
+		}
+		c.requireExit(0, `"acc\nra"`, command)
+	}
+}
+
+func TestHashTagsMoveUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{InitFlags: []string{"--hash-tags", "--shard-count=16"}})
+	expected, initialGroup := make(map[string]string), c.getStatus().Groups[0].Group.String()
+	c.putTaggedRecords(expected, "lagos", 6000)
+	c.putTaggedRecords(expected, "accra", 100)
+	l := startLoadWithPrefix(c, 4, "load/{lagos}/")
+	l.changeLocations(func() { c.requireExit(0, "", "group", "add", joinAddresses(c.addNodes(5)...)) })
+	l.changeLocations(func() { c.requireExit(0, "is removed", "group", "remove", initialGroup) })
+	l.finishAndCheck()
+	c.requireRecords("driver/", expected)
+}
+
+func TestScanOfOneHashTagNeedsOnlyItsGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{GroupCount: 2, InitFlags: []string{"--hash-tags"}})
+	expected := make(map[string]string)
+	c.putTaggedRecords(expected, "lagos", 3000)
+	location, err := c.dialClient().Lookup(t.Context(), "driver/{lagos}/0")
+	c.requireSuccess(err)
+	for group, nodes := range c.getGroups() {
+		if group != location.Group {
+			c.killNodes(nodes...)
+		}
+	}
+	c.requireRecords("driver/{lagos}", expected)
 }

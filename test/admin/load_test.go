@@ -40,9 +40,13 @@ type load struct {
 }
 
 func startLoad(c *testCluster, callerCount int) *load {
+	return startLoadWithPrefix(c, callerCount, "load/")
+}
+
+func startLoadWithPrefix(c *testCluster, callerCount int, prefix string) *load {
 	l := &load{testCluster: c, clients: [...]*quoreg.Client{c.dialClient(), c.dialClient()}, startedAt: time.Now()}
 	for index := range loadNameCount {
-		l.names = append(l.names, fmt.Sprint("load/", index))
+		l.names = append(l.names, fmt.Sprint(prefix, index))
 	}
 	l.takeLatencies()
 	l.changeLocations(func() { l.putNames(l.clients[0], l.names) })

@@ -63,6 +63,21 @@ func TestResizeUnderLoad(t *testing.T) {
 	startLoad(c, 4).growAndShrink([]string{"--rate-limit=1MiB"}, func(string) {})
 }
 
+// newPhaseReporter returns a function that ends a phase of b, and reports its duration and the p99 of its calls.
+func (l *load) newPhaseReporter(b *testing.B) func(phase string) {
+	l.takeLatencies()
+	phaseStartedAt := time.Now()
+	return func(phase string) {
+		for kind, latencies := range l.takeLatencies() {
+			slices.Sort(latencies)
+			b.ReportMetric(1000*latencies[len(latencies)*99/100].Seconds(), fmt.Sprintf("%s-%v-p99-ms",
+				phase, kind))
+		}
+		b.ReportMetric(time.Since(phaseStartedAt).Seconds(), phase+"-s")
+		phaseStartedAt = time.Now()
+	}
+}
+
 // BenchmarkResize reports the p99 of GetMany and PutMany calls while the cluster is steady, grows and shrinks.
 func BenchmarkResize(b *testing.B) {
 	var moveFlags []string
@@ -72,16 +87,8 @@ func BenchmarkResize(b *testing.B) {
 	for b.Loop() {
 		c := startCluster(b, localcluster.Options{})
 		c.putRecords(*recordCountFlag)
-		l, phaseStartedAt := startLoad(c, *callerCountFlag), time.Now()
-		reportPhase := func(phase string) {
-			for kind, latencies := range l.takeLatencies() {
-				slices.Sort(latencies)
-				b.ReportMetric(1000*latencies[len(latencies)*99/100].Seconds(), fmt.Sprintf("%s-%v-p99-ms",
-					phase, kind))
-			}
-			b.ReportMetric(time.Since(phaseStartedAt).Seconds(), phase+"-s")
-			phaseStartedAt = time.Now()
-		}
+		l := startLoad(c, *callerCountFlag)
+		reportPhase := l.newPhaseReporter(b)
 		time.Sleep(5 * time.Second)
 		reportPhase("steady")
 		l.growAndShrink(moveFlags, reportPhase)

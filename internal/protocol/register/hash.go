@@ -63,6 +63,12 @@ func (h Hasher) GetPrefixRange(prefix []byte) HashRange {
 	return HashRange{First: hash &^ wholeNameMask, Last: hash | wholeNameMask}
 }
 
+// HashTagSize is the number of existing names with one hash tag.
+type HashTagSize struct {
+	HashTag     []byte `json:"hash_tag"`
+	RecordCount int64  `json:"record_count"`
+}
+
 // FindHashTag returns the text between the first '{' of name and the next '}'. It is empty if name has no hash tag.
 func FindHashTag(name []byte) []byte {
 	start := bytes.IndexByte(name, '{') + 1

@@ -197,6 +197,9 @@ type MoveRequest struct {
 // HotNames is the reply of GetHotNames, in descending order of rate.
 type HotNames struct {
 	Names []HotName `json:"names"`
+	// The remaining fields are empty in a cluster without hash tags. Each Name of BusiestHashTags is a hash tag.
+	BusiestHashTags []HotName              `json:"busiest_hash_tags,omitempty"`
+	LargestHashTags []register.HashTagSize `json:"largest_hash_tags,omitempty"`
 }
 
 // HotName is the estimated rate of the operations on one name whose queries reached one node.

@@ -14,15 +14,9 @@ const (
 	minHashTagSampleCount = 512
 )
 
-// HashTagSize is the number of existing names with one hash tag.
-type HashTagSize struct {
-	HashTag     []byte
-	RecordCount int64
-}
-
 // ListLargestHashTags returns up to maxCount hash tags, in descending order of size. A size is estimated from a sample
 // if a large tag shares its hash bits with other names or has tombstones. It takes the lock for one tag at a time.
-func (t *Table) ListLargestHashTags(maxCount int) (sizes []HashTagSize) {
+func (t *Table) ListLargestHashTags(maxCount int) (sizes []register.HashTagSize) {
 	var partitions []RangeSummary
 	t.VisitSummaries(math.MaxInt, func(summary RangeSummary) { partitions = append(partitions, summary) })
 	slices.SortStableFunc(partitions, func(a, b RangeSummary) int { return cmp.Compare(b.RecordCount, a.RecordCount) })
@@ -32,14 +26,14 @@ func (t *Table) ListLargestHashTags(maxCount int) (sizes []HashTagSize) {
 			sizes = t.appendHashTagSizes(sizes, t.SummarizeRange(hashes))
 		}
 	}
-	slices.SortFunc(sizes, func(a, b HashTagSize) int {
+	slices.SortFunc(sizes, func(a, b register.HashTagSize) int {
 		return cmp.Or(cmp.Compare(b.RecordCount, a.RecordCount), slices.Compare(a.HashTag, b.HashTag))
 	})
 	return sizes[:min(len(sizes), maxCount)]
 }
 
 // appendHashTagSizes divides the records of summary among the hash tags of a sample of them.
-func (t *Table) appendHashTagSizes(sizes []HashTagSize, summary RangeSummary) []HashTagSize {
+func (t *Table) appendHashTagSizes(sizes []register.HashTagSize, summary RangeSummary) []register.HashTagSize {
 	t.RLock()
 	defer t.RUnlock()
 	sampleCount, counts := int64(0), make(map[string]int64)
@@ -59,7 +53,8 @@ func (t *Table) appendHashTagSizes(sizes []HashTagSize, summary RangeSummary) []
 	}
 	delete(counts, "")
 	for hashTag, count := range counts {
-		sizes = append(sizes, HashTagSize{[]byte(hashTag), count * int64(summary.RecordCount) / sampleCount})
+		recordCount := count * int64(summary.RecordCount) / sampleCount
+		sizes = append(sizes, register.HashTagSize{HashTag: []byte(hashTag), RecordCount: recordCount})
 	}
 	return sizes
 }

@@ -107,7 +107,9 @@ func TestListLargestHashTags(t *testing.T) {
 	for hashTag, nameCount := range map[string]int{"accra": 700, "kano": 30, "": 5000} {
 		mergeTaggedNames(tested, hashTag, nameCount)
 	}
-	expected := []HashTagSize{{[]byte("lagos"), largeTagNameCount}, {[]byte("accra"), 700}}
+	expected := []register.HashTagSize{
+		{HashTag: []byte("lagos"), RecordCount: largeTagNameCount}, {HashTag: []byte("accra"), RecordCount: 700},
+	}
 	if actual := tested.ListLargestHashTags(2); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("ListLargestHashTags(2) = %v, expected %v", actual, expected)
 	}

@@ -20,6 +20,7 @@ const livenessTimeout = time.Minute
 
 // clusterConfig holds the parameters of a cluster that do not change during a run.
 type clusterConfig struct {
+	usesHashTags                bool
 	shardCount                  int
 	networkLatency, diskLatency time.Duration
 	batchInterval               time.Duration

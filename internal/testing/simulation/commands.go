@@ -53,9 +53,11 @@ func (c *cluster) awaitSuccess(started *command) bool {
 
 func discardResult[Result any](_ Result, err error) error { return err }
 
-func newInit(founders []*machine, shardCount int) procedure {
+func newInit(founders []*machine, config clusterConfig) procedure {
 	return procedure{"init", func(client *admin.Client) error {
-		options := admin.InitOptions{Addresses: listAddresses(founders), ShardCount: shardCount}
+		options := admin.InitOptions{
+			Addresses: listAddresses(founders), ShardCount: config.shardCount, UsesHashTags: config.usesHashTags,
+		}
 		return discardResult(client.Init(context.Background(), options))
 	}}
 }

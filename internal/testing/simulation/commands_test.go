@@ -17,7 +17,7 @@ import (
 
 // commandSetups prepare a cluster and return the procedure to run on it.
 var commandSetups = map[string]func(s *schedule) procedure{
-	"init": func(s *schedule) procedure { return newInit(s.addMachines(quorum.MemberCount), s.config.shardCount) },
+	"init": func(s *schedule) procedure { return newInit(s.addMachines(quorum.MemberCount), s.config) },
 	"replace": func(s *schedule) procedure {
 		s.formClusterWithData(1)
 		s.machines[0].decommission()

@@ -123,7 +123,7 @@ func TestF15GroupSurvivesPowerLossAtEveryFileOperation(t *testing.T) {
 			remainingCount = -1
 			applyToAll((*machine).start, s.machines...)
 			if !isInitialized {
-				s.runCommand(newInit(s.machines, config.shardCount))
+				s.runCommand(newInit(s.machines, config))
 			}
 			s.waitUntilServing(s.machines...) // machine.observeSnapshot fails if a disk is untrusted.
 			s.readAllNames()
@@ -138,7 +138,7 @@ func (s *schedule) runGroupLifecycle(isInterrupted func() bool) (isInitialized b
 		s.waitUntil("the next stage", func() bool { return isInterrupted() || condition() })
 		return !isInterrupted()
 	}
-	initCommand := s.startCommand(newInit(s.machines, s.config.shardCount))
+	initCommand := s.startCommand(newInit(s.machines, s.config))
 	if !finishes(initCommand.IsTerminated) {
 		initCommand.Crash()
 		return false

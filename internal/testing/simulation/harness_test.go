@@ -76,7 +76,7 @@ func runSeed(t *testing.T, seed uint64, config clusterConfig, steps func(s *sche
 }
 
 func (s *schedule) formCluster(groupCount int) {
-	s.runCommand(newInit(s.addMachines(groupCount*quorum.MemberCount), s.config.shardCount))
+	s.runCommand(newInit(s.addMachines(groupCount*quorum.MemberCount), s.config))
 	for _, group := range s.versions.merged.Manifest.Groups() {
 		s.groups = append(s.groups, s.listMembers(s.versions.merged, group.ID()))
 	}

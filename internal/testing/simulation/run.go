@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 
 // maxOperationCount ends the faults of a run in which fewer than MinOperationCount operations succeed.
 const maxOperationCount = 2 * MinOperationCount
+
+// hashTagSeedInterval gives hash tags to the cluster of every fourth seed.
+const hashTagSeedInterval = 4
 
 // run is a cluster with the workload and the faults that its seed has chosen.
 type run struct {
@@ -53,6 +57,10 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r.groupCount = drawElement(events, 1, 1, 1, 2, 2, 3)
 	r.workload = workload{
 		kinds: drawElement(events, kindMixes...), largeValueProbability: drawElement(events, 0, 0, 0, 0.05),
+	}
+	if seed%hashTagSeedInterval == 0 {
+		r.counts["cluster: hash tags"]++
+		r.config.usesHashTags, r.config.shardCount = true, 1<<bits.Len(uint(r.config.shardCount-1))
 	}
 	r.drawNames("driver/")
 	r.drawFaults()
@@ -131,7 +139,7 @@ func (r *run) formCluster() {
 	for index := range r.groupCount*quorum.MemberCount + maxAddedMachineCount {
 		r.seeds = append(r.seeds, r.formatMachineAddress(index))
 	}
-	r.requireCommand(newInit(r.addMachines(r.groupCount*quorum.MemberCount), r.config.shardCount))
+	r.requireCommand(newInit(r.addMachines(r.groupCount*quorum.MemberCount), r.config))
 	for range 2 + r.Random.IntN(3) {
 		r.clients = append(r.clients, r.startRandomClient())
 	}

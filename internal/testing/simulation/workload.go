@@ -49,7 +49,11 @@ type workload struct {
 func (r *run) drawNames(prefix string) {
 	r.workload.prefix, r.workload.names = prefix, nil
 	for range drawElement(r.Scheduler, 4, 8, 24) {
-		r.workload.names = append(r.workload.names, fmt.Sprint(prefix, r.Random.Uint32()))
+		name := fmt.Sprint(prefix, r.Random.Uint32())
+		if r.config.usesHashTags {
+			name += drawElement(r.Scheduler, "{lagos}", "{lagos}", "{accra}", "{kano}", "{}", "")
+		}
+		r.workload.names = append(r.workload.names, name)
 	}
 }
 
