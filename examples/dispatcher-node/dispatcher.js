@@ -1,5 +1,5 @@
 // Assigns each trip on stdin (one JSON object per line) to the nearest free driver.
-// This process must be the only writer of driver/<id>/assignment for its range of drivers.
+// This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
 
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -53,14 +53,16 @@ function createClient(url) {
   }).on("error", (error) => console.error(`connection error: ${error.message}`));
 }
 
-/** Owns the assignments of a range of drivers. */
+/** Owns the assignments of a range of the drivers with one home city. */
 class Dispatcher {
   #gateways;
+  #prefix;
   #drivers;
   #assignments;
 
-  constructor(gateways, drivers) {
+  constructor(gateways, city, drivers) {
     this.#gateways = gateways;
+    this.#prefix = `driver/{${city}}`; // The hash tag keeps each MGET within one group.
     this.#drivers = drivers;
   }
 
@@ -83,7 +85,7 @@ class Dispatcher {
 
   async #storeAssignment(driver, assignment) {
     // A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
-    const name = `driver/${driver}/assignment`;
+    const name = `${this.#prefix}/${driver}/assignment`;
     const timestamp = Date.now() * 1000;
     if (!(await this.#gateways.runRepeatableCommand("QUOREG.SETAT", name, timestamp, JSON.stringify(assignment)))) {
       throw new Error(`${name} has a version above ${timestamp}: it has another writer, or this clock is late`);
@@ -99,7 +101,7 @@ class Dispatcher {
 
   /** Returns a [driver, record] pair for each driver that has a record. */
   async #readRecords(suffix) {
-    const names = this.#drivers.map((driver) => `driver/${driver}/${suffix}`);
+    const names = this.#drivers.map((driver) => `${this.#prefix}/${driver}/${suffix}`);
     const values = await this.#gateways.runRepeatableCommand("MGET", ...names);
     return values.flatMap((value, index) => (value ? [[this.#drivers[index], JSON.parse(value)]] : []));
   }
@@ -114,6 +116,7 @@ function computeDistance(position, trip) {
 const { values: options } = parseArgs({
   options: {
     gateways: { type: "string", default: "redis://127.0.0.1:7379" },
+    city: { type: "string", default: "helsinki" },
     "first-driver": { type: "string", default: "0" },
     "driver-count": { type: "string", default: "20" },
   },
@@ -121,7 +124,7 @@ const { values: options } = parseArgs({
 const firstDriver = Number(options["first-driver"]);
 const drivers = Array.from({ length: Number(options["driver-count"]) }, (_, index) => firstDriver + index);
 const gateways = new Gateways(options.gateways.split(","));
-const dispatcher = new Dispatcher(gateways, drivers);
+const dispatcher = new Dispatcher(gateways, options.city, drivers);
 for await (const line of createInterface({ input: process.stdin })) {
   if (line.trim() === "") continue;
   const trip = JSON.parse(line);

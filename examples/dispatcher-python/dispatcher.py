@@ -1,6 +1,6 @@
 """Assign each trip on stdin (one JSON object per line) to the nearest free driver.
 
-This process must be the only writer of driver/<id>/assignment for its range of drivers.
+This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
 """
 
 import argparse
@@ -51,10 +51,11 @@ class Gateways:
 
 
 class Dispatcher:
-    """Owns the assignments of a range of drivers."""
+    """Owns the assignments of a range of the drivers with one home city."""
 
-    def __init__(self, gateways: Gateways, drivers: range) -> None:
+    def __init__(self, gateways: Gateways, city: str, drivers: range) -> None:
         self._gateways = gateways
+        self._prefix = f"driver/{{{city}}}"  # The hash tag keeps each MGET within one group.
         self._drivers = drivers
         # This process is their only writer, so it reads the assignments once.
         self._assignments = self._read_records("assignment")
@@ -75,7 +76,7 @@ class Dispatcher:
 
     def _store_assignment(self, driver: int, assignment: dict) -> None:
         # A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
-        name, timestamp = f"driver/{driver}/assignment", str(time.time_ns() // 1000)
+        name, timestamp = f"{self._prefix}/{driver}/assignment", str(time.time_ns() // 1000)
         if not self._gateways.run_repeatable_command("QUOREG.SETAT", name, timestamp, json.dumps(assignment)):
             raise RuntimeError(f"{name} has a version above {timestamp}: it has another writer, or this clock is late")
         self._assignments[driver] = assignment
@@ -86,7 +87,7 @@ class Dispatcher:
         return is_recent and position["completed_sequence"] >= assigned_sequence
 
     def _read_records(self, suffix: str) -> dict[int, dict]:
-        names = [f"driver/{driver}/{suffix}" for driver in self._drivers]
+        names = [f"{self._prefix}/{driver}/{suffix}" for driver in self._drivers]
         values = self._gateways.run_repeatable_command("MGET", *names)
         return {driver: json.loads(value) for driver, value in zip(self._drivers, values) if value}
 
@@ -100,12 +101,13 @@ def compute_distance(position: dict, trip: dict) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gateways", default="redis://127.0.0.1:7379", help="comma-separated gateway URLs")
+    parser.add_argument("--city", default="helsinki", help="home city of the drivers")
     parser.add_argument("--first-driver", type=int, default=0)
     parser.add_argument("--driver-count", type=int, default=20)
     options = parser.parse_args()
 
     drivers = range(options.first_driver, options.first_driver + options.driver_count)
-    dispatcher = Dispatcher(Gateways(options.gateways.split(",")), drivers)
+    dispatcher = Dispatcher(Gateways(options.gateways.split(",")), options.city, drivers)
     for line in filter(str.strip, sys.stdin):
         trip = json.loads(line)
         print(json.dumps({"trip": trip["trip"], "driver": dispatcher.assign_trip(trip)}), flush=True)

@@ -9,7 +9,8 @@ const MICROSECONDS_PER_SECOND = 1_000_000;
 
 /** Returns false if the driver's position is from a later report. */
 async function storeReport(client, report) {
-  const name = `driver/${report.driver}/position`;
+  // The hash tag is the home city, also while the driver visits another city.
+  const name = `driver/{${report.home_city}}/${report.driver}/position`;
   const timestamp = Math.round(report.reported_at * MICROSECONDS_PER_SECOND);
   return (await client.call("QUOREG.SETAT", name, timestamp, JSON.stringify(report))) === 1;
 }

@@ -17,7 +17,9 @@ def store_report(client: redis.Redis, report: dict) -> bool:
     """Return False if the driver's position is from a later report."""
     timestamp = round(report["reported_at"] * MICROSECONDS_PER_SECOND)
     value = json.dumps(report, separators=(",", ":"))
-    return client.execute_command("QUOREG.SETAT", f"driver/{report['driver']}/position", timestamp, value) == 1
+    # The hash tag is the home city, also while the driver visits another city.
+    name = f"driver/{{{report['home_city']}}}/{report['driver']}/position"
+    return client.execute_command("QUOREG.SETAT", name, timestamp, value) == 1
 
 
 def main() -> None:

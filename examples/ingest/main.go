@@ -31,16 +31,17 @@ type position struct {
 
 func main() {
 	seeds := flag.String("seeds", "127.0.0.1:7400", "comma-separated node addresses")
+	city := flag.String("city", "helsinki", "home city of the drivers, which is the hash tag of their names")
 	driverCount := flag.Uint("driver-count", 20, "number of drivers")
 	roundCount := flag.Uint("round-count", 1, "number of reports per driver")
 	interval := flag.Duration("interval", 4*time.Second, "time between two reports of a driver")
 	flag.Parse()
-	if err := ingestPositions(strings.Split(*seeds, ","), *driverCount, *roundCount, *interval); err != nil {
+	if err := ingestPositions(strings.Split(*seeds, ","), *city, *driverCount, *roundCount, *interval); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func ingestPositions(seeds []string, driverCount, roundCount uint, interval time.Duration) error {
+func ingestPositions(seeds []string, city string, driverCount, roundCount uint, interval time.Duration) error {
 	ctx := context.Background()
 	client, err := quoreg.Dial(ctx, quoreg.Config{Seeds: seeds})
 	if err != nil {
@@ -52,7 +53,7 @@ func ingestPositions(seeds []string, driverCount, roundCount uint, interval time
 		if round > 0 {
 			time.Sleep(interval)
 		}
-		entries, err := simulateReports(driverCount)
+		entries, err := simulateReports(city, driverCount)
 		if err != nil {
 			return err
 		}
@@ -76,7 +77,7 @@ func storeReports(ctx context.Context, client *quoreg.Client, entries []quoreg.E
 	return storedCount
 }
 
-func simulateReports(driverCount uint) ([]quoreg.Entry, error) {
+func simulateReports(city string, driverCount uint) ([]quoreg.Entry, error) {
 	entries := make([]quoreg.Entry, driverCount)
 	for driver := range entries {
 		reportTime := time.Now()
@@ -88,7 +89,7 @@ func simulateReports(driverCount uint) ([]quoreg.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		name := fmt.Sprintf("driver/%d/position", driver)
+		name := fmt.Sprintf("driver/{%s}/%d/position", city, driver)
 		entries[driver] = quoreg.Entry{Name: name, Value: value, Timestamp: reportTime}
 	}
 	return entries, nil

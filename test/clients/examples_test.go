@@ -36,7 +36,7 @@ func TestIngestExamplesIgnoreALateReport(t *testing.T) {
 		output := runProgram(t, strings.Repeat(string(reports), 2),
 			interpreter, script, "--gateway", "redis://"+address)
 		expectTexts(t, output, "stored\nsuperseded\nstored\nsuperseded\n")
-		expectTexts(t, resptest.Dial(t, address).RunCommand("GET", "driver/100/position"), `"reported_at":1700000004`)
+		expectTexts(t, resptest.Dial(t, address).RunCommand("GET", "driver/{espoo}/100/position"), `"reported_at":1700000004`)
 	}
 }
 
@@ -92,7 +92,7 @@ func checkDispatcher(t *testing.T, interpreter, script string) {
 	output = json.NewDecoder(strings.NewReader(runProgram(t, string(trips), arguments...)))
 	for range tripsByDriver {
 		trip, driver := readAssignment(t, output)
-		stored := client.RunCommand("GET", fmt.Sprintf("driver/%d/assignment", driver))
+		stored := client.RunCommand("GET", fmt.Sprintf("driver/{helsinki}/%d/assignment", driver))
 		if tripsByDriver[driver] != trip || !strings.Contains(stored, trip) {
 			t.Errorf("after a restart, %s has driver %d with assignment %q, expected %v",
 				trip, driver, stored, tripsByDriver)
