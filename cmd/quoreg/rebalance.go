@@ -12,6 +12,7 @@ import (
 type moveFlags struct {
 	RateLimit byteCount `placeholder:"SIZE" help:"Most bytes of records to copy per second (default: as many as the latency of clients' writes allows)."`
 	DryRun    bool      `help:"Print the plan and change nothing."`
+	By        keyword   `default:"bytes" enum:"bytes,load" help:"What to even out: bytes (stored), or load (operations per second in the last 10 to 20 s)."`
 	changeFlags
 }
 
@@ -22,7 +23,7 @@ func runMoves[Result any](
 	return runAdmin(flags.clusterFlags, flags.Timeout, func(client *admin.Client) (Result, error) {
 		return runWithProgressBar("Moving shards", func(onProgress func(float64)) (Result, error) {
 			return procedure(client, admin.MoveOptions{
-				BytesPerSecond: int64(flags.RateLimit), DryRun: flags.DryRun,
+				BytesPerSecond: int64(flags.RateLimit), DryRun: flags.DryRun, WeighsLoad: flags.By == "load",
 				OnProgress: func(movedCount, totalCount int) {
 					onProgress(float64(movedCount) / float64(max(totalCount, 1)))
 				},

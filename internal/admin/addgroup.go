@@ -47,7 +47,8 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	for _, group := range groups {
 		registers = append(registers, group.Registers()...)
 	}
-	extended, plan := s.connection.Directory().Merge(registers), planBalance
+	extended, m := s.connection.Directory().Merge(registers), c.newMover(s.connection, options.MoveOptions)
+	plan := m.newWeightedPlan(ctx, (*directory.WeightedPlanner).PlanBalance)
 	if err := checkExtension(extended, groups); err != nil {
 		return result, err
 	}
@@ -69,7 +70,6 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if err := c.syncAllGroups(ctx, s.connection); err != nil {
 		return result, err
 	}
-	m := c.newMover(s.connection, options.MoveOptions)
 	err = m.executePlan(ctx, plan)
 	return AddResult{Groups: result.Groups, MoveResult: m.result}, err
 }

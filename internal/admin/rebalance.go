@@ -33,6 +33,8 @@ type MoveOptions struct {
 	BytesPerSecond int64
 	// ChunkBytes, if not zero, overrides the size of the records that one request reads.
 	ChunkBytes int
+	// WeighsLoad evens out the operations per second of the groups, and not their bytes.
+	WeighsLoad bool
 	// DryRun returns the planned moves and changes nothing.
 	DryRun bool
 	// OnProgress, if set, is called before each step and after the last.
@@ -55,16 +57,33 @@ type MoveResult struct {
 // planner returns the moves that a procedure still needs under current. Their destinations are active.
 type planner func(current *directory.Directory) ([]directory.Move, error)
 
-// Rebalance finishes every move and gives the active groups equal shares of the shards.
+// Rebalance finishes every move and evens out the weights of the active groups.
 func (c *Client) Rebalance(ctx context.Context, options MoveOptions) (MoveResult, error) {
-	return c.runPlan(ctx, options, planBalance)
+	connection, err := c.connectToAllGroups(ctx)
+	if err != nil {
+		return MoveResult{}, err
+	}
+	m := c.newMover(connection, options)
+	return m.runPlan(ctx, m.newWeightedPlan(ctx, (*directory.WeightedPlanner).PlanBalance))
 }
 
-func planBalance(current *directory.Directory) ([]directory.Move, error) {
-	if len(current.ListGroups(directory.GroupActive)) == 0 {
-		return nil, errNoActiveGroup
+// newWeightedPlan returns a planner that calls planMoves. It measures the weights in its first call.
+func (m *mover) newWeightedPlan(
+	ctx context.Context, planMoves func(*directory.WeightedPlanner, *directory.Directory) []directory.Move,
+) planner {
+	var weighted *directory.WeightedPlanner
+	return func(current *directory.Directory) (_ []directory.Move, err error) {
+		if len(current.ListGroups(directory.GroupActive)) == 0 {
+			return nil, errNoActiveGroup
+		}
+		if weighted == nil {
+			weighted, err = m.newWeightedPlanner(ctx)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("measure the shards: %w", err)
+		}
+		return planMoves(weighted, current), nil
 	}
-	return current.PlanBalance(), nil
 }
 
 // MoveShards makes destination the owner of the shards from firstShard to lastShard inclusive. It supersedes their
@@ -72,9 +91,14 @@ func planBalance(current *directory.Directory) ([]directory.Move, error) {
 func (c *Client) MoveShards(
 	ctx context.Context, firstShard, lastShard int, destination directory.GroupID, options MoveOptions,
 ) (MoveResult, error) {
+	connection, err := c.connectToAllGroups(ctx)
+	if err != nil {
+		return MoveResult{}, err
+	}
+	m := c.newMover(connection, options)
 	// A shard that has arrived is not moved again, or two calls with different destinations would never end.
 	lastPendingShard := lastShard
-	return c.runPlan(ctx, options, func(current *directory.Directory) (moves []directory.Move, _ error) {
+	return m.runPlan(ctx, func(current *directory.Directory) (moves []directory.Move, _ error) {
 		shardCount := current.Manifest.ShardCount
 		if firstShard < 0 || firstShard > lastShard || lastShard >= shardCount {
 			return nil, fmt.Errorf("%w: shards are %d to %d, expected a range within 0 to %d",
@@ -97,16 +121,11 @@ func (c *Client) MoveShards(
 	})
 }
 
-func (c *Client) runPlan(ctx context.Context, options MoveOptions, plan planner) (MoveResult, error) {
-	connection, err := c.connectToAllGroups(ctx)
-	if err != nil {
-		return MoveResult{}, err
+func (m *mover) runPlan(ctx context.Context, plan planner) (MoveResult, error) {
+	if m.DryRun {
+		return previewPlan(m.connection.Directory(), plan)
 	}
-	if options.DryRun {
-		return previewPlan(connection.Directory(), plan)
-	}
-	m := c.newMover(connection, options)
-	err = m.executePlan(ctx, plan)
+	err := m.executePlan(ctx, plan)
 	return m.result, err
 }
 
@@ -133,6 +152,7 @@ func countShards(moves []directory.Move) (shardCount int) {
 func (m *mover) executePlan(ctx context.Context, plan planner) error {
 	runtime := m.config.Runtime
 	spaceErrors := make(map[directory.GroupID]error)
+	var lastSpaceError error // A weighted plan omits a move that was canceled.
 	for isSynced, lastProgressTime := false, runtime.Now(); ctx.Err() == nil; {
 		current := m.connection.Directory()
 		moves, err := plan(current)
@@ -149,7 +169,7 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 		case moveIndex < 0 && isSynced && len(moves) > 0:
 			return spaceErrors[moves[0].Destination]
 		case moveIndex < 0 && isSynced:
-			return nil
+			return lastSpaceError
 		case moveIndex < 0:
 			isSynced, err = true, m.syncAllGroups(ctx, m.connection)
 		default:
@@ -159,7 +179,7 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 		case err == nil:
 			lastProgressTime = runtime.Now()
 		case errors.Is(err, register.ErrNoSpace):
-			spaceErrors[moves[moveIndex].Destination] = err
+			spaceErrors[moves[moveIndex].Destination], lastSpaceError = err, err
 		case errors.Is(err, cluster.ErrObsolete):
 			if err := m.waitAfterConflict(ctx, moves[moveIndex].LastShard, lastProgressTime); err != nil {
 				return err

@@ -54,7 +54,7 @@ func (m *mover) removeGroups(ctx context.Context, groups []directory.GroupID) (M
 		r := removal{mover: m, group: group}
 		removals, drained = append(removals, r), drained.Merge(r.newStateRegister(directory.GroupDraining))
 	}
-	plan := func(current *directory.Directory) ([]directory.Move, error) { return planRemoval(current, groups) }
+	plan := m.newRemovalPlan(ctx, groups)
 	preview, err := previewPlan(drained, plan)
 	if errors.Is(err, errNoActiveGroup) {
 		err = fmt.Errorf("group %v cannot be removed: no other group is active; add one first", groups[0])
@@ -83,15 +83,17 @@ func (r removal) newStateRegister(state directory.GroupState) []directory.Regist
 	return []directory.Register{directory.NewGroupRegister(r.group, state)}
 }
 
-func planRemoval(current *directory.Directory, groups []directory.GroupID) ([]directory.Move, error) {
-	isLive := func(group directory.GroupID) bool { return current.GetGroupState(group) != directory.GroupRemoved }
-	switch {
-	case !slices.ContainsFunc(groups, isLive):
-		return nil, nil
-	case len(current.ListGroups(directory.GroupActive)) == 0:
-		return nil, errNoActiveGroup
+func (m *mover) newRemovalPlan(ctx context.Context, groups []directory.GroupID) planner {
+	plan := m.newWeightedPlan(ctx, func(p *directory.WeightedPlanner, current *directory.Directory) []directory.Move {
+		return p.PlanRemoval(current, groups...)
+	})
+	return func(current *directory.Directory) ([]directory.Move, error) {
+		isLive := func(group directory.GroupID) bool { return current.GetGroupState(group) != directory.GroupRemoved }
+		if !slices.ContainsFunc(groups, isLive) {
+			return nil, nil
+		}
+		return plan(current)
 	}
-	return current.PlanRemoval(groups...), nil
 }
 
 // startDraining makes a quorum of the group refuse moves, and merges its directory. The cache then holds the target of

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -26,26 +27,29 @@ type hotNameSampler struct {
 type sampleWindow struct {
 	startTime       time.Duration
 	names, hashTags sampleCounts
+	// shardCounts holds the exact number of samples in each shard.
+	shardCounts map[int]int
 }
 
 // sampleCounts holds the most frequent of the sampled names or hash tags.
 type sampleCounts map[string]int
 
-func (s *hotNameSampler) sample(queries []wire.Query, runtime platform.Runtime) {
+func (s *hotNameSampler) sample(queries []wire.Query, layout *directory.Directory, runtime platform.Runtime) {
 	countdown := s.countdown.Load()
 	for _, query := range queries {
 		countdown -= int64(query.OperationCount())
 		for countdown < 0 {
-			s.add(query.Name())
+			s.add(query.Name(), layout.GetShard(layout.Manifest.Hasher.HashName(query.Name())))
 			countdown += int64(runtime.Random() % (2*meanSampleGap + 1))
 		}
 	}
 	s.countdown.Store(countdown)
 }
 
-func (s *hotNameSampler) add(name []byte) {
+func (s *hotNameSampler) add(name []byte, shard int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.current.shardCounts[shard]++
 	s.current.names.add(name)
 	if hashTag := register.FindHashTag(name); len(hashTag) > 0 {
 		s.current.hashTags.add(hashTag)
@@ -71,7 +75,9 @@ func (s *hotNameSampler) rotate(now time.Duration) {
 	defer s.mutex.Unlock()
 	if s.current.names == nil || now-s.current.startTime >= hotNameWindow {
 		s.previous = s.current
-		s.current = sampleWindow{startTime: now, names: sampleCounts{}, hashTags: sampleCounts{}}
+		s.current = sampleWindow{
+			startTime: now, names: sampleCounts{}, hashTags: sampleCounts{}, shardCounts: map[int]int{},
+		}
 	}
 }
 
@@ -93,13 +99,26 @@ func (s *hotNameSampler) computeRates(current, previous sampleCounts, now time.D
 	for name, count := range previous {
 		counts[name] += count
 	}
-	elapsed := max(now-cmp.Or(s.previous.startTime, s.current.startTime), time.Second)
 	for name, count := range counts {
-		ratePerSecond := float64(count*meanSampleGap) / elapsed.Seconds()
-		names = append(names, wire.HotName{Name: []byte(name), RatePerSecond: ratePerSecond})
+		names = append(names, wire.HotName{Name: []byte(name), RatePerSecond: s.estimateRate(count, now)})
 	}
 	slices.SortFunc(names, func(a, b wire.HotName) int {
 		return cmp.Or(cmp.Compare(b.RatePerSecond, a.RatePerSecond), bytes.Compare(a.Name, b.Name))
 	})
 	return names[:min(len(names), maxListedNames)]
+}
+
+// estimateRate converts a number of samples in both windows to operations per second. It requires s.mutex.
+func (s *hotNameSampler) estimateRate(sampleCount int, now time.Duration) float64 {
+	elapsed := max(now-cmp.Or(s.previous.startTime, s.current.startTime), time.Second)
+	return float64(sampleCount*meanSampleGap) / elapsed.Seconds()
+}
+
+// addShardRates sets the QueryRate of each element of shards, which is indexed by shard.
+func (s *hotNameSampler) addShardRates(shards []wire.ShardUsage, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shard := range shards {
+		shards[shard].QueryRate = uint32(s.estimateRate(s.current.shardCounts[shard]+s.previous.shardCounts[shard], now))
+	}
 }

@@ -42,7 +42,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 			scratch.keys[count] = table.Key{Hash: hasher.HashName(query.Name()), Name: query.Name()}
 		}
 		n.answerQueries(scratch, count, r.header.Flags)
-		n.hotNames.sample(scratch.queries[:count], n.config.Runtime)
+		n.hotNames.sample(scratch.queries[:count], snapshot.Directory, n.config.Runtime)
 	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))

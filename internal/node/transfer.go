@@ -15,6 +15,9 @@ type transferCall = controlCall[wire.TransferRequest, wire.TransferReply]
 var chunkBufferPool = sync.Pool{New: func() any { return new(replication.NewChunkBuffer()) }}
 
 func (n *Node) handleTransfer(call transferCall) error {
+	if call.message.IsUsage {
+		return n.handleUsage(call)
+	}
 	buffer, _ := chunkBufferPool.Get().(*[]byte)
 	defer chunkBufferPool.Put(buffer)
 	payload, reply, err := n.appendChunk((*buffer)[:0], call)

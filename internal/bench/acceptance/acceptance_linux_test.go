@@ -84,6 +84,21 @@ func TestOneMachineAppliesEachFaultInItsPhase(t *testing.T) {
 	}
 }
 
+func TestStadiumRaisesTheReadsOfOneRegionOfTheAffectedGroup(t *testing.T) {
+	t.Parallel()
+	result, _ := runToReport(t, newCommand(t, smallTest+"--gateways=2 --regions=8 --group-size=4 --faults=stadium"))
+	if len(result.Phases) != 3 {
+		t.Fatalf("got %d phases, expected the steady one and two for the fault", len(result.Phases))
+	}
+	steady, stadium := result.Phases[0], result.Phases[1]
+	before, during := steady.GetClass(report.ClassStadium).Reads.Count, stadium.GetClass(report.ClassStadium).Reads.Count
+	if otherCount := stadium.GetClass(report.ClassAffected).Reads.Count; during < 5*before || before == 0 ||
+		otherCount == 0 || otherCount > 750 {
+		t.Errorf("the stadium has %d and then %d reads, and the other regions %d, expected a factor of 10 and up to 750",
+			before, during, otherCount)
+	}
+}
+
 func TestFleetRestartsZonesInTurnAndMergesItsReports(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -154,7 +169,8 @@ func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 		"--nodes=7": "--nodes=7", "--faults=flood": "flood", "--fault-duration=1500ms": "whole seconds",
 		"--profile=steady": "--output-dir", "--mode=async": "Go clients", "--worker-hosts=127.0.0.1": "--node-hosts",
 		"--worker-hosts=127.0.0.1:1": "without a port", fleet + "--host=127.0.0.7": "--host",
-		fleet + "--host=127.0.0.1": "--start-at",
+		fleet + "--host=127.0.0.1": "--start-at", "--faults=stadium": "--regions",
+		"--regions=4 --divide-writes": "excludes", "--regions=1001": "region count",
 	} {
 		command := newCommand(t, smallTest+flags)
 		output, err := command.CombinedOutput()

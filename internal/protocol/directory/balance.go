@@ -69,14 +69,22 @@ func (d *Directory) ListUnfinishedMoves() (moves []Move) {
 // The moves are in descending order of shard. Executing a suffix of the first one and planning again continues the
 // same plan, so a command needs no state of its own.
 func (d *Directory) PlanBalance() []Move {
-	return d.listMoves(d.assignShards(true), func(*Placement) bool { return true })
+	return d.listAllMoves(d.assignShards(true))
+}
+
+func (d *Directory) listAllMoves(destinations []GroupID) []Move {
+	return d.listMoves(destinations, func(*Placement) bool { return true })
 }
 
 // PlanRemoval is like PlanBalance, but moves only the shards whose placement names one of the draining groups.
 // They go to the groups with the fewest shards. It also finishes the moves from active groups: a concurrent command
 // may have changed the owner of a shard after the removal added a target to it.
 func (d *Directory) PlanRemoval(groups ...GroupID) []Move {
-	return d.listMoves(d.assignShards(false), func(placement *Placement) bool {
+	return d.listRemovalMoves(d.assignShards(false), groups)
+}
+
+func (d *Directory) listRemovalMoves(destinations, groups []GroupID) []Move {
+	return d.listMoves(destinations, func(placement *Placement) bool {
 		return slices.ContainsFunc(groups, placement.Contains) ||
 			(len(placement.Targets) > 0 && d.GetGroupState(placement.Owner.Group) == GroupActive)
 	})
@@ -95,19 +103,33 @@ func (d *Directory) listMoves(destinations []GroupID, isIncluded func(*Placement
 // keeps all of its shards.
 func (d *Directory) assignShards(takesFromActive bool) []GroupID {
 	groups := d.ListGroups(GroupActive)
-	destinations, shardCounts, runs := make([]GroupID, len(d.placements)), make(
-		map[GroupID]int,
-	), make(map[GroupID][]Move)
+	destinations := d.listActiveOwners(groups)
+	equalizeCounts(destinations, groups, takesFromActive)
+	return destinations
+}
+
+// listActiveOwners returns the element of the sorted activeGroups that has each shard, or 0. An unfinished move
+// continues if its destination is active, and otherwise returns to the owner.
+func (d *Directory) listActiveOwners(activeGroups []GroupID) []GroupID {
+	owners := make([]GroupID, len(d.placements))
 	for shard, placement := range d.placements {
-		// An unfinished move continues if its destination is active, and otherwise returns to the owner.
 		for _, group := range [...]GroupID{placement.GetFinalAssignment().Group, placement.Owner.Group} {
-			if _, isActive := slices.BinarySearch(groups, group); isActive {
-				destinations[shard], runs[group] = group, AppendMove(runs[group],
-					Move{FirstShard: shard, LastShard: shard})
-				shardCounts[group]++
+			if _, isActive := slices.BinarySearch(activeGroups, group); isActive {
+				owners[shard] = group
 				break
 			}
 		}
+	}
+	return owners
+}
+
+// equalizeCounts changes the fewest elements of destinations after which each is one of groups, in equal numbers.
+// Unless takesFromActive is set, it changes only those that are 0.
+func equalizeCounts(destinations, groups []GroupID, takesFromActive bool) {
+	shardCounts, runs := make(map[GroupID]int), make(map[GroupID][]Move)
+	for shard, group := range destinations {
+		runs[group] = AppendMove(runs[group], Move{FirstShard: shard, LastShard: shard})
+		shardCounts[group]++
 	}
 	quotas := computeQuotas(groups, shardCounts, len(destinations), takesFromActive)
 	for _, group := range groups {
@@ -122,7 +144,6 @@ func (d *Directory) assignShards(takesFromActive bool) []GroupID {
 			shardCounts[groups[0]]++
 		}
 	}
-	return destinations
 }
 
 // computeQuotas divides shardCount shards evenly among groups. The remainder goes first to the groups that already

@@ -169,6 +169,8 @@ type TransferRequest struct {
 	IsInspection bool `json:"is_inspection,omitempty"`
 	// IsSummary makes a replication request return the digests of the nonempty table partitions, and no records.
 	IsSummary bool `json:"is_summary,omitempty"`
+	// IsUsage makes a serving node return the output of EncodeShardUsage, and no records.
+	IsUsage bool `json:"is_usage,omitempty"`
 	// MaxBytes lowers the node's limit on the size of the records that one chunk examines.
 	MaxBytes int `json:"max_bytes,omitempty"`
 }
@@ -179,6 +181,8 @@ type TransferReply struct {
 	LastHash uint64 `json:"last_hash"`
 	// RecordBytes is the size of all the records in a summary.
 	RecordBytes int64 `json:"record_bytes,omitempty"`
+	// IsUsage confirms TransferRequest.IsUsage, which earlier releases ignore.
+	IsUsage bool `json:"is_usage,omitempty"`
 	// StoreDelay is the time by which the sender's recent acknowledgements of clients' stores were later than usual.
 	StoreDelay time.Duration `json:"store_delay_ns,omitempty"`
 	// StoreRate is the number of records that clients stored at the sender in the last second.
