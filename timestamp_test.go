@@ -41,7 +41,8 @@ func TestDeleteAtIsOrderedByItsTimestamp(t *testing.T) {
 	checkError(t, "Later PutAt", client.PutAt(ctx, "a", later, []byte("later")), nil)
 	checkError(t, "Earlier DeleteAt", client.DeleteAt(ctx, "a", past), quoreg.ErrSuperseded)
 	for _, invalid := range []time.Time{{}, time.UnixMicro(past.UnixMilli()), past.Add(time.Hour)} {
-		checkError(t, fmt.Sprint("DeleteAt at ", invalid), client.DeleteAt(ctx, "a", invalid), quoreg.ErrInvalidArgument)
+		err := client.DeleteAt(ctx, "a", invalid)
+		checkError(t, fmt.Sprint("DeleteAt at ", invalid), err, quoreg.ErrInvalidArgument)
 	}
 	checkValue(t, client, "a", "later")
 	checkError(t, "DeleteAt with an equal timestamp", client.DeleteAt(ctx, "a", later), nil)

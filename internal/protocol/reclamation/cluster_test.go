@@ -82,8 +82,8 @@ func runSchedule(schedule string) (lastResult string, err error) {
 		if operation, _ := recorded.Input.(*abd.Operation); operation.Kind == abd.KindGet && recorded.Output == true {
 			lastResult = describeResult(operation)
 			results = append(results, lastResult)
-		} else if operation.Kind.IsTimestamped() && operation.Err != nil {
-			lastResult = operation.Err.Error()
+		} else if operation.Kind.IsTimestamped() {
+			lastResult = fmt.Sprint(operation.Err)
 		}
 	}
 	model := porcupine.Model{Init: func() any { return absent }, Step: c.applyOperation}

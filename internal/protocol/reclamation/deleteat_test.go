@@ -20,7 +20,8 @@ func TestR30DeleteAt(t *testing.T) {
 			"putat40 BCD*; cycle1 CDE CDE; get1 ABC A; deleteat50 CDE*; cycle1 CDE*; get2 ABC*", absent,
 		},
 		"repetition overlaps a sweep": {
-			"deleteat50 ABCDE*; cycle1 ABC ABC; deleteat50= ABC; cycle1 ABC*; deleteat50= E; create1 ABC*; get1 CDE*", "",
+			"deleteat50 ABCDE*; cycle1 ABC ABC; deleteat50= ABC; cycle1 ABC*; deleteat50= E; create1 ABC*; get1 CDE*",
+			"",
 		},
 		"repetition follows a Create": {"deleteat50 ABC*; create1 ABC*; deleteat50= CDE*", superseded},
 	} {

@@ -31,13 +31,14 @@ type clockSteps struct {
 	exemptStartTime, exemptEndTime int64
 }
 
-// startClockStep sets the offset of random machines and clients. It returns their number, and the end of the step.
+// startClockStep gives random machines and clients offset or half of it. It returns their number, and the function
+// that ends the step.
 func (r *run) startClockStep(offset time.Duration) (clockCount int, end func()) {
 	var restorations []func()
 	probability := drawElement(r.Scheduler, 0.2, 0.6, 1)
 	stepClock := func(setOffset func(time.Duration), previous time.Duration) {
 		if r.DrawBool(probability) {
-			setOffset(offset)
+			setOffset(drawElement(r.Scheduler, offset, offset/2))
 			restorations = append(restorations, func() { setOffset(previous) })
 		}
 	}

@@ -74,7 +74,8 @@ func TestReclaimNeedsAMemberThatHasRunForTheMinimumAge(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		refused := s.startCommand(reclaim)
 		s.waitUntil("reclaim to end", refused.IsTerminated)
-		if !errors.Is(refused.err, register.ErrUnavailable) || !strings.Contains(refused.err.Error(), "repeat the command in 5") {
+		if !errors.Is(refused.err, register.ErrUnavailable) ||
+			!strings.Contains(refused.err.Error(), "repeat the command in 5") {
 			s.t.Fatalf("reclaim = %v, expected %v with the remaining time", refused.err, register.ErrUnavailable)
 		}
 
@@ -82,7 +83,9 @@ func TestReclaimNeedsAMemberThatHasRunForTheMinimumAge(t *testing.T) {
 		applyToAll((*machine).restart, s.machines[1:]...)
 		s.waitUntilServing(s.machines...)
 		s.runCommand(reclaim)
-		s.waitUntil("every tombstone to be dropped", func() bool { return !slices.ContainsFunc(s.machines, holdsTombstones) })
+		s.waitUntil("every tombstone to be dropped", func() bool {
+			return !slices.ContainsFunc(s.machines, holdsTombstones)
+		})
 	})
 }
 

@@ -114,21 +114,23 @@ func TestWrongClocksMakeNoCurrentPutAtExpire(t *testing.T) {
 	for _, offsets := range [][]time.Duration{{year}, {year, year}, {-year}, {year, -year}} {
 		t.Run(fmt.Sprint(offsets), func(t *testing.T) {
 			runSchedule(t, 1, func(s *schedule) {
-				s.config.reclamation.MinTombstoneCount = 1
+				const minAge = 30 * time.Second
+				s.config.reclamation.MinAge, s.config.reclamation.MinTombstoneCount = minAge, 1
 				for index, offset := range offsets { // The first member runs the automatic cycles.
 					s.groups[0][index].setClockOffset(offset)
 					s.groups[0][index].restart()
 				}
 				s.waitUntilServing(s.machines...)
+				s.RunFor(2 * minAge) // A member has no bound at first (R29).
 				caller := s.connectClient()
 				s.runThrough(caller, coordinator.KindDelete, s.groups[0][2:]...)
 				startPutAt := func(name string, age time.Duration) *operation {
-					putAt := &operation{kind: coordinator.KindPutAt, name: name, timestamp: s.getTimestamp(-age)}
-					caller.submit(putAt)
-					return putAt
+					return caller.startTimestamped(coordinator.KindPutAt, name, -age)
 				}
 				s.RunFor(10 * time.Second)
-				s.expectResult(nil, startPutAt(s.listNamesOfShard(s.getShard(testName), 1)[0], 0))
+				for _, age := range []time.Duration{minAge / 2, 0} {
+					s.expectResult(nil, startPutAt(s.listNamesOfShard(s.getShard(testName), 1)[0], age))
+				}
 				s.reclaimTombstones()
 				s.expectResult(register.ErrExpired, startPutAt(testName, time.Minute))
 				s.expectResult(nil, startPutAt(testName, 0))
