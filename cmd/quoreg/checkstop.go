@@ -14,8 +14,8 @@ import (
 type checkStopCommand struct {
 	Addresses addressList `arg:"" optional:"" name:"addr" help:"Addresses of the nodes to stop."`
 	// QUOREG_HOST and QUOREG_ZONE describe the local machine, so they select no nodes.
-	Host []string `env:"-" placeholder:"HOST" help:"Check every node on this host: its name as status prints it, its IP address, or the address of one of its nodes."`
-	Zone []string `env:"-" placeholder:"ZONE" help:"Check every node in this zone."`
+	Host []string `env:"-" sep:"none" placeholder:"HOST" help:"Check every node on this host: the --host of its nodes, its IP address, or the address of one of its nodes. Repeatable."`
+	Zone []string `env:"-" sep:"none" placeholder:"ZONE" help:"Check every node in this zone. Repeatable."`
 	diagnosisFlags
 }
 

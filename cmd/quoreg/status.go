@@ -5,7 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
+
+	"golang.org/x/term"
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -13,7 +16,14 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-type statusCommand struct{ diagnosisFlags }
+// maxUnsummarizedNodeCount is the size of the largest cluster whose full tables fit on one screen.
+const maxUnsummarizedNodeCount = 25
+
+type statusCommand struct {
+	Summary bool `xor:"detail" help:"Summarize by zone and host, and list only problems (default: on a terminal, above 25 nodes)."`
+	All     bool `xor:"detail" help:"List every node and group, also on a terminal."`
+	diagnosisFlags
+}
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	status, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.Status, error) {
@@ -22,11 +32,21 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	isLarge := len(status.Nodes) > maxUnsummarizedNodeCount
+	// Scripts read the row of a node from a pipe.
+	isSummary := c.Summary || (isLarge && !c.All && term.IsTerminal(int(os.Stdout.Fd())))
 	err = c.printResult(status, func(output io.Writer) {
-		printNodeReports(output, status.Nodes)
-		if len(status.Groups) > 0 {
+		if isSummary {
+			printStatusSummary(output, status)
+		} else {
+			printStatusTables(output, status)
+		}
+		if isLarge && !isSummary {
 			fmt.Fprintln(output)
-			printGroupReports(output, status.Groups)
+			printHostSummary(output, status)
+		}
+		printMixedVersions(output, status.Nodes)
+		if len(status.Groups) > 0 {
 			printHashTagStatus(output, status)
 		}
 		if len(status.UnfinishedMoves) > 0 {
@@ -35,6 +55,14 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		}
 	})
 	return cmp.Or(err, status.CheckThresholds())
+}
+
+func printStatusTables(output io.Writer, status admin.Status) {
+	printNodeReports(output, status.Nodes)
+	if len(status.Groups) > 0 {
+		fmt.Fprintln(output)
+		printGroupReports(output, status.Groups)
+	}
 }
 
 func printNodeReports(output io.Writer, nodes []admin.NodeReport) {

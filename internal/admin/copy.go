@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -25,9 +26,10 @@ const (
 // copier reads the shards of one run from every group of placement and stores them at destination (R11).
 type copier struct {
 	*mover
+	// placement has the owner and the targets of the shards. Their thresholds may rise during the copy.
 	placement   *directory.Placement
 	destination directory.GroupID
-	request     wire.MoveRequest
+	usesReserve bool
 
 	recordCount, byteCount atomic.Int64
 	// failure is the first error of any task. It ends the other tasks.
@@ -39,8 +41,7 @@ func (m *mover) copyRecords(
 	ctx context.Context, placement *directory.Placement, run directory.Move, usesReserve bool,
 ) error {
 	hashes := m.connection.Directory().GetHashRange(run.FirstShard, run.LastShard)
-	c := &copier{mover: m, placement: placement, destination: run.Destination}
-	c.request = wire.MoveRequest{Hashes: hashes, Fingerprint: placement.Fingerprint, UsesReserve: usesReserve}
+	c := &copier{mover: m, placement: placement, destination: run.Destination, usesReserve: usesReserve}
 	err := c.copyConcurrently(ctx, hashes)
 	m.result.RecordCount += c.recordCount.Load()
 	m.lastRunBytes = c.byteCount.Load()
@@ -91,16 +92,41 @@ func (c *copier) copyRange(ctx context.Context, hashes register.HashRange) error
 	return nil
 }
 
-// copyChunk copies the start of hashes. It then waits for as long as the rate limit and the members' latency require.
+// copyChunk copies the start of hashes under the current thresholds, and again if a reclamation cycle raises them.
+//
+// The earlier chunks remain valid (R11). Each name is a register of its own, and for a name that has been copied, the
+// cycle is the same as one that runs between the last chunk and the change of the owner.
 func (c *copier) copyChunk(ctx context.Context, hashes register.HashRange) (lastHash uint64, err error) {
+	for {
+		current := c.connection.Directory()
+		shard := current.GetShard(hashes.First)
+		placement := current.GetPlacement(shard)
+		if placement.AssignmentFingerprint != c.placement.AssignmentFingerprint ||
+			current.GetGroupState(c.destination) != directory.GroupActive {
+			return 0, cluster.ErrObsolete
+		}
+		hashes.Last = min(hashes.Last, current.GetHashRange(shard, current.GetLastShardOfRun(shard)).Last)
+		lastHash, err = c.copyChunkUnder(ctx, placement, hashes)
+		if !errors.Is(err, cluster.ErrObsolete) {
+			return lastHash, err
+		}
+	}
+}
+
+// copyChunkUnder reads and stores the start of hashes under placement. It then waits for as long as the rate limit and
+// the members' latency require.
+func (c *copier) copyChunkUnder(
+	ctx context.Context, placement *directory.Placement, hashes register.HashRange,
+) (lastHash uint64, err error) {
+	store := wire.MoveRequest{Hashes: hashes, Fingerprint: placement.Fingerprint, UsesReserve: c.usesReserve}
 	runtime, read := c.config.Runtime, wire.TransferRequest{Hashes: hashes, MaxBytes: c.getChunkBytes()}
 	resumeTime := runtime.Now()
-	chunk, err := transfer.ReadChunk(ctx, c.connection, c.placement, read, c.config.Timeout)
+	chunk, err := transfer.ReadChunk(ctx, c.connection, placement, read, c.config.Timeout)
 	if err != nil {
 		return 0, err
 	}
 	for _, records := range splitIntoFrames(chunk.Entries) {
-		if err := c.storeRecords(ctx, records); err != nil {
+		if err := c.storeRecords(ctx, store, records); err != nil {
 			return 0, err
 		}
 		c.byteCount.Add(int64(len(records)))
@@ -130,15 +156,15 @@ func splitIntoFrames(entries []transfer.Entry) (payloads [][]byte) {
 	return append(payloads, records)
 }
 
-func (c *copier) storeRecords(ctx context.Context, records []byte) error {
-	err := transfer.StoreChunk(ctx, c.connection, c.destination, c.request, records, spaceCheckDelay)
+func (c *copier) storeRecords(ctx context.Context, request wire.MoveRequest, records []byte) error {
+	err := transfer.StoreChunk(ctx, c.connection, c.destination, request, records, spaceCheckDelay)
 	if errors.Is(err, wire.StatusNoSpace) {
 		if err := c.checkSpace(ctx, c.destination); err != nil {
 			return err
 		}
 	}
 	if errors.Is(err, register.ErrUnavailable) {
-		err = transfer.StoreChunk(ctx, c.connection, c.destination, c.request, records, c.config.Timeout)
+		err = transfer.StoreChunk(ctx, c.connection, c.destination, request, records, c.config.Timeout)
 	}
 	if errors.Is(err, wire.StatusNoSpace) {
 		return newNoSpaceError(c.destination)

@@ -90,7 +90,7 @@ func (h Host) selectMembers(members []memberEntry) ([]memberEntry, error) {
 func filterMembers(members []memberEntry, kind, name string, isSelected func(memberEntry) bool) ([]memberEntry, error) {
 	members = slices.DeleteFunc(members, func(member memberEntry) bool { return !isSelected(member) })
 	if len(members) == 0 || name == "" {
-		return nil, fmt.Errorf("%w: no member has the %s %q; status lists the zones and hosts",
+		return nil, fmt.Errorf("%w: no member has the %s %q; status --summary lists the zones and hosts",
 			register.ErrInvalidArgument, kind, name)
 	}
 	return members, nil

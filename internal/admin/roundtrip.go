@@ -4,11 +4,17 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 const (
-	// roundTripSampleCount requests are timed, and the fastest counts, so that a delay in this process blames no node.
-	roundTripSampleCount = 5
+	// A node gets roundTripSampleCount requests over 200 ms, whether or not it has answered the earlier ones. They meet
+	// every phase of a periodic stall, such as the throttling of a CPU quota, whose period is 100 ms.
+	roundTripSampleCount    = 12
+	roundTripSampleInterval = 18 * time.Millisecond
+	// The slowest ignoredSampleCount samples do not count, so that a delay in this process blames no node.
+	ignoredSampleCount = 3
 	// A node is slow if its round trip exceeds the fastest node's by slowRoundTripMargin, which is half of the latency
 	// target of 20 ms. A relative limit also holds for an operator who is far from the cluster.
 	slowRoundTripMargin = 10 * time.Millisecond
@@ -21,7 +27,9 @@ func (c *Client) measureRoundTrips(ctx context.Context, s *probeRound) error {
 	fastest := c.getCallTimeout()
 	for range 2 {
 		err := c.runConcurrently(len(suspects), func(index int) error {
-			suspects[index].roundTrip = c.measureRoundTrip(suspects[index].address)
+			// Replies that arrive together would delay each other in this process.
+			initialDelay := roundTripSampleInterval * time.Duration(index%maxConcurrentTasks) / maxConcurrentTasks
+			suspects[index].roundTrip = c.measureRoundTrip(suspects[index].address, initialDelay)
 			return ctx.Err()
 		})
 		if err != nil {
@@ -41,16 +49,19 @@ func (c *Client) measureRoundTrips(ctx context.Context, s *probeRound) error {
 }
 
 // measureRoundTrip returns the timeout of a call if the node no longer answers.
-func (c *Client) measureRoundTrip(address string) time.Duration {
+func (c *Client) measureRoundTrip(address string, initialDelay time.Duration) time.Duration {
 	runtime, endpoint := c.config.Runtime, c.getEndpoint(address)
-	shortest, deadline := endpoint.Timeout, runtime.Now()+endpoint.Timeout
-	for sampleCount := 0; sampleCount < roundTripSampleCount && runtime.Now() < deadline; sampleCount++ {
+	samples := slices.Repeat([]time.Duration{endpoint.Timeout}, roundTripSampleCount)
+	_ = c.runConcurrently(len(samples), func(index int) error { // No task returns an error.
+		platform.Sleep(runtime, initialDelay+time.Duration(index)*roundTripSampleInterval)
 		startTime := runtime.Now()
 		if runProbe(address, endpoint).err == nil {
-			shortest = min(shortest, runtime.Now()-startTime)
+			samples[index] = runtime.Now() - startTime
 		}
-	}
-	return shortest
+		return nil
+	})
+	slices.Sort(samples)
+	return samples[len(samples)-1-ignoredSampleCount]
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {

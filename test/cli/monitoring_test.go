@@ -90,6 +90,7 @@ func TestMetricsFollowTheClusterAndMatchTheirUsers(t *testing.T) {
 		t.Errorf("certificate expiry = %v, expected %v", expiry, expected)
 	}
 
+	maps.Copy(samples, scrapeMetrics(t, startStorageHost(newShell(t), "host", "zone", 1).monitor))
 	documented := findMetricNames(t, "docs/monitoring.md")
 	for _, name := range slices.Concat(documented, findMetricNames(t, "deploy/prometheus/alerts.yml"),
 		findMetricNames(t, "deploy/grafana/dashboard.json")) {
