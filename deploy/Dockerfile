@@ -8,11 +8,12 @@ COPY cmd cmd
 COPY internal internal
 ARG TARGETARCH VERSION
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -ldflags "-s -w -X main.releaseVersion=$VERSION" -o /output/quoreg ./cmd/quoreg \
- && mkdir /output/data
+ && mkdir /output/data /output/tmp
 
 FROM scratch
 COPY --from=build /output/quoreg /usr/local/bin/quoreg
 COPY --from=build --chown=65532:65532 /output/data /data
+COPY --from=build --chown=65532:65532 /output/tmp /tmp
 USER 65532:65532
 ENV PATH=/usr/local/bin QUOREG_DATA_DIR=/data/node
 VOLUME /data

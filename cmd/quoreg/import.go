@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -16,7 +18,8 @@ import (
 
 type importCommand struct {
 	Source string `arg:"" help:"A redis:// or rediss:// URL, a file in the format of scan --json, or - for stdin."`
-	DryRun bool   `help:"Read and count the records, and contact no node."`
+	DryRun bool   `xor:"mode" help:"Read and count the records, and contact no node."`
+	Verify bool   `xor:"mode" help:"Write nothing, compare the source and the cluster in both directions, and exit with 1 if they differ."`
 	redisFlags
 	loadFlags
 }
@@ -34,6 +37,9 @@ type importResult struct {
 	ConflictCount   int64                      `json:"conflict_count"`
 	SkippedCounts   map[redissource.Kind]int64 `json:"skipped_counts"`
 	ConvertedCounts map[redissource.Kind]int64 `json:"converted_counts"`
+	// OtherDatabaseKeyCounts maps each database that was not read to its number of keys.
+	OtherDatabaseKeyCounts map[int]int64     `json:"other_database_key_counts,omitempty"`
+	Comparison             *comparisonResult `json:"comparison,omitempty"`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
@@ -46,7 +52,11 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err = c.printResult(result, func(output io.Writer) { c.printSummary(output, result) })
-	return cmp.Or(err, c.checkSkippedKinds(result.SkippedCounts))
+	for _, database := range slices.Sorted(maps.Keys(result.OtherDatabaseKeyCounts)) {
+		fmt.Fprintf(os.Stderr, "Notice: database %d has %s and was not read; to read it, end the URL with /%d.\n",
+			database, formatCount(result.OtherDatabaseKeyCounts[database], "key"), database)
+	}
+	return cmp.Or(err, result.Comparison.checkEqual(), c.checkSkippedKinds(result.SkippedCounts))
 }
 
 // importFile verifies every line before it writes the first.
@@ -72,7 +82,7 @@ func (c *importCommand) importFile(ctx context.Context) (importResult, error) {
 }
 
 func (c *importCommand) importRedis(ctx context.Context) (result importResult, err error) {
-	source, err := c.openRedis(ctx, c.Source, string(c.Prefix), c.Timeout)
+	source, err := c.openSource(ctx, c.Source, string(c.Prefix), c.Timeout)
 	if err != nil {
 		return result, err
 	}
@@ -83,10 +93,16 @@ func (c *importCommand) importRedis(ctx context.Context) (result importResult, e
 		err = c.importRecords(ctx, source.Read, &result)
 	}
 	result.SkippedCounts, result.ConvertedCounts = source.SkippedCounts, source.ConvertedCounts
+	if err == nil {
+		result.OtherDatabaseKeyCounts, err = source.CountOtherDatabaseKeys(ctx)
+	}
 	return result, err
 }
 
 func (c *importCommand) importRecords(ctx context.Context, source bulk.Source, result *importResult) error {
+	if c.Verify {
+		return c.compareRecords(ctx, source, result)
+	}
 	loaded, err := c.loadRecords(ctx, "Importing", source, nil)
 	result.ImportedCount, result.ConflictCount = loaded.StoredCount, loaded.ConflictCount
 	result.RecordCount = loaded.StoredCount + loaded.ConflictCount
@@ -94,21 +110,26 @@ func (c *importCommand) importRecords(ctx context.Context, source bulk.Source, r
 }
 
 func (c *importCommand) printSummary(output io.Writer, result importResult) {
-	if c.DryRun {
+	switch {
+	case c.Verify:
+		result.Comparison.printDifferences(output)
+	case c.DryRun:
 		fmt.Fprintf(output, "Would import %s.\n", formatCount(result.RecordCount, "record"))
-	} else {
+	default:
 		fmt.Fprintf(output, "Imported %d of %s.\n", result.ImportedCount, formatCount(result.RecordCount, "record"))
 	}
 	if result.ConflictCount > 0 {
 		fmt.Fprintf(output, "Kept the cluster's own value or deletion for %s.\n",
 			formatCount(result.ConflictCount, "name"))
 	}
+	printKindCounts(output, "Converted", result.ConvertedCounts)
+	printKindCounts(output, "Skipped", result.SkippedCounts)
+}
+
+func printKindCounts(output io.Writer, verb string, counts map[redissource.Kind]int64) {
 	for _, kind := range redissource.Kinds {
-		if count := result.ConvertedCounts[kind]; count > 0 {
-			fmt.Fprintf(output, "Converted %s of kind %s.\n", formatCount(count, "key"), kind)
-		}
-		if count := result.SkippedCounts[kind]; count > 0 {
-			fmt.Fprintf(output, "Skipped %s of kind %s.\n", formatCount(count, "key"), kind)
+		if counts[kind] > 0 {
+			fmt.Fprintf(output, "%s %s of kind %s.\n", verb, formatCount(counts[kind], "key"), kind)
 		}
 	}
 }

@@ -14,3 +14,11 @@ func newJSONName(name string) jsonName {
 	}
 	return jsonName{NameBase64: []byte(name)}
 }
+
+func newJSONNames(names []string) []jsonName {
+	converted := make([]jsonName, len(names))
+	for index, name := range names {
+		converted[index] = newJSONName(name)
+	}
+	return converted
+}

@@ -7,12 +7,18 @@ import (
 	"github.com/korimo/quoreg/internal/admin/bulk"
 )
 
+// copyFlags is embedded by the restore, import and export commands.
+type copyFlags struct {
+	Prefix    rawArgument `placeholder:"PREFIX" help:"Take only the names that begin with this."`
+	RateLimit byteCount   `placeholder:"SIZE" help:"Most bytes of names and values to copy per second."`
+	bulkFlags
+}
+
 // loadFlags is embedded by the restore and import commands.
 type loadFlags struct {
-	Prefix         rawArgument `placeholder:"PREFIX" help:"Take only the names that begin with this."`
-	Overwrite      bool        `help:"Write with ordinary puts, which replace newer values and bring deleted names back."`
-	AllowReclaimed bool        `help:"Also write to shards that have reclaimed their tombstones, where a deleted name can come back."`
-	bulkFlags
+	Overwrite      bool `help:"Write with ordinary puts, which replace newer values and bring deleted names back."`
+	AllowReclaimed bool `help:"Also write to shards that have reclaimed their tombstones, where a deleted name can come back."`
+	copyFlags
 }
 
 // loadRecords writes the records of source to the cluster, and shows the progress under label.
@@ -31,7 +37,7 @@ func (f loadFlags) loadRecords(
 	}
 	if err == nil {
 		result, err = runWithProgressBar(label, func(onProgress func(float64)) (bulk.LoadResult, error) {
-			return bulk.Load(ctx, destination, source, options, onProgress)
+			return bulk.Load(ctx, destination, source.LimitRate(int64(f.RateLimit)), options, onProgress)
 		})
 	}
 	if errors.Is(err, bulk.ErrReclaimed) {

@@ -50,6 +50,7 @@ type commandLine struct {
 	Backup    backupCommand    `cmd:"" group:"Administration" help:"Copy every name and value of a running cluster to one file."`
 	Restore   restoreCommand   `cmd:"" group:"Administration" help:"Load a backup, or a part of it, into a cluster of any size."`
 	Import    importCommand    `cmd:"" group:"Administration" help:"Copy records from a running Redis or Valkey, or from JSON lines."`
+	Export    exportCommand    `cmd:"" group:"Administration" help:"Copy records to a running Redis or Valkey."`
 
 	Demo       demoCommand       `cmd:"" group:"Tools" help:"Pause and kill nodes of a temporary cluster under load, and check every answer."`
 	Bench      benchCommand      `cmd:"" group:"Tools" help:"Generate open-loop load and check every answer."`

@@ -22,21 +22,22 @@ type redisFlags struct {
 	Skip    []keyword `placeholder:"KIND" enum:"expiring,hash,list,set,zset,stream,module,binary-hash,oversized,all" help:"Leave out the keys of these kinds: ${enum}."`
 	Convert []keyword `placeholder:"KIND" enum:"expiring,hash" help:"Convert the keys of these kinds: expiring (drops the expiry) and hash (to a JSON object)."`
 
-	SourcePassword string `help:"Password of the source. Use the variable to keep it out of the process list."`
-	SourceCA       string `name:"source-ca" placeholder:"PATH" help:"PEM CA bundle for rediss:// (default: the system's)."`
-	SourceCert     string `placeholder:"PATH" and:"source-pair" help:"PEM client certificate for rediss://."`
-	SourceKey      string `placeholder:"PATH" and:"source-pair" help:"PEM private key of --source-cert."`
+	Connection redisConnectionFlags `embed:"" prefix:"source-"`
 }
 
-func (f redisFlags) openRedis(
+// redisConnectionFlags is embedded with the prefix "source-" or "target-". The parameter role of its methods is that
+// prefix without the hyphen.
+type redisConnectionFlags struct {
+	Password   string `help:"Password of Redis. Use the variable to keep it out of the process list."`
+	CA         string `name:"ca" placeholder:"PATH" help:"PEM CA bundle for rediss:// (default: the system's)."`
+	Cert       string `placeholder:"PATH" and:"redis-pair" help:"PEM client certificate for rediss://."`
+	Key        string `placeholder:"PATH" and:"redis-pair" help:"PEM private key of the client certificate for rediss://."`
+	ServerName string `placeholder:"NAME" help:"Name that the certificate of every Redis node must have (default: the host that is dialed)."`
+}
+
+func (f redisFlags) openSource(
 	ctx context.Context, sourceURL, prefix string, timeout time.Duration,
 ) (*redissource.Source, error) {
-	connection, err := f.parseRedisURL(strings.TrimFunc(sourceURL, hostport.IsBlank))
-	if err = cmp.Or(validateTimeout(timeout), err); err != nil {
-		return nil, err
-	}
-	connection.DialTimeout, connection.ReadTimeout = timeout, timeout
-	connection.DialerRetries, connection.MaxRetries = 1, 1
 	options := redissource.Options{Prefix: prefix}
 	for _, kind := range f.Convert {
 		if slices.Contains(f.Skip, kind) {
@@ -44,45 +45,57 @@ func (f redisFlags) openRedis(
 		}
 		options.ConvertedKinds = append(options.ConvertedKinds, redissource.Kind(kind))
 	}
+	return f.Connection.openRedis(ctx, "source", sourceURL, timeout, options)
+}
+
+func (f redisConnectionFlags) openRedis(
+	ctx context.Context, role, url string, timeout time.Duration, options redissource.Options,
+) (*redissource.Source, error) {
+	connection, err := f.parseRedisURL(role, strings.TrimFunc(url, hostport.IsBlank))
+	if err = cmp.Or(validateTimeout(timeout), err); err != nil {
+		return nil, err
+	}
+	connection.DialTimeout, connection.ReadTimeout = timeout, timeout
+	connection.DialerRetries, connection.MaxRetries = 1, 1
 	source, err := redissource.Open(ctx, connection, options)
 	if err != nil {
-		return nil, fmt.Errorf("connect to the source at %s: %w", connection.Addr, err)
+		return nil, fmt.Errorf("connect to the %s at %s: %w", role, connection.Addr, err)
 	}
 	return source, nil
 }
 
-func (f redisFlags) parseRedisURL(sourceURL string) (*redis.Options, error) {
-	connection, err := redis.ParseURL(sourceURL)
+func (f redisConnectionFlags) parseRedisURL(role, url string) (*redis.Options, error) {
+	connection, err := redis.ParseURL(url)
 	if err != nil { // Its text can include the password.
-		return nil, newUsageError("invalid URL: expected redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE] or the same " +
-			"with rediss://; give a password with punctuation in QUOREG_SOURCE_PASSWORD")
+		return nil, newUsageError("invalid URL: expected redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE] or the same "+
+			"with rediss://; give a password with punctuation in QUOREG_%s_PASSWORD", strings.ToUpper(role))
 	}
-	connection.Password = cmp.Or(connection.Password, f.SourcePassword)
+	connection.Password = cmp.Or(connection.Password, f.Password)
 	if connection.TLSConfig != nil {
-		connection.TLSConfig, err = f.loadSourceTLS()
-	} else if f.SourceCA != "" || f.SourceCert != "" {
-		err = newUsageError("--source-ca and --source-cert need a rediss:// URL")
+		connection.TLSConfig, err = f.loadRedisTLS(role)
+	} else if f.CA != "" || f.Cert != "" || f.ServerName != "" {
+		err = newUsageError("--%[1]s-ca, --%[1]s-cert and --%[1]s-server-name need a rediss:// URL", role)
 	}
 	return connection, err
 }
 
-// loadSourceTLS sets no server name, so that each node of a cluster is verified against the host that is dialed.
-func (f redisFlags) loadSourceTLS() (*tls.Config, error) {
-	config := &tls.Config{}
-	if f.SourceCA != "" {
-		bundle, err := security.ReadPEMFile(f.SourceCA)
+// loadRedisTLS verifies each node of a cluster against ServerName, or without it against the host that is dialed.
+func (f redisConnectionFlags) loadRedisTLS(role string) (*tls.Config, error) {
+	config := &tls.Config{ServerName: strings.TrimSpace(f.ServerName)}
+	if f.CA != "" {
+		bundle, err := security.ReadPEMFile(f.CA)
 		if err != nil {
-			return nil, newUsageError("--source-ca: %w", err)
+			return nil, newUsageError("--%s-ca: %w", role, err)
 		}
 		config.RootCAs = x509.NewCertPool()
 		if !config.RootCAs.AppendCertsFromPEM([]byte(bundle)) {
-			return nil, newUsageError("--source-ca=%q holds no PEM certificate", f.SourceCA)
+			return nil, newUsageError("--%s-ca=%q holds no PEM certificate", role, f.CA)
 		}
 	}
-	if f.SourceCert != "" {
-		pair, err := tls.LoadX509KeyPair(f.SourceCert, f.SourceKey)
+	if f.Cert != "" {
+		pair, err := tls.LoadX509KeyPair(f.Cert, f.Key)
 		if err != nil {
-			return nil, newUsageError("--source-cert, --source-key: %w", err)
+			return nil, newUsageError("--%s-cert, --%s-key: %w", role, role, err)
 		}
 		config.Certificates = []tls.Certificate{pair}
 	}

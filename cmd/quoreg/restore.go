@@ -68,9 +68,7 @@ func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source,
 		return err
 	}
 	slices.Sort(skippedNames)
-	for _, name := range skippedNames {
-		result.Skipped = append(result.Skipped, newJSONName(name))
-	}
+	result.Skipped = newJSONNames(skippedNames)
 	result.RestoredCount, result.SelectedCount = loaded.StoredCount, loaded.StoredCount+loaded.ConflictCount
 	err = c.printResult(result, func(output io.Writer) {
 		for _, name := range skippedNames {

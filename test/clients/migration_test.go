@@ -79,11 +79,16 @@ func (m *migration) writeDrivers(source redis.Cmdable, count int) {
 
 func (m *migration) requireImport(expectedCode int, expectedText string, arguments ...string) {
 	m.t.Helper()
-	result, _ := m.RunCommand(m.t.Context(), append([]string{"import"}, arguments...)...)
+	m.requireCommand(expectedCode, expectedText, append([]string{"import"}, arguments...)...)
+}
+
+func (m *migration) requireCommand(expectedCode int, expectedText string, arguments ...string) {
+	m.t.Helper()
+	result, _ := m.RunCommand(m.t.Context(), arguments...)
 	output := result.Stdout + result.Stderr
 	if result.ExitCode != expectedCode || !strings.Contains(output, expectedText) ||
 		strings.Contains(output, password) {
-		m.t.Fatalf("import %q = %+v, expected exit code %d, %q and no password",
+		m.t.Fatalf("quoreg %q = %+v, expected exit code %d, %q and no password",
 			arguments, result, expectedCode, expectedText)
 	}
 }

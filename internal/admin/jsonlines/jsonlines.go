@@ -80,7 +80,8 @@ var strictOptions = json.RejectUnknownMembers(true)
 func parseLine(line []byte) (name, value []byte, err error) {
 	var parsed record
 	if err := json.Unmarshal(line, &parsed, strictOptions); err != nil {
-		return nil, nil, fmt.Errorf(`%w: expected {"name":"...","value":"..."}: %v`, register.ErrInvalidArgument, err)
+		return nil, nil, fmt.Errorf(`%w: expected JSON lines, one {"name":"...","value":"..."} per line, but found %s`,
+			register.ErrInvalidArgument, describeInvalidLine(line, err))
 	}
 	name, nameErr := selectMember("name", parsed.Name, parsed.NameBase64)
 	value, valueErr := selectMember("value", parsed.Value, parsed.ValueBase64)

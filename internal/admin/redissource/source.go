@@ -1,10 +1,10 @@
-// Package redissource reads the keys of a running Redis or Valkey, standalone or cluster. It sends no write command.
+// Package redissource reads the keys of a running Redis or Valkey, standalone or cluster. Only Write and
+// DeleteMissing, which an export uses, send write commands.
 package redissource
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,12 +23,11 @@ const (
 	maxConcurrentPages = 4
 	pageKeyCount       = 1000
 	maxFetchBytes      = 4 << 20
+	// maxWriteBytes bounds the names and values of one pipeline of Write, except for its last record.
+	maxWriteBytes = 256 << 10
 )
 
-var (
-	errResharding = errors.New("slots are moving, so SCAN can miss keys; repeat the import after the resharding")
-	globEscaper   = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
-)
+var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
 
 // Options select and convert keys.
 type Options struct {
@@ -42,8 +41,9 @@ type Source struct {
 	// SkippedCounts and ConvertedCounts describe the last call of Read.
 	SkippedCounts, ConvertedCounts map[Kind]int64
 
-	options Options
-	client  redis.UniversalClient
+	options  Options
+	database int
+	client   redis.UniversalClient
 	// mutex guards the counts, and serializes the calls of the callbacks of Read.
 	mutex sync.Mutex
 }
@@ -51,7 +51,7 @@ type Source struct {
 // Open connects to the server of connection, or to its whole cluster if it belongs to one.
 func Open(ctx context.Context, connection *redis.Options, options Options) (*Source, error) {
 	logging.Disable() // Every failure is also returned as an error.
-	source := &Source{options: options, client: redis.NewClient(connection)}
+	source := &Source{options: options, database: connection.DB, client: newCheckedClient(*connection)}
 	info, err := source.client.Info(ctx, "cluster").Result()
 	if err != nil {
 		source.Close()
@@ -62,6 +62,10 @@ func Open(ctx context.Context, connection *redis.Options, options Options) (*Sou
 		source.client = redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: []string{connection.Addr}, Username: connection.Username, Password: connection.Password,
 			TLSConfig: connection.TLSConfig, DialTimeout: connection.DialTimeout, ReadTimeout: connection.ReadTimeout,
+			NewClient: func(node *redis.Options) *redis.Client {
+				node.DB = connection.DB
+				return newCheckedClient(*node)
+			},
 		})
 	}
 	return source, nil
@@ -88,53 +92,49 @@ func (s *Source) Read(ctx context.Context, visit bulk.Visitor, onProgress func(f
 			return s.deliverKeys(keys, visit)
 		})
 	}
+	return s.runWithStableTopology(ctx, func() error { return s.forEachMaster(ctx, scanMaster) })
+}
+
+// forEachMaster runs task concurrently for each master of a cluster, or for the only server. An error cancels the rest.
+func (s *Source) forEachMaster(ctx context.Context, task func(context.Context, *redis.Client) error) error {
 	cluster, isCluster := s.client.(*redis.ClusterClient)
 	if !isCluster {
-		return scanMaster(ctx, s.client.(*redis.Client))
-	}
-	initialSlots, err := listSlots(ctx, cluster)
-	if err != nil {
-		return err
+		return task(ctx, s.client.(*redis.Client))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	err = cluster.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
-		if err := scanMaster(ctx, master); err != nil {
+	err := cluster.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
+		if err := task(ctx, master); err != nil {
 			cancel(err)
 		}
 		return nil
 	})
-	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// runWithStableTopology runs task, and fails unless the same processes serve all keys before and after it.
+func (s *Source) runWithStableTopology(ctx context.Context, task func() error) error {
+	initialSlots, err := s.checkTopology(ctx)
+	if err != nil {
 		return err
 	}
-	finalSlots, err := listSlots(ctx, cluster)
+	if err := task(); err != nil {
+		return err
+	}
+	finalSlots, err := s.checkTopology(ctx)
 	if err == nil && !slices.Equal(initialSlots, finalSlots) {
 		err = errResharding
 	}
 	return err
 }
 
-// listSlots returns the slot ranges that each master claims, sorted. It fails if a slot is in motion.
-func listSlots(ctx context.Context, cluster *redis.ClusterClient) (slotsByMaster []string, err error) {
-	const flagsIndex, firstSlotIndex = 2, 8 // These are field indexes in a line of CLUSTER NODES.
-	var mutex sync.Mutex
-	err = cluster.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
-		nodes, err := master.ClusterNodes(ctx).Result()
-		mutex.Lock()
-		defer mutex.Unlock()
-		for line := range strings.Lines(nodes) {
-			fields := strings.Fields(line)
-			if len(fields) > firstSlotIndex && strings.Contains(fields[flagsIndex], "myself") {
-				slotsByMaster = append(slotsByMaster, strings.Join(fields[firstSlotIndex:], " "))
-			}
-		}
-		return err
-	})
-	slices.Sort(slotsByMaster)
-	if slices.ContainsFunc(slotsByMaster, func(slots string) bool { return strings.Contains(slots, "[") }) {
-		return nil, errResharding
+// checkTopology checks every master. For a cluster, it returns the result of listSlots.
+func (s *Source) checkTopology(ctx context.Context) ([]masterSlots, error) {
+	err := s.forEachMaster(ctx, checkServer)
+	if cluster, isCluster := s.client.(*redis.ClusterClient); isCluster && err == nil {
+		return listSlots(ctx, cluster)
 	}
-	return slotsByMaster, err
+	return nil, err
 }
 
 // scanServer lists the keys of one server, and passes them to deliver with their values.
@@ -143,6 +143,9 @@ func (s *Source) scanServer(ctx context.Context, server *redis.Client, deliver f
 	pages.SetLimit(maxConcurrentPages)
 	for cursor, pattern := uint64(0), globEscaper.Replace(s.options.Prefix)+"*"; ; {
 		names, nextCursor, err := server.Scan(ctx, cursor, pattern, pageKeyCount).Result()
+		if err == nil {
+			err = checkServer(ctx, server)
+		}
 		if err != nil {
 			return cmp.Or(pages.Wait(), fmt.Errorf("SCAN at %s: %w", server.Options().Addr, err))
 		}

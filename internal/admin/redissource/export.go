@@ -1,0 +1,78 @@
+package redissource
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/korimo/quoreg/internal/admin/bulk"
+)
+
+// Write sets a string key for each of records, and returns their names. It fails if a server restarts, fails over or
+// evicts keys meanwhile, because acknowledged keys can then be missing.
+func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func(float64)) (map[string]bool, error) {
+	initialEvictedCount, err := s.countEvictedKeys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	names, pipeline, pendingBytes := make(map[string]bool), s.client.Pipeline(), 0
+	addRecord := func(name, value []byte) error {
+		names[string(name)] = true
+		pipeline.Set(ctx, string(name), string(value), 0)
+		pendingBytes += len(name) + len(value)
+		if pipeline.Len() < pageKeyCount && pendingBytes < maxWriteBytes {
+			return nil
+		}
+		pendingBytes = 0
+		return executeWrites(ctx, pipeline)
+	}
+	err = s.runWithStableTopology(ctx, func() error {
+		if err := records(ctx, addRecord, onProgress); err != nil {
+			return err
+		}
+		return executeWrites(ctx, pipeline)
+	})
+	if err != nil {
+		return nil, err
+	}
+	evictedCount, err := s.countEvictedKeys(ctx)
+	if err == nil && evictedCount > initialEvictedCount {
+		err = fmt.Errorf("the target evicted %d keys; raise its maxmemory", evictedCount-initialEvictedCount)
+	}
+	return names, err
+}
+
+// DeleteMissing deletes the keys that Read visits and names lacks. It deletes nothing unless Read succeeds.
+func (s *Source) DeleteMissing(ctx context.Context, names map[string]bool) (deletedCount int, err error) {
+	var missingNames []string
+	err = s.Read(ctx, func(name, _ []byte) error {
+		if !names[string(name)] {
+			missingNames = append(missingNames, string(name))
+		}
+		return nil
+	}, bulk.IgnoreProgress)
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(missingNames)
+	pipeline := s.client.Pipeline()
+	for page := range slices.Chunk(slices.Compact(missingNames), pageKeyCount) {
+		for _, name := range page {
+			pipeline.Del(ctx, name)
+		}
+		if err := executeWrites(ctx, pipeline); err != nil {
+			return deletedCount, err
+		}
+		deletedCount += len(page)
+	}
+	return deletedCount, nil
+}
+
+func executeWrites(ctx context.Context, pipeline redis.Pipeliner) error {
+	if _, err := pipeline.Exec(ctx); err != nil {
+		return fmt.Errorf("write to the target: %w", err)
+	}
+	return nil
+}
