@@ -20,6 +20,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer scrapes."}
 
+      - alert: QuoregStartFailing
+        expr: quoreg_host_failing_processes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A process of {{ $labels.instance }} keeps failing to start."}
+
       - alert: QuoregNodeFailed
         expr: quoreg_node_state{state="failed"} == 1
         labels: {severity: critical}

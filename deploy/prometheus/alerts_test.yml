@@ -200,3 +200,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: a}
             exp_annotations: {summary: "A reclamation threshold is in the future, so current timestamped writes expire."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'quoreg_host_failing_processes{instance="a"}', values: '1+0x10'}
+      - {series: 'quoreg_host_failing_processes{instance="b"}', values: '0+0x10'}
+    alert_rule_test:
+      - alertname: QuoregStartFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "A process of a keeps failing to start."}
