@@ -50,6 +50,7 @@ func BenchmarkLargeHashTag(b *testing.B) {
 func measureLargeHashTag(b *testing.B, c *testCluster) {
 	l, client := startLoadWithPrefix(c, *callerCountFlag, "load/{lagos}/"), c.dialClient()
 	initialGroup, added := c.getStatus().Groups[0].Group.String(), c.addNodes(localcluster.NodesPerGroup)
+	l.omitsHistory.Store(true)
 	reportPhase := l.newPhaseReporter(b)
 	time.Sleep(2 * time.Second)
 	reportPhase("steady")
@@ -84,5 +85,5 @@ func measureLargeHashTag(b *testing.B, c *testCluster) {
 	c.requireExit(0, "", "reclaim", "--min-age", reclaimer.ShortestAge.String())
 	testkit.WaitUntil(b, "the tombstones are freed", func() bool { return c.getStatus().Groups[0].TombstoneCount == 0 })
 	reportPhase("reclamation")
-	l.finishAndCheck()
+	l.stopCallers()
 }

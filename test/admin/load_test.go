@@ -33,8 +33,10 @@ type load struct {
 
 	callers    sync.WaitGroup
 	isStopping atomic.Bool
-	callCount  atomic.Int64
-	mutex      sync.Mutex
+	// omitsHistory is for benchmarks, because the growth of a long history delays the callers.
+	omitsHistory atomic.Bool
+	callCount    atomic.Int64
+	mutex        sync.Mutex
 	// latencies are measured from the scheduled time of each call.
 	latencies map[history.Kind][]time.Duration
 }
@@ -85,6 +87,9 @@ func (l *load) runCaller(client *quoreg.Client) {
 func (l *load) recordOperation(kind history.Kind, name, value string, start, end int64, err error) {
 	if err != nil && !l.isStopping.Swap(true) {
 		l.t.Errorf("%v of %q failed: %v", kind, name, err)
+	}
+	if l.omitsHistory.Load() {
+		return
 	}
 	l.recorder.Record(history.Operation{
 		Kind: kind, Name: name, Value: value, Found: !errors.Is(err, quoreg.ErrNotFound),
