@@ -17,15 +17,12 @@ import (
 
 // A scan reads rangeCount ranges of hashes concurrently, so that nodes, the network, the merge of the replies and the
 // caller all work at once. With more ranges, chunks of 1 MiB values could overflow the send queue of a node.
-const (
-	rangeCount     = 4
-	hashesPerRange = 1 << 64 / rangeCount
-)
+const rangeCount = 4
 
 // Page holds the existing names in one range of hashes.
 type Page struct {
 	Entries []transfer.Entry
-	// Fraction is the share of all hashes that the page covers.
+	// Fraction is the share of the scan's hashes that the page covers.
 	Fraction float64
 }
 
@@ -35,9 +32,12 @@ func ReadPages(ctx context.Context, source *coordinator.Coordinator, prefix stri
 		ctx, cancel := context.WithCancel(ctx)
 		tasks, ctx := errgroup.WithContext(ctx)
 		pages := make(chan Page)
+		matching := source.Hasher().GetPrefixRange([]byte(prefix))
+		hashesPerRange := (matching.Last-matching.First)/rangeCount + 1
 		for index := range uint64(rangeCount) {
 			request := wire.TransferRequest{Prefix: []byte(prefix)}
-			request.Hashes = register.HashRange{First: index * hashesPerRange, Last: (index+1)*hashesPerRange - 1}
+			firstHash := matching.First + index*hashesPerRange
+			request.Hashes = register.HashRange{First: firstHash, Last: firstHash + hashesPerRange - 1}
 			tasks.Go(func() error { return readRange(ctx, source, request, pages) })
 		}
 		var err error
@@ -65,6 +65,7 @@ func ReadPages(ctx context.Context, source *coordinator.Coordinator, prefix stri
 func readRange(
 	ctx context.Context, source *coordinator.Coordinator, request wire.TransferRequest, pages chan<- Page,
 ) error {
+	scanHashCount := rangeCount * float64(request.Hashes.Last-request.Hashes.First+1)
 	for {
 		chunk, err := source.ReadChunk(ctx, request)
 		if err != nil {
@@ -73,7 +74,7 @@ func readRange(
 		isDeleted := func(entry transfer.Entry) bool { return entry.Record.IsTombstone() }
 		pages <- Page{
 			Entries:  slices.DeleteFunc(chunk.Entries, isDeleted),
-			Fraction: float64(chunk.LastHash-request.Hashes.First+1) / (1 << 64),
+			Fraction: float64(chunk.LastHash-request.Hashes.First+1) / scanHashCount,
 		}
 		if chunk.LastHash == request.Hashes.Last {
 			return nil
