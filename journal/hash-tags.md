@@ -30,13 +30,15 @@ however its own table is split.
 ## Measurements
 
 `go test ./test/admin -run '^$' -bench LargeHashTag/true -benchtime 1x` uses a million names, TLS and 20,000 operations/s.
-This is one run on a shared 32-core AMD EPYC machine with a load average of 12 from other work, and one disk for all nodes.
+These are two runs on a shared 32-core AMD EPYC machine with load averages of 12 and 7, and one disk for all nodes.
 
 | p99 in ms | Steady | Growth | Recovery | Scan | Move | Deletion | Reclamation |
 |---|---|---|---|---|---|---|---|
 | Reads | 4.6 | 9.1 | 7.3 | 13.4 | 17.0 | 6.0 | 12.3 |
 | Writes | 12.9 | 20.6 | 20.7 | 24.2 | 26.5 | 16.4 | 59.7 |
+| Reads, second run | 4.4 | 8.2 | 6.6 | 7.1 | 17.7 | 4.6 | 6.3 |
+| Writes, second run | 7.8 | 18.9 | 15.3 | 16.1 | 25.0 | 14.9 | 16.3 |
 
-The first run showed 300 to 400 ms, also without hash tags. That disappeared when the benchmark stopped recording its history.
+An earlier run showed 300 to 400 ms, also without hash tags. That disappeared when the benchmark stopped recording its history.
 The scan took 3.6 s, against 0.9 s without hash tags, because the tag lay in one of its four concurrent ranges. A scan whose
-prefix has a tag now divides that tag's range.
+prefix has a tag now divides that tag's range, and took 1.1 s in the second run.
