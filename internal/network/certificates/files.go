@@ -80,6 +80,9 @@ func inheritHosts(hosts []string, files security.Files) []string {
 	for _, address := range previous.Leaf.IPAddresses {
 		inherited = append(inherited, address.String())
 	}
+	if len(inherited) == 0 { // The previous certificate was not that of a server.
+		return hosts
+	}
 	return inherited
 }
 

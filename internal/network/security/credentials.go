@@ -34,10 +34,10 @@ type Credentials struct {
 	files    Files
 	isServer atomic.Bool // ServerConfig has been called.
 
-	mutex           sync.Mutex
-	current         *snapshot
-	logger          *slog.Logger
-	hasReloadFailed bool
+	mutex         sync.Mutex
+	current       *snapshot
+	logger        *slog.Logger
+	lastReloadErr error
 }
 
 // snapshot is one immutable, parsed version of Files.
@@ -61,7 +61,7 @@ func Load(files Files) (*Credentials, error) {
 	return credentials, nil
 }
 
-// SetLogger makes logger receive the first error of each series of failed reloads. It does nothing if c is nil.
+// SetLogger makes logger receive each reload error that differs from the previous one. It does nothing if c is nil.
 func (c *Credentials) SetLogger(logger *slog.Logger) {
 	if c == nil {
 		return
@@ -76,10 +76,10 @@ func (c *Credentials) reload() (*snapshot, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next, err := c.readSnapshot()
-	if err != nil && !c.hasReloadFailed {
+	if err != nil && err.Error() != fmt.Sprint(c.lastReloadErr) {
 		c.logger.Error("TLS reload failed; the previous files stay in effect", "error", err)
 	}
-	c.current, c.hasReloadFailed = next, err != nil
+	c.current, c.lastReloadErr = next, err
 	return next, err
 }
 
