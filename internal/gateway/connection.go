@@ -97,7 +97,12 @@ func (c *connection) runHandshake() error {
 	if config == nil {
 		return c.startSession(tls.ConnectionState{})
 	}
-	wrapTLS := func(inner net.Conn) *tls.Conn { return tls.Server(inner, config) }
+	socket := &limitedSocket{accepted: c.accepted, limiter: &c.server.handshakes}
+	defer socket.releaseSlot()
+	wrapTLS := func(inner net.Conn) *tls.Conn {
+		socket.Conn = inner
+		return tls.Server(socket, config)
+	}
 	state, err := c.stream.Handshake(context.Background(), wrapTLS)
 	if err != nil {
 		return err

@@ -82,6 +82,7 @@ type Server struct {
 	backgroundTasks sync.WaitGroup
 	acceptTask      sync.WaitGroup
 	openSockets     sync.WaitGroup
+	handshakes      handshakeLimiter
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
