@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
@@ -101,8 +100,6 @@ func (c *connection) handleClient(arguments []string) ([]byte, error) {
 		return resp.AppendInteger(nil, int(c.id)), nil
 	case subcommand == "info" && len(options) == 0:
 		return c.encodeClients(c.getSnapshot()), nil
-	case (subcommand == "list" || subcommand == "kill") && !c.user.CanRun(acl.Admin):
-		return nil, c.refuseCategory("client|"+subcommand, acl.Admin)
 	case subcommand == "list":
 		clients, err := c.selectClients(options, false)
 		return c.encodeClients(clients...), err

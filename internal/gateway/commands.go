@@ -35,8 +35,8 @@ func (c *connection) startCommand(spec *commandSpec, name []byte, arguments [][]
 		return c.refuseCommand(name)
 	case len(arguments) < spec.minArgumentCount || len(arguments) > spec.maxArgumentCount:
 		return newArgumentCountError(spec)
-	case spec.category != 0 && !c.user.CanRun(spec.category):
-		return c.refuseCategory(spec.name, spec.category)
+	case !spec.allowsUnauthenticated && !c.user.CanRun(spec.aclCommand.ResolveSubcommand(arguments)):
+		return c.refusePermission(spec.aclCommand.ResolveSubcommand(arguments))
 	case spec.handle == nil:
 		return c.addDataCommand(spec, arguments)
 	}
@@ -63,7 +63,7 @@ func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err 
 		if err := register.ValidateNameLength(len(name)); err != nil {
 			return err
 		}
-		if !c.canAccess(name) {
+		if !c.canAccess(spec.aclCommand, name) {
 			return c.refuseName(spec.name, name)
 		}
 	}

@@ -20,7 +20,7 @@ type commandSpec struct {
 	name                               string
 	index                              int // The position in commandSpecs.
 	minArgumentCount, maxArgumentCount int
-	category                           acl.Category
+	aclCommand                         *acl.Command
 	allowsUnauthenticated              bool
 	// handle answers a command without names. If it is nil, kind and reply describe the command.
 	handle commandHandler
@@ -52,10 +52,10 @@ func init() {
 		newDataSpec("pttl", 1, 1, coordinator.KindExists, replyTimeToLive),
 		newDataSpec("quoreg.create", 1, 1, coordinator.KindCreate, replyOK),
 		newDataSpec("quoreg.lookup", 1, 1, coordinator.KindLookup, replyValue),
-		newBlockingSpec("scan", 1, unlimited, acl.Read, (*connection).handleScan),
-		newBlockingSpec("dbsize", 0, 0, acl.Read, (*connection).handleDBSize),
-		newBlockingSpec("slowlog", 1, 2, acl.Admin, (*connection).handleSlowLog),
-		newBlockingSpec("info", 0, unlimited, 0, (*connection).handleInfo),
+		newBlockingSpec("scan", 1, unlimited, (*connection).handleScan),
+		newBlockingSpec("dbsize", 0, 0, (*connection).handleDBSize),
+		newBlockingSpec("slowlog", 1, 2, (*connection).handleSlowLog),
+		newBlockingSpec("info", 0, unlimited, (*connection).handleInfo),
 		newHandshakeSpec("hello", 0, unlimited, (*connection).handleHello),
 		newHandshakeSpec("auth", 1, 2, (*connection).handleAuth),
 		newHandshakeSpec("quit", 0, unlimited, (*connection).handleQuit),
@@ -76,6 +76,7 @@ func init() {
 	}
 	for index := range commandSpecs {
 		commandSpecs[index].index = index
+		commandSpecs[index].aclCommand = acl.MustFindCommand(commandSpecs[index].name)
 	}
 }
 
@@ -89,21 +90,17 @@ func newHandshakeSpec(name string, minCount, maxCount int, handle commandHandler
 	return spec
 }
 
-func newBlockingSpec(name string, minCount, maxCount int, category acl.Category, handle commandHandler) commandSpec {
+func newBlockingSpec(name string, minCount, maxCount int, handle commandHandler) commandSpec {
 	spec := newConnectionSpec(name, minCount, maxCount, handle)
-	spec.category, spec.isBlocking = category, true
+	spec.isBlocking = true
 	return spec
 }
 
 func newDataSpec(name string, minCount, maxCount int, kind coordinator.Kind, reply replyKind) commandSpec {
-	spec := commandSpec{
+	return commandSpec{
 		name: name, minArgumentCount: minCount, maxArgumentCount: maxCount,
-		category: acl.Write, kind: kind, reply: reply,
+		kind: kind, reply: reply,
 	}
-	if kind.IsRead() {
-		spec.category = acl.Read
-	}
-	return spec
 }
 
 // findCommandSpec ignores the case of name, and returns nil for an unsupported command.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/gateway/glob"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -25,6 +26,8 @@ const (
 	maxScanHeaderBytes  = 40
 	maxNameFramingBytes = len("$1024\r\n\r\n")
 )
+
+var scanCommand = acl.MustFindCommand("scan")
 
 type scanOptions struct {
 	cursor          uint64
@@ -54,7 +57,7 @@ func (c *connection) handleScan(arguments []string) ([]byte, error) {
 	entries := slices.DeleteFunc(page.Entries, func(entry transfer.Entry) bool {
 		name := string(entry.Record.Name())
 		replyBytes += maxNameFramingBytes + len(name)
-		return !glob.Match(options.pattern, name) || !c.user.CanAccess(name)
+		return !glob.Match(options.pattern, name) || !c.user.CanAccess(scanCommand, name)
 	})
 	reply := resp.AppendArrayHeader(make([]byte, 0, replyBytes), 2)
 	reply = resp.AppendBulk(reply, strconv.FormatUint(page.NextCursor>>cursorShift, 10))

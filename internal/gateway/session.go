@@ -25,6 +25,7 @@ type session struct {
 	user            *acl.User  // It is nil unless isAuthenticated is true.
 	users           *acl.Users // This is the set to which user belongs.
 
+	needsPassword              bool // See admitUser.
 	certificateUsername        string
 	authenticationFailureCount int
 
@@ -39,6 +40,7 @@ func (c *connection) startSession(state tls.ConnectionState) error {
 		return err
 	}
 	c.users, c.certificateUsername = c.server.users.Load(), username
+	c.needsPassword = state.HandshakeComplete && (len(state.PeerCertificates) == 0 || username != "")
 	if username != "" && c.users.Find(username) == nil {
 		return fmt.Errorf("the certificate names the user %q, which is off or not in --users-file", username)
 	}
@@ -53,7 +55,7 @@ func (c *connection) resetSession() {
 	if c.certificateUsername != "" {
 		c.setUser(c.users.Find(c.certificateUsername))
 	} else {
-		c.setUser(c.users.FindAnonymous())
+		c.setUser(c.admitUser(c.users.FindAnonymous()))
 	}
 }
 

@@ -44,6 +44,15 @@ func (c *connection) refreshUser(users *acl.Users) {
 	}
 }
 
+// admitUser returns nil instead of a user without a password if the connection has TLS and no certificate with a role.
+// Otherwise the default user that ACL SAVE writes would open a public listener to everyone.
+func (c *connection) admitUser(user *acl.User) *acl.User {
+	if user != nil && c.needsPassword && !user.NeedsPassword() {
+		return nil
+	}
+	return user
+}
+
 // setUser makes the connection unauthenticated if user is nil.
 func (c *connection) setUser(user *acl.User) {
 	c.user, c.isAuthenticated = user, user != nil
@@ -58,14 +67,14 @@ func (c *connection) handleAuth(arguments []string) ([]byte, error) {
 	username := acl.DefaultUsername
 	if len(arguments) == 2 {
 		username = arguments[0]
-	} else if c.users.FindAnonymous() != nil {
+	} else if c.admitUser(c.users.FindAnonymous()) != nil {
 		return nil, errNoPassword
 	}
 	return []byte(resp.OK), c.authenticateUser(username, arguments[len(arguments)-1])
 }
 
 func (c *connection) authenticateUser(username, password string) error {
-	if user := c.users.Authenticate(username, password); user != nil {
+	if user := c.admitUser(c.users.Authenticate(username, password)); user != nil {
 		c.setUser(user)
 		c.handshakeTimer.Stop()
 		return nil
@@ -81,12 +90,12 @@ func (c *connection) authenticateUser(username, password string) error {
 }
 
 // canAccess does not copy name, because it runs for every name of every command.
-func (c *connection) canAccess(name []byte) bool {
-	return c.user.CanAccess(unsafe.String(unsafe.SliceData(name), len(name)))
+func (c *connection) canAccess(command *acl.Command, name []byte) bool {
+	return c.user.CanAccess(command, unsafe.String(unsafe.SliceData(name), len(name)))
 }
 
-func (c *connection) refuseCategory(commandName string, category acl.Category) error {
-	return c.refuseAction(fmt.Sprintf("run the '%s' command, which needs %s", commandName, category.GetRule()))
+func (c *connection) refusePermission(command *acl.Command) error {
+	return c.refuseAction(fmt.Sprintf("run the '%s' command, which needs %s", command.Name, command.GetRule()))
 }
 
 func (c *connection) refuseName(commandName string, name []byte) error {

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-
-	"github.com/korimo/quoreg/internal/gateway/glob"
 )
 
 const (
@@ -17,22 +15,6 @@ const (
 	// MaxPasswordBytes is the length of the longest password that a client can send.
 	MaxPasswordBytes = 4096
 )
-
-// Category is a set of command categories. Connection commands have the empty set, which every user may run.
-type Category uint8
-
-// Categories of commands.
-const (
-	Read Category = 1 << iota
-	Write
-	Admin
-	all = Read | Write | Admin
-)
-
-var categoryRules = [...]string{Read: "+@read", Write: "+@write", Admin: "+@admin", all: "+@all"}
-
-// GetRule returns the rule that grants c.
-func (c Category) GetRule() string { return categoryRules[c] }
 
 type passwordHash = [sha256.Size]byte
 
@@ -43,27 +25,30 @@ type User struct {
 	isEnabled      bool
 	needsPassword  bool
 	passwordHashes []passwordHash
-	categories     Category
-	hasAllNames    bool
-	affixPatterns  []affixPattern
-	globPatterns   []string
+	selectors      []selector // The first one holds the rules outside parentheses.
 }
 
-// CanRun reports whether u may run the commands of category.
-func (u *User) CanRun(category Category) bool { return u.categories&category == category }
+func newUser(name string) *User {
+	return &User{Name: name, needsPassword: true, selectors: []selector{newRootSelector()}}
+}
 
-// CanAccess reports whether one of the patterns of u matches name.
-func (u *User) CanAccess(name string) bool { return u.hasAllNames || u.matchPatterns(name) }
+// NeedsPassword is false for a user with the rule nopass.
+func (u *User) NeedsPassword() bool { return u.needsPassword }
 
-func (u *User) matchPatterns(name string) bool {
-	nameHead := loadHead(name)
-	for index := range u.affixPatterns {
-		if pattern := &u.affixPatterns[index]; nameHead&pattern.headMask == pattern.head && pattern.matchRest(name) {
+// CanRun reports whether a selector of u permits command.
+func (u *User) CanRun(command *Command) bool {
+	for index := range u.selectors {
+		if u.selectors[index].canRun(command) {
 			return true
 		}
 	}
-	for _, pattern := range u.globPatterns {
-		if glob.Match(pattern, name) {
+	return false
+}
+
+// CanAccess reports whether a selector of u permits command on name.
+func (u *User) CanAccess(command *Command, name string) bool {
+	for index := range u.selectors {
+		if u.selectors[index].canAccess(command, name) {
 			return true
 		}
 	}
@@ -77,8 +62,11 @@ type Users struct{ byName map[string]*User }
 func NewOpenUsers() *Users { return newDefaultUser() }
 
 func newDefaultUser(passwordHashes ...passwordHash) *Users {
+	root := newSelector()
+	root.setPermission("@all", true)
+	root.addPattern("rw", "*")
 	return &Users{byName: map[string]*User{DefaultUsername: {
-		Name: DefaultUsername, isEnabled: true, categories: all, hasAllNames: true,
+		Name: DefaultUsername, isEnabled: true, selectors: []selector{root},
 		needsPassword: len(passwordHashes) > 0, passwordHashes: passwordHashes,
 	}}}
 }
@@ -86,7 +74,7 @@ func newDefaultUser(passwordHashes ...passwordHash) *Users {
 // Find returns nil if the user called name is absent or off.
 func (s *Users) Find(name string) *User { return s.byName[name] }
 
-// FindAnonymous returns the user of a client that has not authenticated. It is nil unless s is from NewOpenUsers.
+// FindAnonymous returns the default user if it needs no password, and otherwise nil.
 func (s *Users) FindAnonymous() *User {
 	if user := s.Find(DefaultUsername); user != nil && !user.needsPassword {
 		return user

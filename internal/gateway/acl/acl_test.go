@@ -33,10 +33,11 @@ func TestAuthenticate(t *testing.T) {
 
 func TestCanAccessAgreesWithGlobMatching(t *testing.T) {
 	for _, pattern := range strings.Fields(`* a a* *a a*a ab*ba a*b* a?* a\* [ab]*a 1234567* 12345678* 123456789*9`) {
-		users, err := ParseUsers("user a on ~" + pattern)
+		users, err := ParseUsers("user a on +get ~" + pattern)
 		testkit.RequireNoError(t, err)
 		for _, name := range strings.Fields("a b aa ab ba a* aba abba 1234567 12345678 123456789 1234567899 1234567809") {
-			if actual, expected := users.Find("a").CanAccess(name), glob.Match(pattern, name); actual != expected {
+			actual := users.Find("a").CanAccess(MustFindCommand("get"), name)
+			if expected := glob.Match(pattern, name); actual != expected {
 				t.Errorf("CanAccess(%q) with ~%s = %t, expected %t", name, pattern, actual, expected)
 			}
 		}
@@ -49,13 +50,15 @@ func TestParseErrorsNameTheLineAndNoPassword(t *testing.T) {
 		"user a on\n\nuser a off": `line 3: user "a" is defined twice`,
 		"secret":                  `line 1: expected "user NAME RULE..."`,
 		"user >secret on":         `line 1: expected "user NAME RULE..."`,
-		"user a on nopass":        `line 1: rule 2 of user "a": "nopass" is not supported`,
-		"user a +@all -@write":    `"-@write" is not supported`,
-		"user a +get":             `"+get" is not supported`,
-		"user a %R~driver/*":      `"%R~driver/*" is not supported`,
+		"user a +@all -sett":      `line 1: rule 2 of user "a": "-sett" names no command`,
+		"user a +@all -@writes":   `"-@writes" names no command or category`,
+		"user a -quoreg.set":      `"-quoreg.set" names no command`,
+		"user a %X~driver/*":      "expected on, off",
+		"user a (+get ~a":         `lacks its ")"`,
+		"user a (>secret)":        "expected on, off",
 		"user a >my secret":       `rule 2 of user "a": expected on, off`,
 		"user a >my notsecret":    `rule 2 of user "a": expected on, off`,
-		"user a <secret":          "expected on, off",
+		"user a <secret":          "does not have the password",
 		"user a > secret":         "the password has 0 bytes",
 		"user a #secret":          "64 hexadecimal digits",
 		"user a ~":                "expected on, off",
@@ -69,12 +72,12 @@ func TestParseErrorsNameTheLineAndNoPassword(t *testing.T) {
 
 func BenchmarkCanAccess(b *testing.B) {
 	for _, rules := range []string{"allkeys", "~rider/* ~trip/* ~driver/*", "~driver/*/position", "~*/*/position"} {
-		users, err := ParseUsers("user a on " + rules)
+		users, err := ParseUsers("user a on +get " + rules)
 		testkit.RequireNoError(b, err)
 		b.Run(rules, func(b *testing.B) {
-			user := users.Find("a")
+			user, command := users.Find("a"), MustFindCommand("get")
 			for b.Loop() {
-				user.CanAccess("driver/1234567/position")
+				user.CanAccess(command, "driver/1234567/position")
 			}
 		})
 	}

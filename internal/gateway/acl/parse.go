@@ -6,18 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/korimo/quoreg/internal/gateway/glob"
 )
-
-const supportedRules = "on, off, >PASSWORD, #SHA256, ~PATTERN, allkeys, +@read, +@write, +@admin or +@all"
-
-// redisRulePattern matches the other rules of Redis that hold no password. Only those are quoted in errors.
-var redisRulePattern = regexp.MustCompile(
-	`^(?i:[-+]@?[a-z|]+|%[rw]+~.*|&\*|(no|all|reset)(pass|keys|channels|commands)?|(skip-)?sanitize-payload)$`)
 
 // ParsePassword returns a default user that has all rights, and text without its line ending as its password. An empty
 // password is an error, so that a missing secret cannot turn authentication off.
@@ -40,7 +31,7 @@ func hashPassword(password string) (passwordHash, error) {
 	return sha256.Sum256([]byte(password)), nil
 }
 
-// ParseUsers parses a subset of the ACL file syntax of Redis. Unlike in Redis, the default user is off unless text
+// ParseUsers parses an ACL file of Valkey or Redis. Unlike in those, the default user is off unless text
 // enables it, and a line that begins with "#" is a comment.
 func ParseUsers(text string) (*Users, error) {
 	byName := make(map[string]*User)
@@ -69,53 +60,81 @@ func parseUser(fields []string) (*User, error) {
 	if len(fields) < 2 || !strings.EqualFold(fields[0], "user") || strings.HasPrefix(fields[1], ">") {
 		return nil, errors.New(`expected "user NAME RULE..."`)
 	}
-	user := &User{Name: fields[1], needsPassword: true}
-	for index, rule := range fields[2:] {
-		if err := user.applyRule(rule); err != nil {
+	user, rules := newUser(fields[1]), fields[2:]
+	isInSelector := false
+	for index, rule := range rules {
+		var err error
+		if isInSelector || rule[0] == '(' {
+			isInSelector, err = user.applySelectorRule(rule, !isInSelector)
+		} else {
+			err = user.applyRule(rule)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("rule %d of user %q: %w", index+1, user.Name, err)
 		}
+	}
+	if isInSelector {
+		return nil, fmt.Errorf(`a selector of user %q lacks its ")"`, user.Name)
 	}
 	return user, nil
 }
 
+// applySelectorRule applies a rule that is within parentheses, and may include them.
+func (u *User) applySelectorRule(rule string, isFirst bool) (isStillOpen bool, err error) {
+	if isFirst {
+		u.selectors, rule = append(u.selectors, newSelector()), rule[1:]
+	}
+	rule, isLast := strings.CutSuffix(rule, ")")
+	if rule == "" {
+		return !isLast, nil
+	}
+	return !isLast, u.selectors[len(u.selectors)-1].applyRule(rule)
+}
+
 func (u *User) applyRule(rule string) error {
-	keyword, operand := strings.ToLower(rule), rule[1:]
-	switch categoryIndex := slices.Index(categoryRules[:], keyword); {
-	case keyword == "on" || keyword == "off":
+	switch keyword := strings.ToLower(rule); keyword {
+	case "on", "off":
 		u.isEnabled = keyword == "on"
-	case categoryIndex > 0:
-		u.categories |= Category(categoryIndex)
-	case keyword == "allkeys":
-		u.addPattern("*")
-	case rule[0] == '~' && operand != "":
-		u.addPattern(operand)
-	case rule[0] == '>':
-		hash, err := hashPassword(operand)
-		if err != nil {
-			return err
-		}
-		u.passwordHashes = append(u.passwordHashes, hash)
-	case rule[0] == '#':
-		hash, err := hex.DecodeString(operand)
-		if err != nil || len(hash) != sha256.Size {
-			return errors.New(`expected a SHA-256 hash of 64 hexadecimal digits after "#"`)
-		}
-		u.passwordHashes = append(u.passwordHashes, passwordHash(hash))
-	case redisRulePattern.MatchString(rule):
-		return fmt.Errorf("%.64q is not supported, expected %s", rule, supportedRules)
+	case "nopass", "resetpass":
+		u.needsPassword, u.passwordHashes = keyword == "resetpass", nil
+	case "clearselectors":
+		u.selectors = u.selectors[:1]
+	case "reset":
+		*u = *newUser(u.Name)
+		u.selectors[0] = newSelector()
+	case "sanitize-payload", "skip-sanitize-payload": // They apply only to RESTORE, which no user can run.
 	default:
-		return errors.New("expected " + supportedRules)
+		if strings.ContainsAny(rule[:1], "><#!") {
+			return u.applyPasswordRule(rule[0], rule[1:])
+		}
+		return u.selectors[0].applyRule(rule)
 	}
 	return nil
 }
 
-func (u *User) addPattern(pattern string) {
-	switch prefix, suffix, hasStar := strings.Cut(pattern, "*"); {
-	case pattern == "*":
-		u.hasAllNames = true
-	case hasStar && glob.GetLiteralPrefix(prefix+suffix) == prefix+suffix:
-		u.affixPatterns = append(u.affixPatterns, newAffixPattern(prefix, suffix))
-	default:
-		u.globPatterns = append(u.globPatterns, pattern)
+func (u *User) applyPasswordRule(operator byte, operand string) error {
+	parse := hashPassword
+	if operator == '#' || operator == '!' {
+		parse = decodeHash
 	}
+	hash, err := parse(operand)
+	switch {
+	case err != nil:
+		return err
+	case operator == '>' || operator == '#':
+		u.needsPassword, u.passwordHashes = true, append(u.passwordHashes, hash)
+	case slices.Contains(u.passwordHashes, hash):
+		u.passwordHashes = slices.DeleteFunc(u.passwordHashes, func(other passwordHash) bool { return other == hash })
+	default:
+		return errors.New("the user does not have the password to remove")
+	}
+	return nil
+}
+
+func decodeHash(text string) (passwordHash, error) {
+	hash, err := hex.DecodeString(text)
+	if err != nil || len(hash) != sha256.Size {
+		return passwordHash{}, errors.New("expected a SHA-256 hash of 64 hexadecimal digits")
+	}
+	return passwordHash(hash), nil
 }

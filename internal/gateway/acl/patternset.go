@@ -1,0 +1,40 @@
+package acl
+
+import (
+	"strings"
+
+	"github.com/korimo/quoreg/internal/gateway/glob"
+)
+
+// patternSet is the set of names that match one of several glob patterns.
+type patternSet struct {
+	hasAllNames   bool // matchName does not consider this field.
+	affixPatterns []affixPattern
+	globPatterns  []string
+}
+
+func (s *patternSet) matchName(name string) bool {
+	nameHead := loadHead(name)
+	for index := range s.affixPatterns {
+		if pattern := &s.affixPatterns[index]; nameHead&pattern.headMask == pattern.head && pattern.matchRest(name) {
+			return true
+		}
+	}
+	for _, pattern := range s.globPatterns {
+		if glob.Match(pattern, name) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *patternSet) addPattern(pattern string) {
+	switch prefix, suffix, hasStar := strings.Cut(pattern, "*"); {
+	case pattern == "*":
+		s.hasAllNames = true
+	case hasStar && glob.GetLiteralPrefix(prefix+suffix) == prefix+suffix:
+		s.affixPatterns = append(s.affixPatterns, newAffixPattern(prefix, suffix))
+	default:
+		s.globPatterns = append(s.globPatterns, pattern)
+	}
+}
