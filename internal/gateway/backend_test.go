@@ -77,8 +77,8 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 			operation.Err = register.ErrUnavailable
 		case operation.Kind == coordinator.KindPut:
 			b.values[name], b.timestamps[name] = string(operation.Value), 0
-		case operation.Kind == coordinator.KindPutAt:
-			operation.Err = b.storeVersion(name, operation.Timestamp, string(operation.Value))
+		case operation.Kind.IsTimestamped():
+			operation.Err = b.storeVersion(name, operation)
 		case operation.Kind == coordinator.KindCreate:
 			b.values[name] = value
 		case operation.Kind == coordinator.KindDelete:
@@ -94,14 +94,20 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 	}
 }
 
-func (b *memoryBackend) storeVersion(name string, timestamp uint64, value string) error {
+func (b *memoryBackend) storeVersion(name string, operation *coordinator.Operation) error {
+	timestamp, value := operation.Timestamp, string(operation.Value)
+	stored, exists := b.values[name]
+	losesTie := !operation.Kind.IsDelete() && (!exists || value < stored)
 	switch {
 	case timestamp >= 2*testTimestamp:
 		return register.ErrInvalidArgument
-	case timestamp < b.timestamps[name] || (timestamp == b.timestamps[name] && value < b.values[name]):
+	case timestamp < b.timestamps[name] || (timestamp == b.timestamps[name] && losesTie):
 		return register.ErrSuperseded
 	}
 	b.values[name], b.timestamps[name] = value, timestamp
+	if operation.Kind.IsDelete() {
+		delete(b.values, name)
+	}
 	return nil
 }
 

@@ -44,8 +44,8 @@ type batch struct {
 	results        []byte // The buffers for small results.
 	readTime       time.Duration
 	deadline       time.Duration
-	pauseCount     uint64 // The number of pauses of the process before readTime.
-	invocationTime uint64 // The wall clock of R2 and R24, in Unix microseconds.
+	arrival        arrivalBound
+	invocationTime uint64 // The wall clock of R2, in Unix microseconds.
 	reservedBytes  int    // The usage of the command budget.
 	next           *batch
 	sizeClass      sizeClass

@@ -37,7 +37,6 @@ func (c *connection) finishBlockingTask() {
 		return
 	}
 	c.blockingTask, c.currentSpec = nil, task.spec
-	c.getOpenBatch().readTime = c.lastInputTime // The duration of the command includes that of the task.
 	if task.err != nil {
 		c.addError(task.err)
 	} else {

@@ -22,13 +22,14 @@ type call struct {
 type callOptions struct {
 	connection     *connection
 	isWrite        bool
+	wasAbandoned   bool // checkAbandoned has refused one of the writes.
 	isRetry        bool
 	hasSuccessor   bool          // Some run had a later access waiting for it when the call was submitted.
 	hasReservation bool          // The memory for the result was reserved before the call was submitted.
 	fullDeadline   time.Duration // Call.Deadline may be earlier; see submitCalls.
-	// The first accesses of the runs of a write call were all read at readTime, after pauseCount pauses.
-	readTime   time.Duration
-	pauseCount uint64
+	// The first accesses of the runs of a write call were all read at readTime, and have the same arrival.
+	readTime time.Duration
+	arrival  arrivalBound
 }
 
 var callPool sizedPool[call]
@@ -58,6 +59,7 @@ func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, ti
 	c.Operations = slices.Grow(c.Operations, 1)[:index+1]
 	operation := &c.Operations[index]
 	operation.Kind, operation.Name, operation.Value, operation.Timestamp = kind, planned.first.name, value, timestamp
+	operation.EarliestTimestamp = c.arrival.earliestTime
 }
 
 // notifyConnection is the coordinator.Call.Done of c.

@@ -54,6 +54,10 @@ func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err 
 		names, value = arguments[:1], arguments[1]
 	case coordinator.KindPutAt:
 		names, value = arguments[:1], arguments[2]
+	case coordinator.KindDeleteAt:
+		names = arguments[:1]
+	}
+	if spec.kind.IsTimestamped() {
 		timestamp, err = parseTimestamp(arguments[1])
 		if err != nil {
 			return err

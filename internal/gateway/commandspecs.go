@@ -33,7 +33,7 @@ type commandSpec struct {
 // commandSpecs is searched in order, so the most frequent commands are first.
 var commandSpecs [commandSpecCount]commandSpec
 
-const commandSpecCount = 35
+const commandSpecCount = 36
 
 // COMMAND lists commandSpecs, so an initializer expression would be a reference cycle.
 func init() {
@@ -43,6 +43,7 @@ func init() {
 		newDataSpec("mget", 1, unlimited, coordinator.KindGet, replyValueArray),
 		newDataSpec("quoreg.setat", 3, 3, coordinator.KindPutAt, replyFoundCount),
 		newDataSpec("del", 1, unlimited, coordinator.KindDelete, replyFoundCount),
+		newDataSpec("quoreg.delat", 2, 2, coordinator.KindDeleteAt, replyFoundCount),
 		newDataSpec("unlink", 1, unlimited, coordinator.KindDelete, replyFoundCount),
 		newDataSpec("exists", 1, unlimited, coordinator.KindExists, replyFoundCount),
 		newDataSpec("mset", 2, unlimited, coordinator.KindPut, replyOK),

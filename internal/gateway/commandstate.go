@@ -14,6 +14,8 @@ type commandState struct {
 	slowLog                slowLog
 	commandCounters        [commandSpecCount]commandCounters
 	permissionRefusalCount atomic.Uint64
+	supersededWriteCount   atomic.Uint64
+	expiredWriteCount      atomic.Uint64
 }
 
 func (s *commandState) configureCommands(config *Config) {

@@ -35,6 +35,8 @@ type connection struct {
 	events                      atomic.Uint32
 	isPeerClosed                atomic.Bool // A FIN or a reset has arrived, or the phase is phaseClosed.
 	lastPollTime                atomic.Int64
+	// polledEmptyTime precedes the input that the dispatcher has seen since the last turn. It is 0 without such input.
+	polledEmptyTime atomic.Uint64
 
 	// Only the current turn uses the remaining fields, apart from their atomic members.
 	stream        *rawsocket.Stream
@@ -50,8 +52,8 @@ type connection struct {
 	session
 }
 
-// newConnection takes the number of pauses that are known to have ended before the client connected.
-func newConnection(server *Server, accepted *net.TCPConn, id, pauseCount uint64) *connection {
+// newConnection takes the earliest moment at which the client may have connected.
+func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arrivalBound) *connection {
 	socket := handshakeSocket{Conn: accepted, pauses: &server.pauses}
 	c := &connection{
 		server:        server,
@@ -60,8 +62,9 @@ func newConnection(server *Server, accepted *net.TCPConn, id, pauseCount uint64)
 		localAddress:  accepted.LocalAddr(),
 		accepted:      accepted,
 		stream:        rawsocket.NewStream(socket, server.config.MaxOutputBytes+2*chunkBytes),
-		heldBack:      heldBackInput{pauseCount: pauseCount},
+		heldBack:      heldBackInput{pauseCount: arrival.pauseCount},
 	}
+	c.arrivals.recordEmptySocket(arrival.earliestTime)
 	c.events.Store(eventScheduled)
 	c.handshakeTimer = time.AfterFunc(server.config.HandshakeTimeout, c.abort)
 	return c
@@ -129,6 +132,13 @@ func (c *connection) notify(events eventSet) {
 	}
 }
 
+func (c *connection) addPolledEvents(events eventSet, emptyTime uint64) (needsTurn bool) {
+	if events&(eventReadable|eventPeerClosed) != 0 {
+		c.polledEmptyTime.CompareAndSwap(0, emptyTime)
+	}
+	return c.addEvents(events)
+}
+
 func (c *connection) addEvents(events eventSet) (needsTurn bool) {
 	return c.events.Or(events|eventScheduled)&eventScheduled == 0
 }
@@ -163,8 +173,15 @@ func (c *connection) applyEvents(events eventSet) {
 		mayHaveBlocked := c.heldBack.mayHaveBlocked || wasInHandshake
 		c.heldBack = heldBackInput{pauseCount: pauseCount, isActive: true, mayHaveBlocked: mayHaveBlocked}
 	}
+	if events&eventUrgentData != 0 {
+		c.stream.MarkUrgentData()
+	}
 	if events&eventPeerClosed != 0 {
 		c.isPeerClosed.Store(true)
+	}
+	if emptyTime := c.polledEmptyTime.Swap(0); emptyTime != 0 && !c.isReadable {
+		c.arrivals.recordEmptySocket(emptyTime)
+		events |= eventReadable
 	}
 	// The TLS handshake may have read the first commands, for which the socket then raises no event.
 	if events&(eventReadable|eventPeerClosed) != 0 || c.heldBack.isActive || c.phase == phaseNew {

@@ -54,7 +54,7 @@ func (c *connection) updateHeldBackInput(byteCount int, isDrained bool) {
 	}
 }
 
-// refuseHeldBackWrites fails the accesses of the command that was just parsed, if it is a delayed SET or DEL.
+// refuseHeldBackWrites fails the accesses of the command that was just parsed, if it is a delayed SET, DEL or CREATE.
 func (c *connection) refuseHeldBackWrites(accesses []access) {
 	c.heldBack.includesNextCommand = false
 	for index := range accesses {
@@ -64,22 +64,13 @@ func (c *connection) refuseHeldBackWrites(accesses []access) {
 	}
 }
 
-// advanceInvocationTime returns the invocation time of a new batch. A write is invoked when it reaches the machine, so
-// even a short pause cannot hide a later write. Unless the wall clock was set back, the time increases with each batch,
-// so that the connection's own earlier writes do not appear to be later.
-func (c *connection) advanceInvocationTime() uint64 {
-	arrivalTime := c.stream.GetArrivalTime()
-	c.invocationTime = min(max(arrivalTime, c.invocationTime+1), arrivalTime+uint64(maxWriteDelay.Microseconds()))
-	return c.invocationTime
-}
-
 // checkAbandoned is the coordinator.Call.IsAbandoned of c. It runs on a goroutine of the coordinator.
 func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 	now, pauseCount := c.connection.server.pauses.observeTime()
-	if pauseCount != c.pauseCount {
-		return true
-	}
-	return (hasLaterWrite || now-c.readTime > maxWriteDelay) && c.connection.checkDisconnected(now)
+	isAbandoned := pauseCount != c.arrival.pauseCount ||
+		((hasLaterWrite || now-c.readTime > maxWriteDelay) && c.connection.checkDisconnected(now))
+	c.wasAbandoned = c.wasAbandoned || isAbandoned
+	return isAbandoned
 }
 
 // checkDisconnected reports whether the connection shows a FIN or a reset. It asks the kernel, because the dispatcher

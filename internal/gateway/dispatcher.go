@@ -16,6 +16,7 @@ const (
 	// eventProgress reports an ended call or task, free space in the socket, or the expiry of the timer.
 	eventProgress
 	eventReadable
+	eventUrgentData
 	eventPeerClosed
 	eventStop
 	eventAbort
@@ -34,6 +35,7 @@ const (
 // call and serves every ready connection, so that a moderate load wakes one thread for many requests.
 type dispatcher struct {
 	poller        *poller
+	acceptQueue   *acceptQueue
 	signal        platform.Signal
 	readCallCount atomic.Int64
 	workers       workerPolicy
@@ -48,12 +50,17 @@ type dispatcher struct {
 	isStopped   bool
 }
 
-func newDispatcher() (*dispatcher, error) {
+func newDispatcher(acceptQueue *acceptQueue) (*dispatcher, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
+	if err := acceptQueue.addToPoller(poller); err != nil {
+		poller.close()
+		return nil, err
+	}
 	return &dispatcher{
+		acceptQueue: acceptQueue,
 		poller:      poller,
 		signal:      platform.System{}.NewSignal(),
 		workers:     workerPolicy{workerTime: maxWorkerTime},
@@ -80,6 +87,12 @@ func (d *dispatcher) removeConnection(removed *connection) {
 func (d *dispatcher) enqueueConnection(ready *connection) {
 	d.mutex.Lock()
 	d.queue = append(d.queue, ready)
+	d.unlockAndWake()
+}
+
+// requestPoll makes an idle dispatcher poll, which tells it that the sockets still have no input (R24).
+func (d *dispatcher) requestPoll() {
+	d.mutex.Lock()
 	d.unlockAndWake()
 }
 
@@ -142,7 +155,10 @@ func (d *dispatcher) takeReadyConnections(eventCount int, spare []*connection) [
 	d.queue, d.state = spare, notWaiting
 	for index := range eventCount {
 		descriptor, events := d.poller.getEvent(index)
-		if polled := d.connections[descriptor]; polled != nil && polled.addEvents(events) {
+		if descriptor == d.acceptQueue.descriptor {
+			d.acceptQueue.wakeAcceptLoop(d.poller.emptyTime)
+		}
+		if polled := d.connections[descriptor]; polled != nil && polled.addPolledEvents(events, d.poller.emptyTime) {
 			ready = append(ready, polled)
 		}
 	}

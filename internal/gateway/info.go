@@ -57,8 +57,10 @@ func (s *Server) listLocalSections() []infoSection {
 			stats.ConnectionCount, s.config.MaxConnectionCount)},
 		{"Persistence", "loading:0\n"},
 		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\nrejected_connections:%d\n"+
-			"total_error_replies:%d\nclient_output_buffer_limit_disconnections:%d\n", stats.AcceptedConnectionCount,
-			stats.CommandCount, stats.RefusedConnectionCount, stats.ErrorReplyCount, stats.OutputLimitCount)},
+			"total_error_replies:%d\nclient_output_buffer_limit_disconnections:%d\n"+
+			"superseded_writes:%d\nexpired_writes:%d\n", stats.AcceptedConnectionCount,
+			stats.CommandCount, stats.RefusedConnectionCount, stats.ErrorReplyCount, stats.OutputLimitCount,
+			s.supersededWriteCount.Load(), s.expiredWriteCount.Load())},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:0\n"},
 	}

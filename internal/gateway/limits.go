@@ -97,11 +97,14 @@ const (
 const (
 	// maxWriteDelay is the length of a pause, and the age of a disconnected client's write, above which a write fails.
 	maxWriteDelay = 200 * time.Millisecond
-	// heartbeatInterval is the period at which an idle gateway records that it runs.
+	// heartbeatInterval is the period at which an idle gateway records that it runs, and that it has no input.
 	heartbeatInterval = 25 * time.Millisecond
 	// disconnectionPollInterval is how long the kernel's report of an open connection stays valid. A client needs
 	// longer to close its connection and complete a write elsewhere.
 	disconnectionPollInterval = 50 * time.Microsecond
+	// maxOwnCounterCount is the number of its own counters that a connection remembers exactly. At one counter per
+	// read, it covers 32 MiB of input during which the socket is never empty.
+	maxOwnCounterCount = 512
 	// minReceiveWindowBytes is a quarter of the initial TCP window. Less unread input cannot have blocked the sender.
 	minReceiveWindowBytes = 16 << 10
 	// maxHeldBackBytes exceeds the largest socket buffers of Linux, 4 MiB to send and 32 MiB to receive.

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // commandCounters holds the figures of INFO commandstats for one commandSpec.
@@ -37,6 +39,9 @@ func (c *connection) recordBatch(answered *batch, now time.Duration) {
 	for current, accesses := range answered.iterateExecutedCommands {
 		callCounts[current.spec.index]++
 		lastSpecIndex = max(lastSpecIndex, current.spec.index)
+		if current.spec.kind.IsTimestamped() && !accesses[0].isFound {
+			server.countUnstoredWrite(accesses[0].err)
+		}
 		if hasFailed(current, accesses) {
 			server.commandCounters[current.spec.index].failedCount.Add(1)
 		}
@@ -49,6 +54,15 @@ func (c *connection) recordBatch(answered *batch, now time.Duration) {
 	}
 	if duration >= server.slowLog.threshold {
 		c.logSlowBatch(answered, duration)
+	}
+}
+
+// countUnstoredWrite counts a timestamped write whose reply is 0 or err.
+func (s *commandState) countUnstoredWrite(err error) {
+	if err == nil {
+		s.supersededWriteCount.Add(1)
+	} else if errors.Is(err, register.ErrExpired) {
+		s.expiredWriteCount.Add(1)
 	}
 }
 

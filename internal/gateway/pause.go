@@ -38,8 +38,9 @@ func (d *pauseDetector) recordRun(now time.Duration) {
 	d.lastRunTime.Store(int64(max(now, lastRunTime)))
 }
 
-// runHeartbeat keeps idle time from counting as a pause, and calls handlePause after each pause, until ctx ends.
-func (d *pauseDetector) runHeartbeat(ctx context.Context, handlePause func()) {
+// runHeartbeat keeps idle time from counting as a pause until ctx ends. It calls handleHeartbeat at each
+// heartbeatInterval, and handlePause after each pause.
+func (d *pauseDetector) runHeartbeat(ctx context.Context, handleHeartbeat, handlePause func()) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	var handledCount uint64
@@ -48,6 +49,7 @@ func (d *pauseDetector) runHeartbeat(ctx context.Context, handlePause func()) {
 			handledCount = pauseCount
 			handlePause()
 		}
+		handleHeartbeat()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -8,6 +8,7 @@ import (
 
 // poller reports edge-triggered readiness of sockets. Its methods are documented in poller_linux.go.
 type poller struct {
+	pollClock
 	descriptor int
 	events     [maxEventCount]unix.Kevent_t
 }
@@ -41,9 +42,14 @@ func (p *poller) addSocket(descriptor int) error {
 func (p *poller) pollEvents(shouldWait bool) int {
 	timeout := &unix.Timespec{}
 	if shouldWait {
+		if eventCount := p.pollEvents(false); eventCount > 0 { // An empty poll advances the pollClock.
+			return eventCount
+		}
 		timeout = nil
 	}
+	startTime := readWallClock()
 	eventCount, _ := unix.Kevent(p.descriptor, nil, p.events[:], timeout) // After EINTR, the caller polls again.
+	p.recordPoll(startTime, eventCount)
 	return max(eventCount, 0)
 }
 
@@ -51,6 +57,9 @@ func (p *poller) getEvent(index int) (descriptor int, events eventSet) {
 	event := &p.events[index]
 	if event.Filter == unix.EVFILT_READ {
 		events |= eventReadable
+	}
+	if event.Flags&unix.EV_OOBAND != 0 {
+		events |= eventUrgentData
 	}
 	if event.Flags&unix.EV_EOF != 0 {
 		events |= eventPeerClosed

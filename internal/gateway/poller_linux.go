@@ -16,6 +16,7 @@ import (
 // instance whose only member is the epoll instance of the sockets. While that membership is disabled, events accumulate
 // without waking a thread.
 type poller struct {
+	pollClock
 	descriptor     int
 	gateDescriptor int
 	gate           *os.File
@@ -52,7 +53,7 @@ func newPoller() (*poller, error) {
 
 // addSocket watches descriptor until it is closed.
 func (p *poller) addSocket(descriptor int) error {
-	const events = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	const events = unix.EPOLLIN | unix.EPOLLPRI | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
@@ -74,8 +75,10 @@ func (p *poller) pollEvents(shouldWait bool) int {
 
 // collectEvents makes a raw system call, because one that the scheduler accounts for wakes its monitor thread.
 func (p *poller) collectEvents(uintptr) (hasEvents bool) {
+	startTime := readWallClock()
 	eventCount, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
 		uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	p.recordPoll(startTime, int(eventCount))
 	p.eventCount = max(int(eventCount), 0)
 	return p.eventCount > 0
 }
@@ -84,6 +87,9 @@ func (p *poller) getEvent(index int) (descriptor int, events eventSet) {
 	event := &p.events[index]
 	if event.Events&unix.EPOLLIN != 0 {
 		events |= eventReadable
+	}
+	if event.Events&unix.EPOLLPRI != 0 {
+		events |= eventUrgentData
 	}
 	if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		events |= eventPeerClosed

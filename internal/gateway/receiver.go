@@ -27,7 +27,7 @@ type receiver struct {
 	input               *input
 	inputBytes          int // The usage of the input budget.
 	lastInputTime       time.Duration
-	invocationTime      uint64 // That of the last batch.
+	arrivals            arrivalClock
 	openBatch           *batch
 	currentSpec         *commandSpec // addCommand moves it into the command.
 	blockingTask        *blockingTask
@@ -66,11 +66,12 @@ func (c *connection) readInput() {
 		buffer = buffer[:minInputBytes]
 	}
 	byteCount, err := c.stream.Read(buffer)
+	isDrained := errors.Is(err, rawsocket.ErrDrained)
 	if byteCount > 0 {
 		c.lastInputTime = c.now
+		c.arrivals.recordRead(c.stream.GetArrivalTime(), isDrained)
 		c.consumeInput(buffer[:byteCount])
 	}
-	isDrained := errors.Is(err, rawsocket.ErrDrained)
 	switch {
 	case isDrained:
 		c.isReadable = false
@@ -202,10 +203,10 @@ func (c *connection) openNewBatch(class sizeClass) {
 	c.openBatch = batchPool[class].get()
 	c.openBatch.sizeClass = class
 	c.openBatch.prefetchForCommands()
-	c.openBatch.readTime = c.now
+	c.openBatch.readTime = c.lastInputTime
 	c.openBatch.deadline = c.computeDeadline()
-	c.openBatch.pauseCount = c.heldBack.pauseCount
-	c.openBatch.invocationTime = c.advanceInvocationTime()
+	c.openBatch.arrival = arrivalBound{earliestTime: c.arrivals.earliestTime, pauseCount: c.heldBack.pauseCount}
+	c.openBatch.invocationTime = c.arrivals.advanceInvocationTime()
 }
 
 // addCommand appends a command whose accesses are already in the open batch.

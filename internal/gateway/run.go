@@ -44,7 +44,7 @@ func planRun(first *access) (planned run, kind coordinator.Kind, value []byte, t
 	switch first.kind {
 	case coordinator.KindPut:
 		return planPutRun(first)
-	case coordinator.KindPutAt:
+	case coordinator.KindPutAt, coordinator.KindDeleteAt:
 		planned = run{first: first, last: first, queueEnd: findTimestampedQueueEnd(first)}
 		return planned, first.kind, first.value, first.timestamp
 	default:
@@ -56,20 +56,30 @@ func planRun(first *access) (planned run, kind coordinator.Kind, value []byte, t
 	}
 }
 
+// planPutRun ends the run at the last access after which the name exists. A Delete may complete as a Get (R5), so it
+// cannot stand for the Puts before it.
 func planPutRun(first *access) (planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
-	planned = run{first: first, last: first}
+	planned, value, timestamp = run{first: first, last: first}, first.value, first.batch.invocationTime
 	state, lastWrite := registerState{exists: true, value: first.value}, first
 	for next := first.next; next != nil && lastWrite.determinesResult(next); next = next.next {
-		planned.last = next
 		state.applyAccess(next)
-		if next.kind.IsPlainWrite() {
+		if next.kind.IsOverwrite() {
 			lastWrite = next
 		}
+		if state.exists {
+			planned.last, value, timestamp = next, state.value, lastWrite.batch.invocationTime
+		}
 	}
-	if !state.exists {
-		return planned, coordinator.KindDelete, nil, lastWrite.batch.invocationTime
+	return planned, coordinator.KindPut, value, timestamp
+}
+
+// takeWhile returns the first access of r, and those after it up to the first for which isIncluded is false.
+func (r run) takeWhile(isIncluded func(*access) bool) run {
+	last := r.first
+	for last != r.last && isIncluded(last.next) {
+		last = last.next
 	}
-	return planned, coordinator.KindPut, state.value, lastWrite.batch.invocationTime
+	return run{first: r.first, last: last}
 }
 
 // determinesResult reports whether later can be answered from the state that the write a leaves. A Get shares a large
@@ -78,7 +88,7 @@ func (a *access) determinesResult(later *access) bool {
 	if later.kind == coordinator.KindGet {
 		return len(a.value) <= maxSmallValueBytes || later.batch == a.batch
 	}
-	return later.kind != coordinator.KindLookup && later.kind != coordinator.KindPutAt
+	return later.kind != coordinator.KindLookup && !later.kind.IsTimestamped()
 }
 
 // setResults completes the accesses of r from its ended operation.

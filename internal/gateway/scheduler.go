@@ -12,10 +12,11 @@ import (
 // scheduler is the part of a connection that runs its accesses concurrently across names and in order per name. The
 // unfinished accesses to a name form a queue, of which only the first run is submitted.
 type scheduler struct {
-	names       *nameTable           // It is nil unless accesses of several batches have overlapped.
-	openCalls   []*call              // The calls that are not yet submitted.
-	callCount   int                  // The submitted calls whose results are not yet applied.
-	newRunCount int                  // The runs that scheduleBatch is starting.
+	names       *nameTable // It is nil unless accesses of several batches have overlapped.
+	openCalls   []*call    // The calls that are not yet submitted.
+	callCount   int        // The submitted calls whose results are not yet applied.
+	newRunCount int        // The runs that scheduleBatch is starting.
+	ownCounters counterSet
 	endedCalls  atomic.Pointer[call] // A stack linked by nextEnded.
 
 	resultBytes         atomic.Int64 // The usage of the result budget.
@@ -101,19 +102,56 @@ func (c *connection) finishCall(ended *call) {
 	ended.runs[0].first.batch.recordCall(&ended.Call)
 	for index, endedRun := range ended.runs {
 		ended.prefetchLaterRun(index)
-		switch operation := &ended.Operations[index]; {
-		case operation.Kind == coordinator.KindPutAt:
-			c.finishTimestampedRun(endedRun, operation.Err)
+		operation := &ended.Operations[index]
+		if operation.Err == nil && isWriteKind(operation.Kind) && operation.Kind != coordinator.KindCreate {
+			c.ownCounters.addCounter(operation.Counter(), c.firstBatch.arrival.earliestTime)
+		}
+		switch {
+		case operation.Kind.IsTimestamped():
+			c.finishTimestampedRun(endedRun, operation)
 		case operation.Err == nil:
 			c.finishRun(endedRun, operation)
 		case ended.Deadline < ended.fullDeadline && errors.Is(operation.Err, register.ErrUnavailable):
 			c.startRun(endedRun.first, ended.fullDeadline).isRetry = true
 		case errors.Is(operation.Err, coordinator.ErrResultLimit):
 			endedRun.first.isRunnable = true
+		case errors.Is(operation.Err, register.ErrUnknownOutcome):
+			c.finishRun(endedRun, operation)
+		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) && c.now < ended.fullDeadline:
+			c.finishAbandonedRun(endedRun, operation, ended.callOptions)
+		case errors.Is(operation.Err, register.ErrNoSpace) && operation.Kind == coordinator.KindPut:
+			c.finishRunWithoutSpace(endedRun, operation, ended.callOptions)
 		default:
 			c.finishRun(endedRun, operation)
 		}
 	}
+}
+
+// finishAbandonedRun handles a refusal by R24. If the later write was the connection's own, it repeats the operation.
+// Otherwise it fails the leading writes, to which the same refusal applies, and lets the other accesses run.
+func (c *connection) finishAbandonedRun(ended run, operation *coordinator.Operation, options callOptions) {
+	counter := operation.HighestCounter()
+	if counter > options.arrival.earliestTime && c.ownCounters.containsCounter(counter) {
+		options.arrival.earliestTime = counter
+		c.getCallWithArrival(ended.first, options.fullDeadline, options.arrival).addOperation(planRun(ended.first))
+		return
+	}
+	isRefused := func(next *access) bool { return next.kind.IsOverwrite() && next.batch == ended.first.batch }
+	c.finishRun(ended.takeWhile(isRefused), operation)
+}
+
+// finishRunWithoutSpace gives the accesses of a run the results that they would have had one by one (R7). Only the
+// leading Puts that are at least as large as the refused value are known to fail.
+func (c *connection) finishRunWithoutSpace(ended run, operation *coordinator.Operation, options callOptions) {
+	isRefused := func(next *access) bool {
+		return next.kind == coordinator.KindPut && len(next.value) >= len(operation.Value)
+	}
+	if first := ended.first; !isRefused(first) {
+		alone := run{first: first, last: first}
+		c.getOpenCall(first, options.fullDeadline).addOperation(alone, first.kind, first.value, first.batch.invocationTime)
+		return
+	}
+	c.finishRun(ended.takeWhile(isRefused), operation)
 }
 
 func (c *connection) finishRun(ended run, operation *coordinator.Operation) {
@@ -140,7 +178,7 @@ func (c *connection) startSuccessor(done *access) {
 	deadline := successor.batch.deadline
 	// A call ends with its slowest operation. If the name is available, an access that is harmless when it is late gets
 	// a new timeout, so that it does not fail because its predecessor shared a call with an unavailable name.
-	if done.err == nil && (!isWriteKind(successor.kind) || successor.kind == coordinator.KindPutAt) {
+	if done.err == nil && (!isWriteKind(successor.kind) || successor.kind.IsTimestamped()) {
 		deadline = c.computeDeadline()
 	}
 	c.startOrPostponeRun(successor, deadline)
@@ -166,16 +204,20 @@ func (c *connection) startRun(first *access, deadline time.Duration) *call {
 
 // getOpenCall keeps reads and writes in separate calls, so that the successor of a read does not wait for a sync.
 func (c *connection) getOpenCall(first *access, deadline time.Duration) *call {
+	return c.getCallWithArrival(first, deadline, first.batch.arrival)
+}
+
+func (c *connection) getCallWithArrival(first *access, deadline time.Duration, arrival arrivalBound) *call {
 	isWrite := isWriteKind(first.kind)
 	for _, open := range c.openCalls {
-		hasMatchingAge := !isWrite || open.readTime == first.batch.readTime
+		hasMatchingAge := !isWrite || (open.readTime == first.batch.readTime && open.arrival == arrival)
 		if open.isWrite == isWrite && open.fullDeadline == deadline && hasMatchingAge {
 			return open
 		}
 	}
 	open := newCall(callOptions{
 		connection: c, isWrite: isWrite, fullDeadline: deadline,
-		readTime: first.batch.readTime, pauseCount: first.batch.pauseCount,
+		readTime: first.batch.readTime, arrival: arrival,
 	}, c.newRunCount)
 	c.openCalls = append(c.openCalls, open)
 	return open

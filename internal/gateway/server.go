@@ -74,6 +74,7 @@ type Server struct {
 	commandState
 	config          Config
 	listener        *net.TCPListener
+	acceptQueue     *acceptQueue
 	startTime       time.Time
 	budgets         *budgets
 	dispatcher      *dispatcher
@@ -96,7 +97,11 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	if err := rawsocket.EnableArrivalTimes(listener); err != nil {
 		return nil, fmt.Errorf("enable receive timestamps on %v: %w", listener.Addr(), err)
 	}
-	dispatcher, err := newDispatcher()
+	acceptQueue, err := newAcceptQueue(listener)
+	if err != nil {
+		return nil, fmt.Errorf("access the socket of %v: %w", listener.Addr(), err)
+	}
+	dispatcher, err := newDispatcher(acceptQueue)
 	if err != nil {
 		return nil, fmt.Errorf("create the poller for client connections: %w", err)
 	}
@@ -109,6 +114,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	server := &Server{
 		config:        config,
 		listener:      listener,
+		acceptQueue:   acceptQueue,
 		startTime:     time.Now(),
 		budgets:       newBudgets(config.MaxOutputBytes),
 		dispatcher:    dispatcher,
@@ -117,7 +123,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	}
 	server.configureCommands(&config)
 	server.backgroundTasks.Go(dispatcher.run)
-	server.backgroundTasks.Go(func() { server.pauses.runHeartbeat(heartbeatCtx, server.handlePause) })
+	server.backgroundTasks.Go(func() { server.pauses.runHeartbeat(heartbeatCtx, dispatcher.requestPoll, server.handlePause) })
 	server.acceptTask.Go(server.acceptConnections)
 	return server, nil
 }
@@ -126,6 +132,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 // connection. When ctx ends, it discards the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) {
 	_ = s.listener.Close() // Fails only if the listener is already closed.
+	s.acceptQueue.wakeAcceptLoop(0)
 	s.acceptTask.Wait()
 	connections := s.listConnections()
 	for _, connection := range connections {

@@ -8,7 +8,7 @@ import (
 )
 
 // The reply to a PutAt depends on the stored version, so PutAts are never coalesced by final state (R7). A queue of
-// PutAts and reads on one name still takes only two operations:
+// PutAts and reads on one name still takes only two operations. In this file, PutAt also stands for DeleteAt (R30).
 //
 //  1. The first PutAt runs alone. If it is stored, its query has found no higher version. That query began after the
 //     whole queue was received, so it is a valid query for every access of the queue.
@@ -20,9 +20,9 @@ func findTimestampedQueueEnd(first *access) *access {
 	last, newest := first, first
 	for next := last.next; next != nil; last, next = next, next.next {
 		switch {
-		case next.kind == coordinator.KindPutAt && next.timestamp > newest.timestamp:
+		case next.kind.IsTimestamped() && next.timestamp > newest.timestamp:
 			newest = next
-		case next.kind == coordinator.KindPutAt && next.timestamp < newest.timestamp:
+		case next.kind.IsTimestamped() && next.timestamp < newest.timestamp:
 		case !isWriteKind(next.kind) && newest.determinesResult(next):
 		default: // This includes an equal timestamp, for which the hash of the value decides.
 			return last
@@ -32,12 +32,15 @@ func findTimestampedQueueEnd(first *access) *access {
 }
 
 // finishTimestampedRun handles the result of either operation.
-func (c *connection) finishTimestampedRun(ended run, err error) {
+func (c *connection) finishTimestampedRun(ended run, operation *coordinator.Operation) {
+	err := operation.Err
 	isFirstOperation := ended.queueEnd != nil
 	isSuperseded := errors.Is(err, register.ErrSuperseded)
 	switch {
 	case isFirstOperation && err == nil:
-		c.continueTimestampedQueue(ended.first, ended.queueEnd)
+		// A write below the fence runs alone, because it has expired and is not merely superseded.
+		isCurrent := func(next *access) bool { return next.kind.IsRead() || next.timestamp >= operation.Fence() }
+		c.continueTimestampedQueue(ended.first, run{first: ended.first, last: ended.queueEnd}.takeWhile(isCurrent).last)
 		return
 	case isFirstOperation && isSuperseded:
 		ended.first.isDone = true
@@ -58,7 +61,7 @@ func (c *connection) continueTimestampedQueue(stored, queueEnd *access) {
 	lastAnswered, newest := stored, stored
 	for current := stored; current != queueEnd; {
 		current = current.next
-		if current.kind == coordinator.KindPutAt && current.timestamp > newest.timestamp {
+		if current.kind.IsTimestamped() && current.timestamp > newest.timestamp {
 			newest = current
 		}
 		if newest == stored {
@@ -72,22 +75,22 @@ func (c *connection) continueTimestampedQueue(stored, queueEnd *access) {
 	}
 	remainder := run{first: lastAnswered.next, last: queueEnd}
 	open := c.getOpenCall(remainder.first, c.computeDeadline())
-	open.addOperation(remainder, coordinator.KindPutAt, newest.value, newest.timestamp)
+	open.addOperation(remainder, newest.kind, newest.value, newest.timestamp)
 }
 
 // setTimestampedResults completes a run whose first access is a PutAt that has taken effect.
 func (r run) setTimestampedResults() {
 	newest := r.first
 	for current := r.first; current != r.last.next; current = current.next {
-		current.isDone, current.isFound = true, true
+		current.isDone, current.isFound = true, !newest.kind.IsDelete()
 		switch {
 		case current.kind == coordinator.KindGet:
 			current.value = current.batch.retainValue(newest.value)
-		case current.kind != coordinator.KindPutAt:
+		case current.kind.IsRead():
 		case current.timestamp < newest.timestamp:
 			current.isFound = false
 		default:
-			newest = current
+			current.isFound, newest = true, current
 		}
 	}
 }

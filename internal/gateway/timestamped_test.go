@@ -15,6 +15,7 @@ func TestTimestampedPipelineEqualsSequentialExecution(t *testing.T) {
 	type version struct {
 		timestamp uint64
 		value     string
+		isDeleted bool
 	}
 	random, versions := rand.New(rand.NewPCG(1, 0)), make(map[int]version)
 	var exchanges []exchange
@@ -29,10 +30,18 @@ func TestTimestampedPipelineEqualsSequentialExecution(t *testing.T) {
 		case choice == 1:
 			step = exchange{fmt.Sprintf("SET %d %s", name, value), resp.OK}
 			versions[name] = version{value: value} // The memoryBackend gives a Put the lowest version.
+		case choice >= 17:
+			step.request = fmt.Sprintf("QUOREG.DELAT %d %d", name, timestamp)
+			if timestamp >= current.timestamp {
+				step.expected, versions[name] = ":1\r\n", version{timestamp: timestamp, isDeleted: true}
+			}
+		case choice < 8 && current.isDeleted:
+			step = exchange{fmt.Sprint("GET ", name), "$-1\r\n"}
 		case choice < 8 && exists:
 			step = exchange{fmt.Sprint("GET ", name), resptest.EncodeBulk(current.value)}
+		case timestamp == current.timestamp && current.isDeleted:
 		case timestamp > current.timestamp || (timestamp == current.timestamp && value >= current.value):
-			step.expected, versions[name] = ":1\r\n", version{timestamp, value}
+			step.expected, versions[name] = ":1\r\n", version{timestamp: timestamp, value: value}
 		}
 		exchanges = append(exchanges, step)
 	}

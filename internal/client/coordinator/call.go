@@ -40,8 +40,8 @@ type Call struct {
 	Operations []Operation
 	// Deadline is a time of platform.Runtime.Now. Zero means Config.Timeout after Submit.
 	Deadline time.Duration
-	// IsAbandoned, if set, is called between the last reply to the query of a Put or Delete and the choice of its tag
-	// (R24). hasLaterWrite reports that the query found a counter above Operation.Timestamp. If it returns true, the
+	// IsAbandoned, if set, is called between the last reply to the query of a plain write and the choice of its tag
+	// (R24). hasLaterWrite is the result of Operation.HasLaterWrite for that query. If it returns true, the
 	// write fails as not applied. One result of false may cover all writes of one turn for which hasLaterWrite is
 	// false. It must not block or call the Coordinator.
 	IsAbandoned func(hasLaterWrite bool) bool

@@ -18,8 +18,6 @@ var ErrDrained error = syscall.EAGAIN
 type Stream struct {
 	socket  socket
 	tlsConn *tls.Conn
-
-	inputFootprint, outputFootprint Footprint
 }
 
 // NewStream returns a Stream on which the caller calls Handshake, if it uses TLS, and then SetDescriptor. A write
@@ -32,7 +30,6 @@ func NewStream(conn net.Conn, maxBacklogBytes int) *Stream {
 func (s *Stream) Handshake(ctx context.Context, wrapTLS func(net.Conn) *tls.Conn) (tls.ConnectionState, error) {
 	s.tlsConn = wrapTLS(&s.socket)
 	err := s.tlsConn.HandshakeContext(ctx)
-	s.inputFootprint, s.outputFootprint = FindFootprints(s.tlsConn)
 	return s.tlsConn.ConnectionState(), err
 }
 
@@ -52,13 +49,16 @@ func (s *Stream) MarkReadable(isPeerClosed bool) {
 	s.socket.isPeerClosed = isPeerClosed
 }
 
+// MarkUrgentData reports that the peer uses TCP urgent data. The kernel ends a read at an urgent byte, so a short read
+// no longer shows that the socket is empty.
+func (s *Stream) MarkUrgentData() { s.socket.hasUrgentData = true }
+
 // Read fills buffer with the available input. The error is nil only if buffer is full, and any error may come with
 // data. After ErrDrained, Read makes no system call until MarkReadable.
 func (s *Stream) Read(buffer []byte) (totalBytes int, err error) {
 	var reader io.Reader = &s.socket
 	if s.tlsConn != nil {
 		reader = s.tlsConn
-		s.inputFootprint.Prefetch()
 	}
 	for totalBytes < len(buffer) && err == nil {
 		var byteCount int
@@ -75,7 +75,6 @@ func (s *Stream) MayHaveMissedClose() bool { return s.socket.wasLastReadShort }
 // Write sends as much of data as the kernel accepts, and copies the remainder into the backlog.
 func (s *Stream) Write(data []byte) error {
 	if s.tlsConn != nil {
-		s.outputFootprint.Prefetch()
 		if _, err := s.tlsConn.Write(data); err != nil {
 			return err
 		}
@@ -114,6 +113,7 @@ type socket struct {
 	isDrained        bool
 	wasLastReadShort bool
 	isPeerClosed     bool
+	hasUrgentData    bool
 	backlog          backlog
 
 	recordsArrivalTimes bool
@@ -137,7 +137,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	case byteCount == 0:
 		return 0, io.EOF
 	}
-	s.isDrained = s.wasLastReadShort && !s.isPeerClosed
+	s.isDrained = s.wasLastReadShort && !s.isPeerClosed && !s.hasUrgentData
 	return byteCount, nil
 }
 

@@ -36,8 +36,11 @@ const (
 // IsRead reports whether operations of this kind never change the state of a name.
 func (k Kind) IsRead() bool { return k < KindPut }
 
-// IsPlainWrite reports whether operations of this kind take their version from the time at which they run (R2, R24).
-func (k Kind) IsPlainWrite() bool { return k == KindPut || k == KindDelete }
+// IsOverwrite reports whether operations of this kind take their version from the time at which they run (R2).
+func (k Kind) IsOverwrite() bool { return k == KindPut || k == KindDelete }
+
+// IsPlainWrite reports whether a delayed operation of this kind could undo a later write (R24).
+func (k Kind) IsPlainWrite() bool { return k.IsOverwrite() || k == KindCreate }
 
 // IsTimestamped reports whether the caller chooses the version of operations of this kind (R23, R30).
 func (k Kind) IsTimestamped() bool { return k == KindPutAt || k == KindDeleteAt }
@@ -109,7 +112,9 @@ type Operation struct {
 	// Timestamp is in Unix microseconds. It is the version of a PutAt or DeleteAt, and otherwise the time of
 	// invocation (R2), for which Start replaces 0 with the current time.
 	Timestamp uint64
-	Location  *Location
+	// EarliestTimestamp is the earliest time at which a plain write may have been invoked (R24).
+	EarliestTimestamp uint64
+	Location          *Location
 	// Err wraps one of the errors of package register, or the cause given to Fail.
 	Err error
 }

@@ -37,8 +37,22 @@ type Writer struct {
 // NewWriter returns a Writer whose ID is derived from 64 random bits.
 func NewWriter(random uint64) Writer { return Writer{id: random &^ 1} }
 
-// HasLaterWrite reports whether the query found a counter above the operation's time of invocation (R24).
-func (o *Operation) HasLaterWrite() bool { return o.selection.HighestCounter > o.Timestamp }
+// HasLaterWrite reports whether the query found a counter above EarliestTimestamp (R24).
+func (o *Operation) HasLaterWrite() bool { return o.HighestCounter() > o.EarliestTimestamp }
+
+// HighestCounter returns the highest counter that the query found (R24).
+func (o *Operation) HighestCounter() uint64 { return o.selection.HighestCounter }
+
+// Counter returns the counter of the version that a successful operation has read or stored.
+func (o *Operation) Counter() uint64 { return o.selection.Tag.Counter }
+
+// Fence returns the fence of the operation's last placement (R25), or 0 if it has had none.
+func (o *Operation) Fence() uint64 {
+	if o.placement == nil {
+		return 0
+	}
+	return o.placement.Fence
+}
 
 // StartWrite follows ActionAdmitWrite in round. It chooses the one tag of the write (R3) and starts the store phase.
 func (o *Operation) StartWrite(writer *Writer, round *Round) Action {

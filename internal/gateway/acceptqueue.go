@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// acceptQueue tracks since when the connections of a listener may have waited to be accepted (R24).
+type acceptQueue struct {
+	listener   syscall.RawConn
+	descriptor int
+	// wakeups holds a time at which the queue had no new connection. If several are sent, it keeps the earliest.
+	wakeups chan uint64
+	// lastEmpty is the last time at which the queue is known to have been empty. Only the accept loop uses it.
+	lastEmpty arrivalBound
+}
+
+func newAcceptQueue(listener *net.TCPListener) (*acceptQueue, error) {
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	return &acceptQueue{listener: raw, wakeups: make(chan uint64, 1)}, nil
+}
+
+// addToPoller makes sockets report each new connection.
+func (q *acceptQueue) addToPoller(sockets *poller) (err error) {
+	controlErr := q.listener.Control(func(descriptor uintptr) {
+		q.descriptor = int(descriptor)
+		err = sockets.addSocket(q.descriptor)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// wakeAcceptLoop makes waitForConnection examine the queue. emptyTime is 0 if the caller has not polled the listener.
+func (q *acceptQueue) wakeAcceptLoop(emptyTime uint64) {
+	select {
+	case q.wakeups <- emptyTime:
+	default:
+	}
+}
+
+// waitForConnection returns when the queue has a connection, which arrived after the result, or the listener is closed.
+func (q *acceptQueue) waitForConnection(pauses *pauseDetector) arrivalBound {
+	for {
+		_, pauseCount := pauses.observeTime()
+		checkTime := readWallClock()
+		if !q.isEmpty() {
+			return q.lastEmpty
+		}
+		q.lastEmpty = arrivalBound{earliestTime: max(checkTime, <-q.wakeups), pauseCount: pauseCount}
+	}
+}
+
+func (q *acceptQueue) isEmpty() (isEmpty bool) {
+	// Control fails only for a closed listener, which the next accept reports.
+	_ = q.listener.Control(func(descriptor uintptr) { isEmpty = !hasPollEvent(int(descriptor), unix.POLLIN) })
+	return isEmpty
+}
