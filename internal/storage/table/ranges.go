@@ -32,10 +32,12 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 		window := t.selectWindow(owner, covered, hashes, remainingBytes)
 		selected = slices.Grow(selected[:0], min(owner.recordCount, remainingBytes/register.RecordHeaderBytes))
 		selectedCellBytes := 0
-		for _, candidate := range owner.slots {
+		for index := range owner.slots {
+			candidate := &owner.slots[index] // AdvancePass writes generation under RLock, so it is not copied.
 			if candidate.hash-window.First <= window.Last-window.First && !candidate.isEmpty() {
-				selected = append(selected, candidate)
-				selectedCellBytes += len(t.arena.getCell(&candidate))
+				selected = append(selected,
+					slot{hash: candidate.hash, pageNumber: candidate.pageNumber, cellIndex: candidate.cellIndex})
+				selectedCellBytes += len(t.arena.getCell(candidate))
 			}
 		}
 		if selectedCellBytes >= remainingBytes { // The visit may end in this window.
