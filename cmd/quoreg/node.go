@@ -135,7 +135,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			Directory:           c.DataDir,
 			MaxMemoryBytes:      int64(c.MaxMemoryBytes),
 			MaxDiskBytes:        int64(c.MaxDiskBytes),
-			PhysicalMemoryBytes: int64(physicalMemoryBytes),
+			PhysicalMemoryBytes: int64(physicalMemoryBytes) / int64(max(c.NodesPerDisk, 1)),
 			NodesPerDisk:        c.NodesPerDisk,
 			CommitInterval:      c.CommitInterval,
 		},

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"math/bits"
 
 	"github.com/korimo/quoreg/internal/platform/prefetch"
@@ -9,8 +10,10 @@ import (
 
 const (
 	cellAlignmentBytes = 16
-	// maxSharedCellBytes is the size of the largest cell that shares a page with others.
+	// maxSharedCellBytes is the size of the largest cell that shares a huge page with others.
 	maxSharedCellBytes = hugePageBytes / 8
+	// largeCellsPerPage gives a mapping at least 18 MiB, so the default vm.max_map_count allows a terabyte of them.
+	largeCellsPerPage = 64
 	// maxPrefetchBytes is the part of a cell that is prefetched. Hardware prefetches the remainder during a copy.
 	maxPrefetchBytes = 256
 )
@@ -42,11 +45,12 @@ type sizeClass struct {
 
 // arena stores the records. The first page of a size class grows on the Go heap, which keeps a small table small.
 // Its other pages are huge pages outside the heap, which need few TLB entries and no garbage collector headroom.
+// Cells above maxSharedCellBytes are outside the heap too, and are resident only while they are occupied.
 type arena struct {
 	pages           []page
 	freePageNumbers []uint32
 	classes         map[int]*sizeClass
-	mappings        map[uint32]*hugePage
+	mappings        map[uint32]*mappedPage
 	occupiedBytes   int64
 	pageSource
 }
@@ -88,9 +92,13 @@ func (a *arena) allocateCell(location *slot, recordBytes int) {
 		return
 	}
 	previous := last.content
-	if class.cellsPerPage == 1 || class.cellCount*cellBytes <= hugePageBytes/2 {
+	switch {
+	case cellBytes > maxSharedCellBytes:
+		a.mappings[location.pageNumber] = mapMemory(class.cellsPerPage * cellBytes)
+		last.content = a.mappings[location.pageNumber].content
+	case class.cellCount*cellBytes <= hugePageBytes/2:
 		last.content = make([]byte, max(cellBytes, 2*len(previous)))
-	} else {
+	default:
 		a.mappings[location.pageNumber] = a.takePage()
 		last.content = a.mappings[location.pageNumber].content
 	}
@@ -99,9 +107,9 @@ func (a *arena) allocateCell(location *slot, recordBytes int) {
 
 func (a *arena) addClass(cellBytes int) *sizeClass {
 	if a.classes == nil {
-		a.classes, a.mappings = map[int]*sizeClass{}, map[uint32]*hugePage{}
+		a.classes, a.mappings = map[int]*sizeClass{}, map[uint32]*mappedPage{}
 	}
-	class := &sizeClass{cellsPerPage: 1}
+	class := &sizeClass{cellsPerPage: largeCellsPerPage}
 	if cellBytes <= maxSharedCellBytes {
 		class.cellsPerPage = hugePageBytes / cellBytes
 	}
@@ -129,19 +137,31 @@ func (a *arena) locateLastCell(location *slot) slot {
 	}
 }
 
-// releaseLastCell frees the cell that locateLastCell returned, and its page if that becomes empty.
+// releaseLastCell frees the cell that locateLastCell returned, and the memory that its page no longer needs. It
+// invalidates all records and cells.
 func (a *arena) releaseLastCell(location *slot) {
 	last := &a.pages[location.pageNumber-1]
 	class := a.classes[last.cellBytes]
 	class.cellCount--
 	a.occupiedBytes -= int64(last.cellBytes)
-	if location.cellIndex > 0 {
-		return
+	occupiedBytes := int(location.cellIndex) * last.cellBytes
+	switch {
+	case occupiedBytes == 0:
+		last.content, class.pageNumbers = nil, class.pageNumbers[:len(class.pageNumbers)-1]
+		a.freePageNumbers = append(a.freePageNumbers, location.pageNumber)
+		a.removeMapping(location.pageNumber)
+	case last.cellBytes > maxSharedCellBytes:
+		discardMemory(last.content, occupiedBytes)
+	case len(class.pageNumbers) == 1 && 4*occupiedBytes <= len(last.content):
+		last.content = bytes.Clone(last.content[:2*occupiedBytes])
+		a.removeMapping(location.pageNumber)
 	}
-	last.content, class.pageNumbers = nil, class.pageNumbers[:len(class.pageNumbers)-1]
-	a.freePageNumbers = append(a.freePageNumbers, location.pageNumber)
-	if mapping := a.mappings[location.pageNumber]; mapping != nil {
+}
+
+// removeMapping releases the memory that a page has outside the heap, if any.
+func (a *arena) removeMapping(pageNumber uint32) {
+	if mapping := a.mappings[pageNumber]; mapping != nil {
 		a.releasePage(mapping)
+		delete(a.mappings, pageNumber)
 	}
-	delete(a.mappings, location.pageNumber)
 }

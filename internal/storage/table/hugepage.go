@@ -15,31 +15,45 @@ import (
 // hugePageBytes holds 2^16 of the smallest cells, which is the range of slot.cellIndex.
 const hugePageBytes = hugepage.Bytes
 
-// hugePage is resident, aligned memory outside the Go heap. It is unmapped when the hugePage becomes unreachable.
-type hugePage struct {
+// mappedPage is memory outside the Go heap. It is unmapped when the mappedPage becomes unreachable.
+type mappedPage struct {
 	content []byte
 	mapping []byte
 	cleanup runtime.Cleanup
 }
 
-// mapHugePage panics if memory is exhausted, as an allocation on the Go heap does.
-func mapHugePage() *hugePage {
-	// The mapping has twice the size so that it contains an aligned page. The remainder is never resident.
-	mapping, err := unix.Mmap(-1, 0, 2*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+// mapMemory returns memory that becomes resident as it is written. It panics if memory is exhausted, as an allocation
+// on the Go heap does.
+func mapMemory(byteCount int) *mappedPage {
+	mapping, err := unix.Mmap(-1, 0, byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
-		panic(fmt.Errorf("map %d bytes for the table: %w", 2*hugePageBytes, err))
+		panic(fmt.Errorf("map %d bytes for the table: %w", byteCount, err))
 	}
-	hugepage.Request(mapping)
-	start := -uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes
-	mapped := &hugePage{content: mapping[start:][:hugePageBytes:hugePageBytes], mapping: mapping}
-	for offset := 0; offset < hugePageBytes; offset += os.Getpagesize() {
-		mapped.content[offset] = 0
-	}
+	mapped := &mappedPage{content: mapping, mapping: mapping}
 	mapped.cleanup = runtime.AddCleanup(mapped, releaseMapping, mapping)
 	return mapped
 }
 
-func (p *hugePage) unmap() {
+// mapHugePage returns a resident, aligned page of hugePageBytes.
+func mapHugePage() *mappedPage {
+	// The mapping has twice the size so that it contains an aligned page. The remainder is never resident.
+	mapped := mapMemory(2 * hugePageBytes)
+	hugepage.Request(mapped.mapping)
+	start := -uintptr(unsafe.Pointer(&mapped.mapping[0])) % hugePageBytes
+	mapped.content = mapped.mapping[start:][:hugePageBytes:hugePageBytes]
+	for offset := 0; offset < hugePageBytes; offset += os.Getpagesize() {
+		mapped.content[offset] = 0
+	}
+	return mapped
+}
+
+// discardMemory returns the system pages of mapping that follow its first retainedBytes to the operating system.
+func discardMemory(mapping []byte, retainedBytes int) {
+	start := (retainedBytes + os.Getpagesize() - 1) &^ (os.Getpagesize() - 1)
+	_ = unix.Madvise(mapping[start:], unix.MADV_DONTNEED) // After a failure, the memory only stays resident.
+}
+
+func (p *mappedPage) unmap() {
 	p.cleanup.Stop()
 	releaseMapping(p.mapping)
 }
@@ -51,11 +65,11 @@ func releaseMapping(mapping []byte) {
 // pageSource provides the huge pages of a table. A page that was released before is not zeroed.
 type pageSource struct {
 	// spare is a page that reservePage mapped without the lock. needsSpare is set once a page is in use.
-	spare      atomic.Pointer[hugePage]
+	spare      atomic.Pointer[mappedPage]
 	needsSpare atomic.Bool
 }
 
-func (s *pageSource) takePage() *hugePage {
+func (s *pageSource) takePage() *mappedPage {
 	s.needsSpare.Store(true)
 	if spare := s.spare.Swap(nil); spare != nil {
 		return spare
@@ -63,8 +77,8 @@ func (s *pageSource) takePage() *hugePage {
 	return mapHugePage()
 }
 
-func (s *pageSource) releasePage(released *hugePage) {
-	if !s.spare.CompareAndSwap(nil, released) {
+func (s *pageSource) releasePage(released *mappedPage) {
+	if len(released.content) != hugePageBytes || !s.spare.CompareAndSwap(nil, released) {
 		released.unmap()
 	}
 }
