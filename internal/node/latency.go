@@ -12,12 +12,12 @@ type latencyMeter struct {
 	recent, usual, lastSampleTime time.Duration
 }
 
-// record adds one store.
+// record adds one store. The usual latency starts at toleratedLatency at most, so that slow first stores are an excess.
 func (m *latencyMeter) record(arrivalTime, now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	sample, elapsed := now-arrivalTime, min(now-m.lastSampleTime, latencyLifetime)
-	m.recent, m.usual = cmp.Or(m.recent, sample), cmp.Or(m.usual, sample)
+	m.recent, m.usual = cmp.Or(m.recent, sample), cmp.Or(m.usual, min(sample, toleratedLatency))
 	m.recent += (sample - m.recent) / latencySampleCount
 	m.usual += time.Duration(float64(m.recent-m.usual) * elapsed.Seconds() / usualLatencyWindow.Seconds())
 	m.lastSampleTime = now

@@ -5,6 +5,14 @@ import (
 	"time"
 )
 
+func TestF64LatencyMeterReportsStoresThatAreSlowFromTheStart(t *testing.T) {
+	var meter latencyMeter
+	meter.record(time.Hour-15*time.Millisecond, time.Hour)
+	if actual := meter.getExcess(time.Hour); actual < 10*time.Millisecond {
+		t.Errorf("getExcess after a first store of 15ms = %v, expected at least 10ms", actual)
+	}
+}
+
 func TestLatencyMeterReportsOnlyRecentExcess(t *testing.T) {
 	for _, testCase := range []struct{ usual, recent, idleDuration, expected time.Duration }{
 		{usual: time.Millisecond, recent: 2 * time.Millisecond},
@@ -15,6 +23,10 @@ func TestLatencyMeterReportsOnlyRecentExcess(t *testing.T) {
 	} {
 		var meter latencyMeter
 		now := time.Hour
+		for range 1000 {
+			now += usualLatencyWindow / 100
+			meter.record(now-testCase.usual, now)
+		}
 		for _, latency := range []time.Duration{testCase.usual, testCase.recent} {
 			for range 200 {
 				now += time.Millisecond

@@ -110,13 +110,8 @@ func (w *workload) startGatewayCallers(gateway *localcluster.Server, onError fun
 	w.startCaller(g.runScan)
 }
 
-// detachScanner stops waitForProgress from waiting for the caller that was started last, and returns its step count.
-// After cycles that skip shards, one scan takes hundreds of round trips.
-func (w *workload) detachScanner() *atomic.Int64 {
-	scanCount := w.stepCounts[len(w.stepCounts)-1]
-	w.stepCounts = w.stepCounts[:len(w.stepCounts)-1]
-	return scanCount
-}
+// getScanCount returns the step count of the caller that was started last, which is a scanner.
+func (w *workload) getScanCount() *atomic.Int64 { return w.stepCounts[len(w.stepCounts)-1] }
 
 // runPipeline repeats names, so that commands share operations (R7).
 func (g gatewayCaller) runPipeline() {

@@ -46,7 +46,7 @@ func TestPromises(t *testing.T) {
 	}
 	p := &promiseCheck{fleet: startFleet(t)}
 	p.load = startWorkload(p.testCluster, workloadOptions{interruptsCalls: true, hasStableClock: true})
-	scanCounts := []*atomic.Int64{p.load.detachScanner()}
+	scanCounts := []*atomic.Int64{p.load.getScanCount()}
 	var churnListers []func() []string
 	for _, client := range p.load.clients {
 		p.load.startCaller(func() { p.load.runAsyncBurst(client) })
@@ -54,10 +54,9 @@ func TestPromises(t *testing.T) {
 	}
 	for _, gateway := range p.Gateways[:2] {
 		p.load.startGatewayCallers(gateway, p.checkGatewayError)
-		scanCounts = append(scanCounts, p.load.detachScanner())
+		scanCounts = append(scanCounts, p.load.getScanCount())
 	}
 	p.load.startGatewayCallers(p.Gateways[2], func(error) {})
-	p.load.detachScanner()
 	stopReclaiming := p.startReclaiming()
 	defer stopReclaiming()
 	p.runPhase("no fault", phaseDuration)

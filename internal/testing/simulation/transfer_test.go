@@ -45,10 +45,8 @@ func (s *schedule) readAllNamesWithout(members ...*machine) {
 
 // startSlowStores makes members report a latency of client stores at which transfers pause.
 func (s *schedule) startSlowStores(caller *client, members []*machine) (stop func()) {
-	running := s.startLoad(caller, 10*time.Millisecond)
-	// Members report only the excess over their usual latency, which they measure here.
-	s.RunFor(500 * time.Millisecond)
 	applyToAll(func(m *machine) { m.disk.latency = 15 * time.Millisecond }, members...)
+	running := s.startLoad(caller, 10*time.Millisecond)
 	s.RunFor(500 * time.Millisecond)
 	return func() {
 		applyToAll(func(m *machine) { m.disk.latency = s.config.diskLatency }, members...)
