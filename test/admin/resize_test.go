@@ -15,9 +15,9 @@ import (
 )
 
 var (
-	recordCountFlag = flag.Int("record-count", 1_000_000, "records that BenchmarkResize stores")
+	recordCountFlag = flag.Int("record-count", 1_000_000, "records of BenchmarkResize and BenchmarkRestore")
 	callerCountFlag = flag.Int("caller-count", 20, "callers of BenchmarkResize, with 1,000 operations per second each")
-	rateLimitFlag   = flag.String("rate-limit", "", "--rate-limit of the moves of BenchmarkResize")
+	rateLimitFlag   = flag.String("rate-limit", "", "--rate-limit of BenchmarkResize and BenchmarkRestore")
 )
 
 // growAndShrink grows the cluster from 1 group to 3 and back to 1, and calls onPhaseEnd after each half. It kills a
