@@ -2,7 +2,7 @@
 
 This was the performance page of 3c3427a, which also has its plots.
 
-Unless a row says otherwise, the load is that of [`quoreg bench`](../docs/bench.md): open loop, 100-byte values, three reads per
+Unless a row says otherwise, the load is that of [`quoreg bench`](../docs/internals/bench.md): open loop, 100-byte values, three reads per
 write with a Zipf exponent of 0.9, latency from the scheduled send time. Every run checks its answers and reads back every
 record. None found a wrong answer. "646 (613–718)" is the median and range of three runs.
 
@@ -17,7 +17,7 @@ record. None found a wrong answer. "646 (613–718)" is the median and range of 
 
 Five servers and the generator share two cores of A. The eight jobs ran at once on separate cores and shared the disk,
 which adds noise to every system's tail. Valkey 9.1 and etcd 3.7 each got the best of several client configurations;
-[Load tests](../docs/bench.md) gives those and their guarantees. The generator runs with `GOGC=400` for all systems.
+[Load tests](../docs/internals/bench.md) gives those and their guarantees. The generator runs with `GOGC=400` for all systems.
 
 ```sh
 cd bench && go run . --scenarios throughput --trial-duration 1s --phase-duration 5s --cores 0-1,4-5,8-9,12-13,16-17,20-21,24-25,28-29
@@ -123,7 +123,7 @@ Growing from one group to three and back with 1 million records, at 20,000 opera
 
 ## Thousands of connections on one machine
 
-These runs have the clients of the [acceptance test](../docs/acceptance.md) and fewer nodes, all on D: TLS, requests
+These runs have the clients of the [acceptance test](../docs/internals/acceptance.md) and fewer nodes, all on D: TLS, requests
 for about 20 names, pipelines of at most 50 writes, and one record with 10,000 reads per second. Each cell is the range of
 p99 in ms over three runs, for reads / writes. No operation failed in them.
 
@@ -156,7 +156,7 @@ p99 in ms over three runs, for reads / writes. No operation failed in them.
 **A p99 under 20 ms has not been shown on 200 nodes.** The network of C reaches that limit by itself, and a write crosses it
 three times.
 
-Each column is one run of the [acceptance test](../docs/acceptance.md) on C at 2 million operations per second, with p50 and p99 in
+Each column is one run of the [acceptance test](../docs/internals/acceptance.md) on C at 2 million operations per second, with p50 and p99 in
 ms. They used 800 and 480 ingest connections, because 100 pipelines of 50 need a write latency under 10 ms.
 
 | Phase | 200 nodes, reads | Writes | 20 nodes, reads | Writes |
@@ -234,4 +234,4 @@ every group that it writes. The recommended deployment follows from that:
 
 The projections are linear: 22 MB per node, and 210 bytes of memory and 430 bytes of disk per replica of a record. From
 the frame formats, a read moves about 265 bytes and a write 930. Provide twice the cores, because three members answer
-all queries while two are down. Live data may fill only 45% of a node's disk limit ([Storage](../docs/storage.md)).
+all queries while two are down. Live data may fill only 45% of a node's disk limit ([Storage](../docs/internals/storage.md)).

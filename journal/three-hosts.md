@@ -5,7 +5,7 @@ These figures are from `7be27d5`. They show how much the results depend on the o
 
 ## One machine
 
-`quoreg bench acceptance` runs the [acceptance test](../docs/acceptance.md): TLS, 8 gateways, 2 million records, 3,500
+`quoreg bench acceptance` runs the [acceptance test](../docs/internals/acceptance.md): TLS, 8 gateways, 2 million records, 3,500
 connections and 2 million operations per second. Each column is one run on another host. A cell gives the p99, then the
 cores including the generator's, and the stolen cores in parentheses. No operation failed unless the cell says so.
 "tmpfs" stands for `--data-dir /dev/shm --warmup 10s`, because growing files in fresh memory disturb the first seconds.
@@ -25,7 +25,7 @@ cores including the generator's, and the stolen cores in parentheses. No operati
 | `--clients 8`: Go clients, single Puts | 83 / 130, 19 (0) | 3% failed (0.4) | 9% failed (4.6) |
 | The same on tmpfs | 16 / 30, 16 (0) | 26 / 34, 25 (0.2) | 2% failed (4.0) |
 
-The disk limits writes: one commit per node and [flush cycle](../docs/protocol.md#flushing) would be 40,000 syncs per second, so
+The disk limits writes: one commit per node and [flush cycle](../docs/internals/protocol.md#flushing) would be 40,000 syncs per second, so
 each node commits in every third cycle. On one machine, 80 processes that exit or resume together also take the CPU from
 the others. On the quiet host with tmpfs, nine of the ten seconds with two members killed had a p99 of at most 12 / 20,
 and five of the ten with two members paused.
@@ -46,7 +46,7 @@ and five of the ten with two members paused.
 
 ## Fleet
 
-These are three runs of the [acceptance test on a fleet](../docs/acceptance.md#on-a-fleet) with 200 nodes and 2 million
+These are three runs of the [acceptance test on a fleet](../docs/internals/acceptance.md#on-a-fleet) with 200 nodes and 2 million
 operations per second (`--gateways 10 --writers 2000 --warmup 5s --faults pause,kill,cut,disk,wipe,hot`). Each fault
 lasts 10 s. The third run dropped 0.13% of its operations, and no other operation failed.
 

@@ -1,5 +1,5 @@
 // Package storage makes the register table of a node durable: group commit to checksummed segment files, compaction,
-// replay, and the detection of damage (R1, R18, R21, R22). docs/storage.md describes the formats and limits.
+// replay, and the detection of damage (R1, R18, R21, R22). docs/internals/storage.md describes the formats and limits.
 //
 // A started Store runs two tasks. The committer appends batches, copies the live records of old segments into them and
 // passes them to the applier, which merges them into the table.

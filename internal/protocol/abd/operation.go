@@ -1,4 +1,4 @@
-// Package abd is the coordinator's side of docs/protocol.md. It performs no I/O, takes no lock and reads no clock: the
+// Package abd is the coordinator's side of docs/internals/protocol.md. It performs no I/O, takes no lock and reads no clock: the
 // caller passes in the replies of a group, and executes the Action that it gets back.
 //
 // An Operation runs a query phase and at most one store phase. Each phase visits the groups of the shard's placement in
