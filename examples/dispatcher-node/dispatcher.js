@@ -78,7 +78,9 @@ class Dispatcher {
       .sort(([, left], [, right]) => computeDistance(left, trip) - computeDistance(right, trip));
     if (candidates.length === 0) return null;
     const [driver, position] = candidates[0];
-    const assignment = { trip: trip.trip, sequence: position.completed_sequence + 1 };
+    // The record holds its timestamp, so the next one is later even within a millisecond, or on a slower clock.
+    const timestamp = Math.max(Date.now() * 1000, (this.#assignments.get(driver)?.timestamp ?? 0) + 1);
+    const assignment = { trip: trip.trip, sequence: position.completed_sequence + 1, timestamp };
     await this.#storeAssignment(driver, assignment);
     return driver;
   }
@@ -86,9 +88,9 @@ class Dispatcher {
   async #storeAssignment(driver, assignment) {
     // A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
     const name = `${this.#prefix}/${driver}/assignment`;
-    const timestamp = Date.now() * 1000;
+    const { timestamp } = assignment;
     if (!(await this.#gateways.runRepeatableCommand("QUOREG.SETAT", name, timestamp, JSON.stringify(assignment)))) {
-      throw new Error(`${name} has a version above ${timestamp}: it has another writer, or this clock is late`);
+      throw new Error(`${name} has a version above ${timestamp}: it has another writer`);
     }
     this.#assignments.set(driver, assignment);
   }

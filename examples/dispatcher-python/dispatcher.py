@@ -70,15 +70,18 @@ class Dispatcher:
         if not free_drivers:
             return None
         driver = min(free_drivers, key=lambda candidate: compute_distance(positions[candidate], trip))
-        assignment = {"trip": trip["trip"], "sequence": positions[driver]["completed_sequence"] + 1}
+        # The record holds its timestamp, so the next one is later even if the clock steps back.
+        timestamp = max(time.time_ns() // 1000, self._assignments.get(driver, {}).get("timestamp", 0) + 1)
+        sequence = positions[driver]["completed_sequence"] + 1
+        assignment = {"trip": trip["trip"], "sequence": sequence, "timestamp": timestamp}
         self._store_assignment(driver, assignment)
         return driver
 
     def _store_assignment(self, driver: int, assignment: dict) -> None:
         # A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
-        name, timestamp = f"{self._prefix}/{driver}/assignment", str(time.time_ns() // 1000)
+        name, timestamp = f"{self._prefix}/{driver}/assignment", str(assignment["timestamp"])
         if not self._gateways.run_repeatable_command("QUOREG.SETAT", name, timestamp, json.dumps(assignment)):
-            raise RuntimeError(f"{name} has a version above {timestamp}: it has another writer, or this clock is late")
+            raise RuntimeError(f"{name} has a version above {timestamp}: it has another writer")
         self._assignments[driver] = assignment
 
     def _is_free(self, driver: int, position: dict) -> bool:

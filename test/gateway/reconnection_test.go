@@ -36,7 +36,11 @@ func BenchmarkF58Reconnection(b *testing.B) {
 	cluster := localcluster.StartForTest(b, localcluster.Options{
 		GatewayCount: 1, TLS: true, Environment: []string{"GOMAXPROCS=1"},
 	})
-	gateway := cluster.Gateways[0]
+	gateway, files := cluster.Gateways[0], cluster.GetTLSFiles("client")
+	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	testkit.RequireNoError(b, err)
+	// cluster.GatewayTLS would reload the files under one mutex for all clients.
+	config := &tls.Config{RootCAs: cluster.GatewayTLS.RootCAs, Certificates: []tls.Certificate{certificate}}
 	for b.Loop() {
 		ctx, cancel := context.WithTimeout(b.Context(), 20*time.Second)
 		var clients sync.WaitGroup
@@ -45,7 +49,7 @@ func BenchmarkF58Reconnection(b *testing.B) {
 			clients.Go(func() {
 				for ctx.Err() == nil {
 					time.Sleep(rand.N(500 * time.Millisecond))
-					if tryConnection(ctx, gateway.Address, cluster.GatewayTLS) {
+					if tryConnection(ctx, gateway.Address, config) {
 						connectedCount.Add(1)
 						return
 					}
