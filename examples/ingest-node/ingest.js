@@ -1,5 +1,6 @@
 // Stores each position report on stdin (one JSON object per line), unless the driver has a later one.
 // The time of the report is the version of the write, so reports may be repeated, resent or out of order.
+// The driver's app gives each new report a later time. A report with is_offline deletes the position.
 
 import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
@@ -12,6 +13,8 @@ async function storeReport(client, report) {
   // The hash tag is the home city, also while the driver visits another city.
   const name = `driver/{${report.home_city}}/${report.driver}/position`;
   const timestamp = Math.round(report.reported_at * MICROSECONDS_PER_SECOND);
+  // DEL would take its version from another clock, and could supersede the next report.
+  if (report.is_offline) return (await client.call("QUOREG.DELAT", name, timestamp)) === 1;
   return (await client.call("QUOREG.SETAT", name, timestamp, JSON.stringify(report))) === 1;
 }
 

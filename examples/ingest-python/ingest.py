@@ -1,6 +1,7 @@
 """Store each position report on stdin (one JSON object per line), unless the driver has a later one.
 
 The time of the report is the version of the write, so reports may be repeated, resent or out of order.
+The driver's app gives each new report a later time. A report with is_offline deletes the position.
 """
 
 import argparse
@@ -19,6 +20,8 @@ def store_report(client: redis.Redis, report: dict) -> bool:
     value = json.dumps(report, separators=(",", ":"))
     # The hash tag is the home city, also while the driver visits another city.
     name = f"driver/{{{report['home_city']}}}/{report['driver']}/position"
+    if report.get("is_offline"):  # DEL would take its version from another clock, and could supersede the next report.
+        return client.execute_command("QUOREG.DELAT", name, timestamp) == 1
     return client.execute_command("QUOREG.SETAT", name, timestamp, value) == 1
 
 

@@ -25,13 +25,18 @@ func TestNodeDispatcher(t *testing.T) {
 	checkDispatcher(t, "node", copyNodeScript(t, exampleDirectory+"dispatcher-node/dispatcher.js"))
 }
 
+// listIngestScripts returns the path of each ingest example by its interpreter.
+func listIngestScripts(t *testing.T) map[string]string {
+	return map[string]string{
+		pythonPath: exampleDirectory + "ingest-python/ingest.py",
+		"node":     copyNodeScript(t, exampleDirectory+"ingest-node/ingest.js"),
+	}
+}
+
 func TestIngestExamplesIgnoreALateReport(t *testing.T) {
 	reports, err := os.ReadFile(exampleDirectory + "reports.jsonl")
 	testkit.RequireNoError(t, err)
-	for interpreter, script := range map[string]string{
-		pythonPath: exampleDirectory + "ingest-python/ingest.py",
-		"node":     copyNodeScript(t, exampleDirectory+"ingest-node/ingest.js"),
-	} {
+	for interpreter, script := range listIngestScripts(t) {
 		address := startGateway(t)
 		output := runProgram(t, strings.Repeat(string(reports), 2),
 			interpreter, script, "--gateway", "redis://"+address)
