@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -26,7 +27,7 @@ func (l *loop) updateAlignment() {
 		l.concurrencyTime = l.now
 	}
 	memberCount := int(math.Round(l.meanGroupCount)) * quorum.MemberCount
-	l.isAligned = len(l.relays) > 0 && memberCount >= l.config.MinAlignedMemberCount*len(l.relays) &&
+	l.isAligned = experiment.GetValue("align", 1) > 0 && len(l.relays) > 0 && memberCount >= int(experiment.GetValue("alignn", 25))*len(l.relays) &&
 		l.now-l.concurrencyTime < concurrencyLifetime
 	switch {
 	case !l.isAligned || len(l.readyQueues) == 0:

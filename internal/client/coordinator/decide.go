@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -15,6 +16,7 @@ var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline 
 // further replies or, if isFinal, repeats its phase.
 func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 	q.prefetchForDecision(b)
+	isExhaustive := isFinal && experiment.GetValue("wb", 0) > 0 && q.getResponsiveMembers()&^b.round.Counted() == 0
 	undecided := b.tasks[:0]
 	for index := range b.tasks {
 		if index%prefetchLength == 0 {
@@ -28,7 +30,7 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 		if b.phase == abd.PhaseStore {
 			action = t.operation.HandleStoreResult(b.round.IsAcknowledged(int(t.entryIndex)), isFinal)
 		} else {
-			action = q.decideQuery(b, t, isFinal)
+			action = q.decideQuery(b, t, isFinal, isExhaustive)
 		}
 		if action == abd.ActionNone {
 			undecided = append(undecided, *t)
@@ -42,7 +44,7 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 }
 
 // decideQuery passes the answers of b to the operation of t.
-func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
+func (q *groupQueue) decideQuery(b *batch, t *task, isFinal, isExhaustive bool) abd.Action {
 	l, operation := q.loop, t.operation
 	var result abd.QueryResult
 	b.round.Select(int(t.entryIndex), operation, &result)
@@ -55,6 +57,7 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 	}
 	t.valueLength = int32(result.ValueLength())
 	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
+	result.IsExhaustive = isExhaustive
 	action := operation.HandleQueryResult(&result, isFinal)
 	switch {
 	case action == abd.ActionAwaitClocks && q.canAwaitClocks(b):

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -40,7 +41,7 @@ func (q *groupQueue) retryBatch(b *batch) {
 	b.retryCount++
 	if b.retryCount == 1 {
 		for memberIndex := range b.outstanding.All() {
-			if member := &q.links[memberIndex]; member.isRelaySilent(b) {
+			if member := &q.links[memberIndex]; member.isRelaySilent(b) && experiment.GetValue("byp", 1) > 0 {
 				member.relayRoute.isUsable = false
 			} else {
 				b.overdue |= quorum.SetOf(memberIndex)
@@ -85,6 +86,7 @@ func (q *groupQueue) computeBackoffDelay(b *batch) time.Duration {
 func (q *groupQueue) hedge(b *batch) {
 	b.isHedged = true
 	if q.transmit(b, quorum.AllMembers&^b.outstanding&^b.round.Counted(), wire.FlagValues) {
+		experiment.RecordHop("g.hedge", q.loop.now-b.sendTime)
 		q.loop.stats.HedgeCount++
 	}
 }

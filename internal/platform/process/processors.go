@@ -1,10 +1,14 @@
 package process
 
 import (
+	"cmp"
 	"context"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/korimo/quoreg/internal/experiment"
 )
 
 const (
@@ -31,7 +35,8 @@ func ScaleProcessors(ctx context.Context, startsAtOne bool) {
 	for scaler.maxCount > 1 && ctx.Err() == nil {
 		time.Sleep(scalingInterval)
 		now, cpuTime := time.Now(), readCPUTime()
-		runtime.GOMAXPROCS(scaler.recordUsage(float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))))
+		runtime.GOMAXPROCS(cmp.Or(int(experiment.GetValue("p"+os.Args[1], 0)), scaler.recordUsage(float64(cpuTime-previousCPUTime)/float64(now.Sub(previousTime)))))
+		experiment.RecordHop("p."+os.Args[1], time.Duration(runtime.GOMAXPROCS(0))*time.Millisecond)
 		previousTime, previousCPUTime = now, cpuTime
 	}
 }

@@ -1,0 +1,8 @@
+# Pacing by queueing
+
+## First question for a fleet
+
+Written before the run. On one 32-core machine with 4.7 stolen cores, 200 nodes saturate the processors and the disk, so every
+setting took 26 ms or more for the median read, and the trace shows only those two queues. That machine cannot say where a write
+spends its time when each 20 nodes have their own cores and disk and a real network separates them, or what each wait saves
+there. The smallest fleet that carries the load has ten node machines and ten workers (`fleet.md`).
