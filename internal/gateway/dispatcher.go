@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
@@ -126,7 +125,7 @@ func (d *dispatcher) run() {
 		}
 		if state == waitingForCalls {
 			d.poller.setWakeups(false)
-			d.signal.Wait(experiment.GetDuration("poll", 1))
+			d.signal.Wait(maxPollDelay)
 		}
 		ready = d.takeReadyConnections(d.poller.pollEvents(state == waitingForSockets), ready[:0])
 		d.workers.serveRound(ready)
@@ -140,7 +139,7 @@ func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {
 	switch {
 	case len(d.queue) > 0 || d.isStopped:
 		d.state = notWaiting
-	case d.readCallCount.Load() >= busyCallCount && experiment.GetValue("poll", 1) > 0:
+	case d.readCallCount.Load() >= busyCallCount:
 		d.state = waitingForCalls
 	default:
 		d.state = waitingForSockets

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -112,7 +111,6 @@ func (p *pendingStore) finish(err error) {
 func (n *Node) flushStoreReplies() {
 	now := n.config.Runtime.Now()
 	if len(n.finishedStores) > 0 {
-		experiment.RecordHop("n.store", now-n.finishedStores[len(n.finishedStores)/2].arrivalTime)
 		target := n.finishedStores[0].snapshot.Target
 		n.replica.Store.SetCommitPhase(uint64(uint32(target.Group)) + uint64(target.MemberIndex))
 	}

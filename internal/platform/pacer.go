@@ -1,11 +1,6 @@
 package platform
 
-import (
-	"time"
-
-	"github.com/korimo/quoreg/internal/experiment"
-	"github.com/korimo/quoreg/internal/pacing"
-)
+import "time"
 
 const (
 	// intervalsPerFlushCost makes flushing take an eighth of the time. The receivers of a flush spend several times
@@ -28,32 +23,27 @@ const (
 // network thus leads to larger batches, and not to more of them. The zero value flushes at once.
 type Pacer struct {
 	lastFlushTime, flushCost, queueingDelay time.Duration
-	Names                                   *[5]string
-	queue                                   pacing.QueueEstimator
 }
 
 // RecordFlush records a flush that ran from startTime to endTime.
 func (p *Pacer) RecordFlush(startTime, endTime time.Duration) {
 	p.lastFlushTime = startTime
-	experiment.RecordHop(p.Names[4], endTime-startTime)
 	p.flushCost += (min(endTime-startTime, maxCostInterval) - p.flushCost) / smoothingFactor
 }
 
 // RecordQueueingDelay records the time that the frames of one flush spent in the queues of their receivers.
 func (p *Pacer) RecordQueueingDelay(delay time.Duration) {
-	p.queue.RecordDelay(System{}.Now(), delay)
-	experiment.RecordHop(p.Names[2], p.queue.GetStandingDelay())
 	p.queueingDelay += (min(delay, maxQueueingDelay) - p.queueingDelay) / smoothingFactor
 }
 
 // Interval returns the time between the starts of two flushes.
 func (p *Pacer) Interval() time.Duration {
-	costInterval := min(experiment.Scale(p.Names[0], 8, p.flushCost), maxCostInterval)
-	return max(costInterval, experiment.Scale(p.Names[1], 0, p.queueingDelay), min(experiment.GetDuration("qmax", 10), experiment.Scale(p.Names[2], 0, p.queue.GetStandingDelay())), experiment.GetDuration(p.Names[3], 0))
+	costInterval := min(intervalsPerFlushCost*p.flushCost, maxCostInterval)
+	return max(costInterval, p.queueingDelay/2)
 }
 
 // NextFlushTime returns the earliest start of the next flush. It is in the past after an idle period.
 func (p *Pacer) NextFlushTime() time.Duration { return p.lastFlushTime + p.Interval() }
 
 // IsLoaded reports whether Interval is long enough to wait for with a timer. Otherwise flushing at once is cheaper.
-func (p *Pacer) IsLoaded() bool { return p.Interval() >= experiment.GetDuration("mt", 0.5) }
+func (p *Pacer) IsLoaded() bool { return p.Interval() >= minTimerInterval }

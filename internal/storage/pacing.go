@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
-	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
@@ -23,7 +21,6 @@ type commitPacer struct {
 	meanPause, maxPause time.Duration
 	// phase is the argument of Store.SetCommitPhase.
 	phase atomic.Uint64
-	queue pacing.QueueEstimator
 }
 
 func (p *commitPacer) initialize(options *Options) {
@@ -41,15 +38,11 @@ func (s *Store) SetCommitPhase(phase uint64) { s.committer.pacer.phase.Store(pha
 func (p *commitPacer) scheduleCommit(runtime platform.Runtime, written writtenBatch) (earliest, latest time.Duration) {
 	pause := p.override - written.syncDuration
 	if p.override == 0 {
-		delay := subtractTransferTime(written.syncDuration, len(written.buffer))
-		p.queue.RecordDelay(written.endTime, delay)
-		experiment.RecordHop("nq", p.queue.GetStandingDelay())
-		experiment.RecordHop("n.sync", written.syncDuration)
-		sample := experiment.Scale("nr", 8, delay) + experiment.Scale("nq", 0, p.queue.GetStandingDelay())
+		sample := pausesPerSync * subtractTransferTime(written.syncDuration, len(written.buffer))
 		p.meanPause += (min(sample, p.maxPause) - p.meanPause) / pauseSampleCount
-		pause = max(p.meanPause, experiment.GetDuration("nmin", 1))
+		pause = max(p.meanPause, minCommitPause)
 	}
-	if p.meanPause <= platform.CyclePeriod || experiment.GetValue("turns", 1) == 0 {
+	if p.meanPause <= platform.CyclePeriod {
 		return written.endTime + pause, written.endTime + pause*3/2
 	}
 	cycleCount := uint64((pause + platform.CyclePeriod - 1) / platform.CyclePeriod)
@@ -92,7 +85,7 @@ func (d *closedLoopDetector) recordCommit(recordCount int, hasSuccessor bool) {
 
 // isComplete reports whether a batch of recordCount records probably has those of all writers.
 func (d *closedLoopDetector) isComplete(recordCount int) bool {
-	return d.score > 0 && experiment.GetValue("ncl", 1) > 0 && recordCount >= d.writerCount
+	return d.score > 0 && recordCount >= d.writerCount
 }
 
 // computeBulkPause returns the time from the end of a bulk write to the start of the next.

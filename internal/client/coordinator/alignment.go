@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -27,7 +26,7 @@ func (l *loop) updateAlignment() {
 		l.concurrencyTime = l.now
 	}
 	memberCount := int(math.Round(l.meanGroupCount)) * quorum.MemberCount
-	l.isAligned = experiment.GetValue("align", 1) > 0 && len(l.relays) > 0 && memberCount >= int(experiment.GetValue("alignn", 25))*len(l.relays) &&
+	l.isAligned = len(l.relays) > 0 && memberCount >= l.config.MinAlignedMemberCount*len(l.relays) &&
 		l.now-l.concurrencyTime < concurrencyLifetime
 	switch {
 	case !l.isAligned || len(l.readyQueues) == 0:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -16,7 +15,6 @@ var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline 
 // further replies or, if isFinal, repeats its phase.
 func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 	q.prefetchForDecision(b)
-	isExhaustive := isFinal && experiment.GetValue("wb", 0) > 0 && q.getResponsiveMembers()&^b.round.Counted() == 0
 	undecided := b.tasks[:0]
 	for index := range b.tasks {
 		if index%prefetchLength == 0 {
@@ -30,7 +28,7 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 		if b.phase == abd.PhaseStore {
 			action = t.operation.HandleStoreResult(b.round.IsAcknowledged(int(t.entryIndex)), isFinal)
 		} else {
-			action = q.decideQuery(b, t, isFinal, isExhaustive)
+			action = q.decideQuery(b, t, isFinal)
 		}
 		if action == abd.ActionNone {
 			undecided = append(undecided, *t)
@@ -44,7 +42,7 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 }
 
 // decideQuery passes the answers of b to the operation of t.
-func (q *groupQueue) decideQuery(b *batch, t *task, isFinal, isExhaustive bool) abd.Action {
+func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 	l, operation := q.loop, t.operation
 	var result abd.QueryResult
 	b.round.Select(int(t.entryIndex), operation, &result)
@@ -57,7 +55,6 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal, isExhaustive bool) 
 	}
 	t.valueLength = int32(result.ValueLength())
 	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
-	result.IsExhaustive = isExhaustive
 	action := operation.HandleQueryResult(&result, isFinal)
 	switch {
 	case action == abd.ActionAwaitClocks && q.canAwaitClocks(b):

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -79,9 +78,7 @@ func (l *loop) isLoaded() bool { return l.isAligned || l.pacer.IsLoaded() }
 
 // updateAwaitedCallCount counts the callers when the timer of a flush expires, and resets that count without load.
 func (l *loop) updateAwaitedCallCount(hasIntervalEnded bool) {
-	if experiment.GetValue("ccl", 1) == 0 {
-		l.awaitedCallCount.Store(0)
-	} else if hasIntervalEnded && l.inbox.isFlushScheduled {
+	if hasIntervalEnded && l.inbox.isFlushScheduled {
 		l.awaitedCallCount.Store(l.callCount.Load())
 	} else if !l.isLoaded() || l.now-l.concurrencyTime > concurrencyLifetime {
 		l.awaitedCallCount.Store(0)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/health"
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -74,9 +73,6 @@ func (m *link) send(r request, isRelayed bool) bool {
 	if !isQueued {
 		m.recordFailure(m.refusal)
 		return false
-	}
-	if !isRelayed && m.queue.loop.usesRelays {
-		experiment.RecordHop("g.direct", 0)
 	}
 	m.health.RecordRequest(m.queue.loop.now)
 	if r.kind == wire.KindQuery {

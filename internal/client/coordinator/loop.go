@@ -65,7 +65,6 @@ func newLoop(c *Coordinator, index int) *loop {
 	return &loop{
 		coordinator: c, config: &c.config, index: index, signal: c.config.Runtime.NewSignal(),
 		routes: c.routes.Load(), writer: abd.NewWriter(c.config.Runtime.Random()), retryTime: never, expiryTime: never,
-		flushState: flushState{pacer: platform.Pacer{Names: &[5]string{"cc", "cr", "cq", "cmin", "c.flush"}}},
 	}
 }
 

@@ -1,10 +1,8 @@
 package coordinator
 
 import (
-	"math/bits"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
@@ -26,10 +24,7 @@ func (q *groupQueue) selectMembers(entryCount int) (selection memberSelection) {
 	order, healthyCount := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
 	queriedCount, sourceCount := quorum.Size, 1
 	if q.loop.hasManyGroups && !q.isBulk && entryCount <= maxRedundantEntryCount && healthyCount > quorum.Size {
-		queriedCount, sourceCount = min(healthyCount, int(experiment.GetValue("qm", 5))), int(experiment.GetValue("qs", 2))
-	}
-	if experiment.GetValue("wb", 0) > 0 && !q.isBulk && bits.OnesCount(uint(q.getResponsiveMembers())) <= quorum.Size {
-		sourceCount = queriedCount
+		queriedCount, sourceCount = healthyCount, 2
 	}
 	queried, zone := order[:queriedCount], q.loop.config.Zone
 	for position, memberIndex := range queried {

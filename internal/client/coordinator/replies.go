@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -51,13 +50,9 @@ func (q *groupQueue) recordDuration(b *batch) {
 	duration := min(q.loop.now-b.sendTime, maxRetryDelay)
 	switch {
 	case b.hasQuorum:
-	case b.phase == abd.PhaseWideQuery:
-		experiment.RecordHop("g.wide", duration)
 	case b.phase == abd.PhaseStore:
-		experiment.RecordHop("g.store", duration)
 		q.storeDuration += (duration - q.storeDuration) / durationSmoothingFactor
 	case b.phase == abd.PhaseQuery:
-		experiment.RecordHop("g.query", duration)
 		q.queryDuration += (duration - q.queryDuration) / durationSmoothingFactor
 		if !q.isBulk {
 			q.loop.recordQueryDuration(b.sendTime)

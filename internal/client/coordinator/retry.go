@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -41,7 +40,7 @@ func (q *groupQueue) retryBatch(b *batch) {
 	b.retryCount++
 	if b.retryCount == 1 {
 		for memberIndex := range b.outstanding.All() {
-			if member := &q.links[memberIndex]; member.isRelaySilent(b) && experiment.GetValue("byp", 1) > 0 {
+			if member := &q.links[memberIndex]; member.isRelaySilent(b) {
 				member.relayRoute.isUsable = false
 			} else {
 				b.overdue |= quorum.SetOf(memberIndex)
@@ -86,7 +85,6 @@ func (q *groupQueue) computeBackoffDelay(b *batch) time.Duration {
 func (q *groupQueue) hedge(b *batch) {
 	b.isHedged = true
 	if q.transmit(b, quorum.AllMembers&^b.outstanding&^b.round.Counted(), wire.FlagValues) {
-		experiment.RecordHop("g.hedge", q.loop.now-b.sendTime)
 		q.loop.stats.HedgeCount++
 	}
 }

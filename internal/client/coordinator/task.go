@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -136,11 +135,6 @@ func (l *loop) finishCall(finished *Call) {
 	}
 	if trace := &finished.Trace; finished.queryEndTime != 0 && trace.Query > trace.Store {
 		trace.SlowestMember = finished.queryEndAddress
-	}
-	if finished.shared == nil && !finished.Operations[0].Kind.IsRead() {
-		experiment.RecordHop("w.queue", finished.Trace.Queue)
-		experiment.RecordHop("w.query", finished.Trace.Query)
-		experiment.RecordHop("w.store", finished.Trace.Store)
 	}
 	if finished.shared == nil {
 		l.completions = append(l.completions, completion{call: finished})

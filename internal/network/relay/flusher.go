@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
@@ -17,8 +16,7 @@ type output struct {
 	// hasQuery reports that the next flush to a node includes a query.
 	hasQuery atomic.Bool
 	// awaitedSequence identifies the queryRound that awaits an answer of a node.
-	awaitedSequence        uint64
-	pendingTime, queryTime atomic.Int64
+	awaitedSequence uint64
 }
 
 // flusher flushes the connections of one direction together, so that each receiver is woken once for the frames of
@@ -45,10 +43,6 @@ type flusher struct {
 
 func startFlusher(runtime platform.Runtime, replyFlusher *flusher) *flusher {
 	f := &flusher{runtime: runtime, signal: runtime.NewSignal(), replyFlusher: replyFlusher}
-	f.pacer.Names = &[5]string{"sc", "sr", "sq", "smin", "s.flush"}
-	if replyFlusher != nil {
-		f.pacer.Names = &[5]string{"rc", "rr", "rq", "rmin", "r.flush"}
-	}
 	runtime.Go(f.run)
 	return f
 }
@@ -63,7 +57,6 @@ func (f *flusher) send(destination *output, header, body []byte) {
 		}
 	}
 	if !destination.isPending.Load() && !destination.isPending.Swap(true) {
-		destination.pendingTime.Store(int64(f.runtime.Now()))
 		f.mutex.Lock()
 		f.pending = append(f.pending, destination)
 		f.mutex.Unlock()
@@ -89,7 +82,7 @@ func (f *flusher) requestFlush(frameCount int, isBusy bool, now time.Duration) {
 	f.frameCount.Add(uint64(frameCount))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if isPaced := (isBusy && experiment.GetValue("gauge", 1) > 0) || f.pacer.IsLoaded(); !isPaced || now >= f.getFlushTime() {
+	if isPaced := isBusy || f.pacer.IsLoaded(); !isPaced || now >= f.getFlushTime() {
 		f.flushPending(now)
 	}
 	f.schedulePending()
@@ -110,16 +103,6 @@ func (f *flusher) flushPending(startTime time.Duration) {
 		f.replyFlusher.beginRound(outputs, startTime)
 	}
 	for _, destination := range outputs {
-		if destination == outputs[len(outputs)/2] {
-			name := "r.wait"
-			if f.replyFlusher == nil {
-				name = "s.wait"
-			}
-			experiment.RecordHop(name, f.runtime.Now()-time.Duration(destination.pendingTime.Load()))
-			if f.replyFlusher != nil && destination.awaitedSequence == f.replyFlusher.round.sequence {
-				destination.queryTime.Store(int64(f.runtime.Now()))
-			}
-		}
 		destination.isPending.Store(false)
 		destination.conn.Flush()
 	}

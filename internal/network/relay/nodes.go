@@ -2,9 +2,7 @@ package relay
 
 import (
 	"slices"
-	"time"
 
-	"github.com/korimo/quoreg/internal/experiment"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -65,13 +63,6 @@ func (r nodeHandler) findSender(id senderID) *senderConn {
 func (r nodeHandler) HandleBatchEnd(conn platform.Conn) {
 	if node := r.nodes.get(conn); node != nil && node.batchFrameCount > 0 {
 		if node.hasAnswer {
-			if sent := node.queryTime.Swap(0); sent != 0 {
-				delay := r.runtime.Now() - time.Duration(sent)
-				experiment.RecordHop("r.answer", delay)
-				r.toNodes.mutex.Lock()
-				r.toNodes.pacer.RecordQueueingDelay(delay)
-				r.toNodes.mutex.Unlock()
-			}
 			r.toSenders.recordAnswer(&node.output)
 		}
 		now := r.runtime.Now()

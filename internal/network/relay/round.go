@@ -1,10 +1,6 @@
 package relay
 
-import (
-	"time"
-
-	"github.com/korimo/quoreg/internal/experiment"
-)
+import "time"
 
 // queryRound follows the nodes that the last flush gave a query. A read of many names needs all their answers, so the
 // best time to flush replies is when the last of them has answered. The mutex of the flusher of replies guards it.
@@ -52,9 +48,6 @@ func (f *flusher) recordAnswer(node *output) {
 
 // getFlushTime returns the time at which a paced flush is due. The caller holds f.mutex.
 func (f *flusher) getFlushTime() time.Duration {
-	if f.replyFlusher == nil && experiment.GetValue("hold", 1) == 0 {
-		return f.pacer.NextFlushTime()
-	}
 	if f.round.isComplete {
 		return 0
 	}

@@ -1,14 +1,10 @@
 package process
 
 import (
-	"cmp"
 	"context"
-	"os"
 	"runtime"
 	"syscall"
 	"time"
-
-	"github.com/korimo/quoreg/internal/experiment"
 )
 
 const (
@@ -35,8 +31,7 @@ func ScaleProcessors(ctx context.Context, startsAtOne bool) {
 	for scaler.maxCount > 1 && ctx.Err() == nil {
 		time.Sleep(scalingInterval)
 		now, cpuTime := time.Now(), readCPUTime()
-		runtime.GOMAXPROCS(cmp.Or(int(experiment.GetValue("p"+os.Args[1], 0)), scaler.recordUsage(float64(cpuTime-previousCPUTime)/float64(now.Sub(previousTime)))))
-		experiment.RecordHop("p."+os.Args[1], time.Duration(runtime.GOMAXPROCS(0))*time.Millisecond)
+		runtime.GOMAXPROCS(scaler.recordUsage(float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))))
 		previousTime, previousCPUTime = now, cpuTime
 	}
 }

@@ -19,7 +19,7 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 	if o.Kind == KindGet && len(o.placement.Groups) == 1 && result.hasReturnableValue(o.placement.Fence) {
 		return o.returnValue(result)
 	}
-	if !o.isConclusive(result, isFinal && (o.phase == PhaseWideQuery || result.IsExhaustive)) {
+	if !o.isConclusive(result, isFinal && o.phase == PhaseWideQuery) {
 		return o.repeatQuery(isFinal)
 	}
 	if o.Kind.IsTimestamped() && int(o.groupIndex)+1 == len(o.placement.Groups) {

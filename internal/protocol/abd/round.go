@@ -37,9 +37,8 @@ type reply struct {
 type QueryResult struct {
 	Selection
 	// answer has the selected tag, and the value if any such answer does. It is nil unless a quorum has the placement.
-	answer       wire.Answer
-	round        *Round
-	IsExhaustive bool
+	answer wire.Answer
+	round  *Round
 }
 
 // ValueLength returns the length of the selected value, whether or not a reply carries it.
