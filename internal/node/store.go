@@ -110,10 +110,6 @@ func (p *pendingStore) finish(err error) {
 // flushStoreReplies transmits the replies of one commit, with one write per socket.
 func (n *Node) flushStoreReplies() {
 	now := n.config.Runtime.Now()
-	if len(n.finishedStores) > 0 {
-		target := n.finishedStores[0].snapshot.Target
-		n.replica.Store.SetCommitPhase(uint64(uint32(target.Group)) + uint64(target.MemberIndex))
-	}
 	for _, finished := range n.finishedStores {
 		finished.conn.Flush()
 		if finished.header.Flags&wire.FlagBulk == 0 {

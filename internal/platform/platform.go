@@ -15,6 +15,9 @@ import (
 // NoTimeout makes Signal.Wait block until a notification.
 const NoTimeout time.Duration = math.MaxInt64
 
+// TimerSlack is the error of a wait that is not worth arming a timer, which takes about 16 us on a virtual machine.
+const TimerSlack = 50 * time.Microsecond
+
 // Runtime provides time, randomness and concurrency to one process.
 type Runtime interface {
 	// Now returns the monotonic time since an arbitrary origin. It is positive.

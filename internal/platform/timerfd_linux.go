@@ -12,9 +12,6 @@ import (
 // maxPolledTimeout is the timeout above which a Go timer is rare enough to cost nothing.
 const maxPolledTimeout = 100 * time.Millisecond
 
-// timerSlack is the lateness that NewPreciseSystem accepts instead of arming the timerfd again.
-const timerSlack = 50 * time.Microsecond
-
 // NewPolledSystem returns a System whose short timeouts use one timerfd per process instead of Go timers. It suits a
 // process that is mostly idle and cancels most of its timeouts. A Go timer wakes such a process even after it has been
 // stopped, and wakes the monitor thread of the runtime too (journal/commit-rule.md).
@@ -132,7 +129,7 @@ func (p *polledSystem) armTimer() {
 	for _, waiter := range p.waiters {
 		deadline = min(deadline, waiter.deadline)
 	}
-	if deadline == p.armedDeadline || (p.staysArmed && deadline > p.armedDeadline-timerSlack) {
+	if deadline == p.armedDeadline || (p.staysArmed && deadline > p.armedDeadline-TimerSlack) {
 		return
 	}
 	p.armedDeadline = deadline

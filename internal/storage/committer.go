@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
@@ -14,7 +15,7 @@ type committer struct {
 	signal    platform.Signal
 	compactor compactor
 	applier   applier
-	pacer     commitPacer
+	policy    pacing.CommitPolicy
 	// active is the segment of the last batch, or nil before the first.
 	active *segment
 	// nextBulkTime is the earliest start of the next bulk batch.
@@ -71,7 +72,7 @@ func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime 
 	switch {
 	case dueTime <= now && (bulkDueTime > now || !c.isBulkTurn):
 		c.isBulkTurn = true
-		return queue.takeBatch(), 0
+		return popBatch(&queue.batches), 0
 	case bulkDueTime > now:
 		return nil, min(dueTime, bulkDueTime)
 	case len(queue.bulkBatches) > 0:
@@ -117,20 +118,21 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	if written.endTime == 0 {
 		return false
 	}
-	var earliestStartTime, latestStartTime time.Duration
-	if written.isBulk {
-		c.nextBulkTime = written.endTime + computeBulkPause(written.syncDuration, len(written.buffer))
-	} else {
-		earliestStartTime, latestStartTime = c.pacer.scheduleCommit(c.store.runtime, written)
+	sync := pacing.Sync{EndTime: written.endTime, Duration: written.syncDuration, ByteCount: len(written.buffer)}
+	var pause time.Duration
+	switch interval := c.store.options.CommitInterval; {
+	case written.isBulk:
+		c.nextBulkTime = written.endTime + c.policy.ComputeBulkPause(sync)
+	case interval > 0:
+		pause = interval - written.syncDuration
+	default:
+		pause = c.policy.RecordSync(sync)
 	}
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	queue := &c.store.queue
-	if !written.isBulk {
-		queue.closedLoop.recordCommit(written.recordCount, len(queue.batches) > 0)
-	}
-	if earliestStartTime > written.endTime && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
-		queue.earliestStartTime, queue.latestStartTime = earliestStartTime, latestStartTime
+	if pause > 0 && (len(written.callbacks) > 1 || len(queue.batches) > 0) {
+		queue.pauseEndTime = written.endTime + pause
 	}
 	return queue.getDueTime() <= written.endTime || (len(queue.bulkBatches) > 0 && c.nextBulkTime <= written.endTime)
 }

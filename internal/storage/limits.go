@@ -30,21 +30,6 @@ const (
 	// efficientBatchBytes is the size at which a batch no longer waits for further requests. Its 1,800 small records
 	// take about 700 µs of CPU time, against 90 µs for the sync.
 	efficientBatchBytes = 256 << 10
-	// pausesPerSync makes a node wait for its disk a ninth of the time, so N nodes keep about N/9 syncs in its queue.
-	pausesPerSync = 8
-	// pauseSampleCount is the number of recent syncs that dominate the pause.
-	pauseSampleCount = 8
-	// minCommitPause bounds the wakeups on a fast disk. Without a further request a pause lasts 1.5 times as long,
-	// so maxCommitPause and two syncs of 1 ms stay within 10 ms, which is half of the latency target of a write.
-	minCommitPause = time.Millisecond
-	maxCommitPause = 5 * time.Millisecond
-	// From minSharingNodeCount nodes per supervisor, maxCommitPause would only move the wait into the queue of the
-	// disk. At maxSharedCommitPause, 200 nodes sync 13,000 times per second, and a virtual disk can do about 22,000.
-	minSharingNodeCount  = 25
-	maxSharedCommitPause = 15 * time.Millisecond
-	// Pauses resume after at most maxClosedLoopScore consecutive commits that do not hold one record per writer. A few
-	// such commits occur whenever the writers get their three acknowledgements from other members.
-	maxClosedLoopScore = 8
 	// readSliceBytes is the size of one read of replay. Larger reads delay the commits of other nodes on the disk, and
 	// smaller ones make replay slow when wakeups are.
 	readSliceBytes = 256 << 10
@@ -52,14 +37,8 @@ const (
 	deferredCommitDelay = 40 * time.Millisecond
 
 	// bulkSliceBytes bounds one write of bulk requests, of compaction or of zeros. A commit waits behind at most one
-	// such write of its own node, which takes 1 ms at nominalBytesPerSecond.
-	bulkSliceBytes        = 256 << 10
-	nominalBytesPerSecond = 256 << 20
-	// A bulk writer pauses for pausesPerQueueingDelay times the time by which its last write exceeded its transfer
-	// time and nominalSyncDuration. maxBulkPause leaves it about 10 MiB/s.
-	nominalSyncDuration    = 500 * time.Microsecond
-	pausesPerQueueingDelay = 4
-	maxBulkPause           = 20 * time.Millisecond
+	// such write of its own node, which takes 1 ms on a slow disk.
+	bulkSliceBytes = 256 << 10
 )
 
 // Limits of space.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
@@ -23,9 +24,10 @@ type Options struct {
 	// PhysicalMemoryBytes is the memory of the cgroup or machine. 0 means unlimited.
 	PhysicalMemoryBytes int64
 	// CommitInterval, if positive, is the least time between the starts of two commits while requests are concurrent.
-	// By default the store derives it from the duration of its syncs (journal/commit-rule.md). Set it only to trade
-	// write latency against CPU time differently.
+	// By default the store pauses only while the disk has a queue. An interval trades write latency for CPU time.
 	CommitInterval time.Duration
+	// Pacing defaults to pacing.DefaultParameters.
+	Pacing pacing.Parameters
 	// NodesPerDisk is the number of nodes that are known to share the disk, or 0.
 	NodesPerDisk int
 	// AfterCallbacks, unless it is nil, is called on the commit task after the callbacks of each batch.

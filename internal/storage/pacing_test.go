@@ -6,18 +6,18 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
-	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 // sharedDisk serves the syncs of several stores one at a time, on the clock of testing/synctest.
 type sharedDisk struct {
 	serviceTime time.Duration
+	storeCount  int
 
-	mutex     sync.Mutex
-	idleTime  time.Time
-	syncCount int
+	mutex      sync.Mutex
+	idleTime   time.Time
+	syncCount  int
+	totalDelay time.Duration
 }
 
 func (d *sharedDisk) delaySync(kind vfstest.OperationKind, _ string) error {
@@ -28,6 +28,7 @@ func (d *sharedDisk) delaySync(kind vfstest.OperationKind, _ string) error {
 	delay := max(time.Until(d.idleTime), 0) + d.serviceTime
 	d.idleTime = time.Now().Add(delay)
 	d.syncCount++
+	d.totalDelay += delay
 	d.mutex.Unlock()
 	time.Sleep(delay)
 	return nil
@@ -36,6 +37,7 @@ func (d *sharedDisk) delaySync(kind vfstest.OperationKind, _ string) error {
 func (d *sharedDisk) startStore(t *testing.T, seed uint64) *harness {
 	h := newVirtualClockHarness(t, seed)
 	h.options.MaxSegmentBytes, h.options.CommitInterval = 0, 0
+	h.options.NodesPerDisk = d.storeCount
 	h.restartStore()
 	h.requireSuccess(h.commitRequests(h.makeRecord("name", 0, 1)))
 	h.waitForPreparedSegments()
@@ -66,7 +68,7 @@ func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// One sync per request would need three times the capacity of the disk.
 		const storeCount, requestInterval, duration = 30, time.Millisecond, 400 * time.Millisecond
-		disk := sharedDisk{serviceTime: 100 * time.Microsecond}
+		disk := sharedDisk{serviceTime: 100 * time.Microsecond, storeCount: storeCount}
 		var senders sync.WaitGroup
 		for index := range storeCount {
 			h := disk.startStore(t, uint64(index))
@@ -78,47 +80,24 @@ func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 			})
 		}
 		senders.Wait()
-		if busyTime := time.Duration(disk.syncCount) * disk.serviceTime; busyTime > duration*9/10 {
-			t.Errorf("disk was busy for %v of %v, expected at most 90%%", busyTime, duration)
+		// Without pauses, each sync would wait for those of all other stores.
+		if actual, limit := disk.totalDelay/time.Duration(disk.syncCount), storeCount*disk.serviceTime/3; actual > limit {
+			t.Errorf("mean duration of a sync = %v, expected at most %v", actual, limit)
 		}
 	})
 }
 
-func TestBlockedWritersDoNotWaitForThePause(t *testing.T) {
+func TestSlowDiskWithoutAQueueCausesNoPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const writerCount, writeCount, roundTrip = 4, 200, 200 * time.Microsecond
-		disk := sharedDisk{serviceTime: time.Millisecond}
+		disk := sharedDisk{serviceTime: 2 * time.Millisecond}
 		h := disk.startStore(t, 1)
-		startTime := time.Now()
-		for range writeCount {
-			h.sendRequests(h.store.Commit, roundTrip/writerCount, roundTrip)
-		}
-		expected := (roundTrip + disk.serviceTime) * 11 / 10
-		if actual := time.Since(startTime) / writeCount; actual > expected {
-			t.Errorf("mean latency of %d blocking writers = %v, expected at most %v", writerCount, actual, expected)
-		}
-
-		const duration = 200 * time.Millisecond
-		initialCount := h.store.Stats().CommitCount
-		h.sendRequests(h.store.Commit, roundTrip, duration)
-		if actual := duration / time.Duration(h.store.Stats().CommitCount-initialCount); actual < maxCommitPause*4/5 {
-			t.Errorf("mean commit interval in a subsequent open loop = %v, expected about %v", actual, maxCommitPause)
-		}
-	})
-}
-
-func TestRandomArrivalsKeepThePause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requestCount, meanInterval = 2000, 2 * time.Millisecond
-		disk := sharedDisk{serviceTime: 500 * time.Microsecond}
-		h := disk.startStore(t, 1)
-		for range requestCount {
-			h.requireSuccess(h.store.Commit(h.makeRecord("name", 0, 100), func(error) {}))
-			time.Sleep(time.Duration(h.random.ExpFloat64() * float64(meanInterval)))
-		}
-		time.Sleep(time.Second)
-		if actual := h.store.Stats().CommitCount; actual > requestCount*6/10 {
-			t.Errorf("%d requests took %d commits, expected at most 60%%", requestCount, actual)
+		h.sendRequests(h.store.Commit, time.Second, 30*time.Second) // The baseline of the undelayed start expires.
+		initialCount := disk.syncCount
+		h.sendRequests(h.store.Commit, 200*time.Microsecond, time.Second)
+		disk.mutex.Lock()
+		defer disk.mutex.Unlock()
+		if actual := time.Duration(disk.syncCount-initialCount) * disk.serviceTime; actual < time.Second {
+			t.Errorf("the disk was busy for %v while requests waited for 1s, expected no idle time", actual)
 		}
 	})
 }
@@ -180,29 +159,6 @@ func TestNextSyncOverlapsCallbacksWithoutReorderingThem(t *testing.T) {
 		close(resume)
 		if synctest.Wait(); h.readAllRecords()["second"] == nil {
 			t.Error("second batch is unmerged after the first callback")
-		}
-	})
-}
-
-func TestMembersOnASaturatedDiskCommitInTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const memberCount, cycleCount = 5, 3
-		runtime, commitCounts := testkit.VirtualClockRuntime{}, map[time.Duration]int{}
-		for phase := range uint64(memberCount) {
-			var pacer commitPacer
-			pacer.initialize(&Options{NodesPerDisk: 40})
-			pacer.phase.Store(phase)
-			written := writtenBatch{commitBatch: new(commitBatch), syncDuration: 3 * time.Millisecond}
-			var startTime time.Duration
-			for range 4 * pauseSampleCount {
-				startTime, _ = pacer.scheduleCommit(runtime, written)
-			}
-			commitCounts[(startTime-runtime.Now()-1)/platform.CyclePeriod]++
-		}
-		for cycle := range time.Duration(cycleCount) {
-			if actual := commitCounts[cycle] + commitCounts[(cycle+1)%cycleCount]; actual < 3 || actual > 4 {
-				t.Errorf("%d members commit in cycle %d and the next, expected 3 or 4", actual, cycle)
-			}
 		}
 	})
 }

@@ -24,8 +24,6 @@ type commitBatch struct {
 	// buffer is aligned, and holds batchHeaderBytes followed by the records.
 	buffer    []byte
 	callbacks []func(error)
-	// recordCount counts the records of the requests.
-	recordCount int
 	// chargedBytes and growthBytes are the shares of the batch in the totals of batchQueue.
 	chargedBytes, growthBytes int64
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
@@ -49,19 +47,9 @@ type batchQueue struct {
 	chargedBytes int64
 	// growthBytes is an upper bound on the record bytes that the unfinished requests add to the table.
 	growthBytes int64
-	// The first request after earliestStartTime starts the next commit, because the process is awake then anyway.
-	// Without one, a timer starts it at latestStartTime.
-	earliestStartTime, latestStartTime time.Duration
-	closedLoop                         closedLoopDetector
-	isCommitterWaiting                 bool
-}
-
-// takeBatch removes batches[0], which is due.
-func (q *batchQueue) takeBatch() *commitBatch {
-	if q.latestStartTime != 0 && q.getDueTime() == q.latestStartTime {
-		q.closedLoop.recordTimeout(q.batches[0].recordCount)
-	}
-	return popBatch(&q.batches)
+	// pauseEndTime is the earliest start of a batch that is smaller than efficientBatchBytes.
+	pauseEndTime       time.Duration
+	isCommitterWaiting bool
 }
 
 // getDueTime returns the time at which the committer takes batches[0].
@@ -71,10 +59,8 @@ func (q *batchQueue) getDueTime() time.Duration {
 		return platform.NoTimeout
 	case len(q.batches) > 1 || len(q.batches[0].buffer) >= efficientBatchBytes:
 		return 0
-	case q.closedLoop.isComplete(q.batches[0].recordCount):
-		return q.batches[0].dueTime
 	}
-	return max(q.batches[0].dueTime, q.latestStartTime)
+	return max(q.batches[0].dueTime, q.pauseEndTime)
 }
 
 func (q *batchQueue) allocateBatch() *commitBatch {
@@ -155,7 +141,6 @@ func (s *Store) CommitBulk(records []byte, done func(error)) error {
 }
 
 func (s *Store) enqueueRequest(records []byte, class priority, done func(error)) error {
-	now, recordCount := s.runtime.Now(), register.CountRecords(records)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
@@ -173,17 +158,13 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	if class != priorityDeferred {
 		last.dueTime = 0
 	} else if len(last.callbacks) == 0 {
-		last.dueTime = now + deferredCommitDelay
+		last.dueTime = s.runtime.Now() + deferredCommitDelay
 	}
 	last.callbacks = append(last.callbacks, done)
-	last.recordCount += recordCount
 	last.chargedBytes += chargedBytes
 	last.growthBytes += growthBytes
 	queue.chargedBytes += chargedBytes
 	queue.growthBytes += growthBytes
-	if now >= queue.earliestStartTime {
-		queue.latestStartTime = 0
-	}
 	if queue.isCommitterWaiting && (class == priorityBulk || queue.getDueTime() < previousDueTime) {
 		queue.isCommitterWaiting = false
 		s.committer.signal.Notify()

@@ -8,6 +8,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/table"
@@ -114,7 +116,9 @@ func Open(runtime platform.Runtime, options Options) (*Store, error) {
 	}
 	s.committer = committer{store: s, signal: runtime.NewSignal()}
 	s.committer.applier = applier{store: s, finished: runtime.NewSignal()}
-	s.committer.pacer.initialize(&options)
+	s.committer.policy = pacing.CommitPolicy{
+		Parameters: cmp.Or(options.Pacing, pacing.DefaultParameters), SharingNodeCount: options.NodesPerDisk,
+	}
 	s.maintainer = maintainer{store: s, signal: runtime.NewSignal()}
 	if err := s.lockAndReplay(); err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", options.Directory, err)

@@ -85,7 +85,7 @@ func TestClientLinksNoServerCode(t *testing.T) {
 	for path := range listImports(t, modulePath) {
 		layers[getLayer(path)] = true
 	}
-	expected := []string{"client", "network", "platform", "protocol"}
+	expected := []string{"client", "network", "pacing", "platform", "protocol"}
 	if actual := slices.Sorted(maps.Keys(layers)); !slices.Equal(actual, expected) {
 		t.Errorf("layers linked by package quoreg = %q, expected %q", actual, expected)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
@@ -36,9 +37,8 @@ type Config struct {
 	// MinRelayedGroupCount is the number of groups in one flush from which queries go to all members. Relays are used
 	// if each also has that many of those members on average. The default is 5.
 	MinRelayedGroupCount int
-	// MinAlignedMemberCount is the number of members per relay and flush from which flushes are aligned to the wall
-	// clock. The default is 25.
-	MinAlignedMemberCount int
+	// Pacing defaults to pacing.DefaultParameters.
+	Pacing pacing.Parameters
 	// Logger, if set, gets a record when a member becomes slow or recovers.
 	Logger *slog.Logger
 }
@@ -59,7 +59,7 @@ type Coordinator struct {
 func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MinRelayedGroupCount = cmp.Or(config.MinRelayedGroupCount, defaultMinRelayedGroupCount)
-	config.MinAlignedMemberCount = cmp.Or(config.MinAlignedMemberCount, defaultMinAlignedMemberCount)
+	config.Pacing = cmp.Or(config.Pacing, pacing.DefaultParameters)
 	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	pool := rpc.NewPool(config.Runtime, config.Network)

@@ -15,6 +15,9 @@ var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline 
 // further replies or, if isFinal, repeats its phase.
 func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 	q.prefetchForDecision(b)
+	if isFinal && q.getResponsiveMembers()&^b.round.Counted() == 0 {
+		b.round.MarkExhaustive()
+	}
 	undecided := b.tasks[:0]
 	for index := range b.tasks {
 		if index%prefetchLength == 0 {

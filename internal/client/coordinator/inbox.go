@@ -64,20 +64,18 @@ func (l *loop) beginSubmission(operationCount int) error {
 func (l *loop) endSubmission(operationCount int) {
 	in := &l.inbox
 	previousCount, wasStarted := in.operationCount, in.isStarted
-	callCount, awaitedCount := l.callCount.Add(1), l.awaitedCallCount.Load()
-	if awaitedCount != 0 && callCount > awaitedCount {
-		l.awaitedCallCount.Store(0)
-	}
+	callCount := l.callCount.Add(1)
+	isLastCaller := l.closedLoop.RecordCall(callCount)
 	in.isStarted = true
 	in.operationCount += operationCount
-	needsWakeup := (previousCount == 0 && !in.isFlushScheduled) || callCount == awaitedCount ||
+	needsWakeup := (previousCount == 0 && !in.isFlushScheduled) || isLastCaller ||
 		(previousCount < fullQueueLength && in.operationCount >= fullQueueLength)
 	in.mutex.Unlock()
 
 	switch {
 	case !wasStarted:
 		l.config.Runtime.Go(l.run)
-	case callCount == 1 && awaitedCount <= 1:
+	case callCount == 1 && !l.closedLoop.ExpectsOtherCallers():
 		l.tryTurn(false)
 	case needsWakeup:
 		l.signal.Notify()

@@ -54,14 +54,9 @@ const (
 	// defaultMinRelayedGroupCount keeps small clusters direct. With 4 groups, relays saved no CPU time and nearly
 	// doubled the latency of reads (journal/relay.md).
 	defaultMinRelayedGroupCount = 5
-	// A relay takes over 0.5 ms to wake defaultMinAlignedMemberCount members, and they take 2.5 ms of CPU time. With
-	// 20, aligned flushes added 2 ms to the median read (journal/aligned-flushes.md).
-	defaultMinAlignedMemberCount = 25
 	// maxRedundantEntryCount is the size of a query above which only three members get it. The lookups of a larger one
 	// cost a member more than its wakeup does.
 	maxRedundantEntryCount = 256
-	// groupCountSmoothingFactor is the number of recent flushes that dominate the mean number of groups.
-	groupCountSmoothingFactor = 8
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
 	maxRelayedBytes = 32 << 10
 )
@@ -80,9 +75,8 @@ const (
 	probeInterval = 2 * time.Second
 	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
 	relayProbeInterval = 250 * time.Millisecond
-	// concurrencyLifetime is the time after which a loop with one call at a time stops waiting for cycles or for
-	// other callers.
-	concurrencyLifetime = 20 * time.Millisecond
+	// minTimerInterval is the shortest flush interval that is worth a timer.
+	minTimerInterval = 200 * time.Microsecond
 	// syncRetryDelay separates a failed directory sync from the next.
 	syncRetryDelay = 100 * time.Millisecond
 	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.
@@ -98,10 +92,6 @@ const (
 	maxLoopCount = 8
 	// processorsPerLoop leaves a processor for the callers and the socket readers of each loop.
 	processorsPerLoop = 2
-	utilizationWindow = 250 * time.Millisecond
-	// Splitting a loop at addLoopPercent leaves two above removeLoopPercent.
-	addLoopPercent    = 75
-	removeLoopPercent = 25
 )
 
 // Reporting of slow members.

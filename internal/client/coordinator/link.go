@@ -57,9 +57,6 @@ func (m *link) getAddress() string { return m.queue.group.Members[m.memberIndex]
 
 func (m *link) newHeader(r request, isRelayed bool) wire.RequestHeader {
 	id := requestID{sequence: r.sequence, queueIndex: m.queue.index, memberIndex: m.memberIndex, isRelayed: isRelayed}
-	if m.queue.loop.isAligned {
-		r.flags |= wire.FlagAligned
-	}
 	return wire.RequestHeader{
 		Kind: r.kind, Flags: r.flags, ID: id.encode(), Target: m.getTarget(),
 		StampHash: r.group.stampHashes[m.memberIndex], WriteBytes: uint32(min(r.writeBytes, math.MaxUint32)),

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -21,10 +22,11 @@ type loop struct {
 	inbox       inbox
 	replyInbox  replyInbox
 	callCount   atomic.Int64 // Calls of Submit and SubmitAsync that have not ended.
-	// awaitedCallCount is callCount at the last flush that waited for its timer, or 0 once callCount has exceeded that.
-	// If callCount returns to it, all callers are probably waiting, so a later flush would not be larger.
-	awaitedCallCount atomic.Int64
-	isFull           atomic.Bool
+	closedLoop  pacing.ClosedLoopDetector
+	isFull      atomic.Bool
+
+	// concurrency is used only by run.
+	concurrency pacing.ConcurrencyPolicy
 
 	// mutex is held for a turn, and guards the remaining fields. The data path never waits for it.
 	mutex sync.Mutex
@@ -65,6 +67,7 @@ func newLoop(c *Coordinator, index int) *loop {
 	return &loop{
 		coordinator: c, config: &c.config, index: index, signal: c.config.Runtime.NewSignal(),
 		routes: c.routes.Load(), writer: abd.NewWriter(c.config.Runtime.Random()), retryTime: never, expiryTime: never,
+		flushState: flushState{policy: pacing.FlushPolicy{Parameters: c.config.Pacing}},
 	}
 }
 
@@ -89,8 +92,8 @@ func (l *loop) run() {
 
 		now := l.config.Runtime.Now()
 		busyTime += now - startTime
-		if elapsed := now - windowStartTime; elapsed >= utilizationWindow {
-			l.adjustLoopCount(int(100 * busyTime / elapsed))
+		if elapsed := now - windowStartTime; elapsed >= pacing.UtilizationWindow {
+			l.adjustLoopCount(float64(busyTime) / float64(elapsed))
 			busyTime, windowStartTime = 0, now
 		}
 		if wakeTime == never {
@@ -148,16 +151,11 @@ func (l *loop) completeCalls(completed []completion) {
 	clear(completed)
 }
 
-// adjustLoopCount lets the last active loop, whose share of the calls equals that of the others, double their number
-// or remove itself.
-func (l *loop) adjustLoopCount(busyPercent int) {
-	count, maxCount := uint32(l.index+1), uint32(min(runtime.GOMAXPROCS(0)/processorsPerLoop, maxLoopCount))
-	switch {
-	case busyPercent >= addLoopPercent && count < maxCount:
-		l.coordinator.activeLoopCount.CompareAndSwap(count, min(2*count, maxCount))
-	case busyPercent < removeLoopPercent && int(count) > l.config.MinLoopCount:
-		l.coordinator.activeLoopCount.CompareAndSwap(count, count-1)
-	}
+// adjustLoopCount lets the last active loop, whose share of the calls equals that of the others, choose their number.
+func (l *loop) adjustLoopCount(utilization float64) {
+	count, maxCount := l.index+1, min(runtime.GOMAXPROCS(0)/processorsPerLoop, maxLoopCount)
+	nextCount := max(l.concurrency.ChooseCount(count, maxCount, utilization), l.config.MinLoopCount)
+	l.coordinator.activeLoopCount.CompareAndSwap(uint32(count), uint32(nextCount))
 }
 
 func (l *loop) close() {

@@ -6,16 +6,16 @@ import (
 	"testing"
 )
 
-func TestLoopCountDoublesUpToHalfOfTheProcessorsAndFallsByOne(t *testing.T) {
+func TestLoopCountDoublesUpToHalfOfTheProcessorsAndHalvesWhenIdle(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(12))
 	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
 		activeCount := &n.coordinator.activeLoopCount
 		var actual []uint32
-		for _, busyPercent := range []int{0, 100, 100, 100, 100, 50, 0} {
-			n.coordinator.loops[activeCount.Load()-1].adjustLoopCount(busyPercent)
+		for _, utilization := range []float64{0, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0} {
+			n.coordinator.loops[activeCount.Load()-1].adjustLoopCount(utilization)
 			actual = append(actual, activeCount.Load())
 		}
-		if expected := []uint32{1, 2, 4, 6, 6, 6, 5}; !slices.Equal(actual, expected) {
+		if expected := []uint32{1, 2, 4, 6, 6, 6, 6, 6, 6, 6, 6, 6, 3}; !slices.Equal(actual, expected) {
 			t.Errorf("loop counts = %v, expected %v", actual, expected)
 		}
 	})

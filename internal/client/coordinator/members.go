@@ -45,7 +45,7 @@ func (q *groupQueue) getHedgeDelay(phase abd.Phase) time.Duration {
 	if phase == abd.PhaseStore {
 		duration = max(duration, q.storeDuration)
 	}
-	return minHedgeDelay + 2*duration
+	return minHedgeDelay + 2*duration.Mean()
 }
 
 // getExpectedDelay returns the time within which a healthy member answers any request.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/health"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
@@ -34,7 +35,7 @@ type groupQueue struct {
 	lastSequence uint64
 	lastSendTime time.Duration
 	// queryDuration and storeDuration are moving averages of the time from a request to its quorum.
-	queryDuration, storeDuration time.Duration
+	queryDuration, storeDuration pacing.MovingAverage
 	health                       health.Group
 	links                        [quorum.MemberCount]link
 	timeout                      timeoutErrors
@@ -42,7 +43,7 @@ type groupQueue struct {
 }
 
 func newGroupQueue(l *loop, index int, isBulk bool) *groupQueue {
-	q := &groupQueue{loop: l, index: index, isBulk: isBulk, storeDuration: 2 * minHedgeDelay}
+	q := &groupQueue{loop: l, index: index, isBulk: isBulk, storeDuration: pacing.MovingAverage(2 * minHedgeDelay)}
 	for memberIndex := range q.links {
 		q.links[memberIndex].initialize(q, memberIndex)
 	}
@@ -96,7 +97,7 @@ func (q *groupQueue) canSend(phase abd.Phase) bool {
 // is in flight, the queue spaces its batches so that a slow group needs only half of maxInFlightBatches.
 func (q *groupQueue) computeSendTime() (sendTime time.Duration) {
 	if len(q.batches[abd.PhaseQuery]) > 0 {
-		sendTime = q.lastSendTime + q.queryDuration/(maxInFlightBatches/2)
+		sendTime = q.lastSendTime + q.queryDuration.Mean()/(maxInFlightBatches/2)
 	}
 	switch {
 	case q.canSend(abd.PhaseStore) || q.canSend(abd.PhaseWideQuery):

@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -14,6 +16,8 @@ type relayConnection struct {
 	connection
 	address       string
 	lastReplyTime time.Duration
+	// silenceStartTime is the time of the first request since lastReplyTime, or 0.
+	silenceStartTime time.Duration
 }
 
 // relayRoute is the way to one member through a relay. The member's own address remains the fallback.
@@ -35,7 +39,10 @@ func (m *link) selectRelay(bodyBytes int) bool {
 	q, route := m.queue, &m.relayRoute
 	switch now := q.loop.now; {
 	case !q.loop.usesRelays || q.isBulk || bodyBytes > maxRelayedBytes || m.health.IsSilent(now, q.getExpectedDelay()):
+	case route.isUsable && m.hasRelayFailed():
+		route.isUsable = false
 	case route.isUsable:
+		route.relay.silenceStartTime = cmp.Or(route.relay.silenceStartTime, now)
 		return true
 	case now >= route.discoveryTime:
 		m.startRelayDiscovery()
@@ -101,7 +108,7 @@ func (l *loop) closeUnusedRelays() {
 func (m *link) recordRelayedReply(status wire.Status) bool {
 	route := &m.relayRoute
 	if route.relay != nil {
-		route.relay.lastReplyTime, route.isUsable = m.queue.loop.now, true
+		route.relay.lastReplyTime, route.relay.silenceStartTime, route.isUsable = m.queue.loop.now, 0, true
 	}
 	if status == wire.StatusNoRoute || status == wire.StatusWrongTarget {
 		m.bypassRelay()
@@ -114,6 +121,14 @@ func (m *link) recordRelayedReply(status wire.Status) bool {
 func (m *link) isRelaySilent(b *batch) bool {
 	relay := m.relayRoute.relay
 	return b.relayed.Contains(m.memberIndex) && relay != nil && relay.lastReplyTime <= b.sendTime+b.retryDelay/2
+}
+
+// hasRelayFailed reports whether the member's relay has been silent for all its nodes for two hedge delays.
+// A relay that is merely late stays in use, because direct frames would add to the load that delays it.
+func (m *link) hasRelayFailed() bool {
+	q, relay := m.queue, m.relayRoute.relay
+	return relay != nil && relay.silenceStartTime != 0 &&
+		q.loop.now-relay.silenceStartTime >= 2*q.getHedgeDelay(abd.PhaseQuery)
 }
 
 func (m *link) bypassRelay() {

@@ -6,9 +6,6 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// durationSmoothingFactor is the number of recent batches that dominate the average duration of a phase.
-const durationSmoothingFactor = 16
-
 // handleReply applies a frame whose header rpc.Peer has validated.
 func (l *loop) handleReply(frame []byte) {
 	header := &l.replyHeader
@@ -51,9 +48,9 @@ func (q *groupQueue) recordDuration(b *batch) {
 	switch {
 	case b.hasQuorum:
 	case b.phase == abd.PhaseStore:
-		q.storeDuration += (duration - q.storeDuration) / durationSmoothingFactor
+		q.storeDuration.AddSample(duration)
 	case b.phase == abd.PhaseQuery:
-		q.queryDuration += (duration - q.queryDuration) / durationSmoothingFactor
+		q.queryDuration.AddSample(duration)
 		if !q.isBulk {
 			q.loop.recordQueryDuration(b.sendTime)
 		}

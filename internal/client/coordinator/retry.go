@@ -39,13 +39,7 @@ func (q *groupQueue) retryBatch(b *batch) {
 	l := q.loop
 	b.retryCount++
 	if b.retryCount == 1 {
-		for memberIndex := range b.outstanding.All() {
-			if member := &q.links[memberIndex]; member.isRelaySilent(b) {
-				member.relayRoute.isUsable = false
-			} else {
-				b.overdue |= quorum.SetOf(memberIndex)
-			}
-		}
+		b.overdue = b.outstanding &^ q.filterMembers(func(member *link) bool { return member.isRelaySilent(b) })
 	}
 	if b.round.Counted().IsQuorum() {
 		q.decideBatch(b, true)
@@ -58,7 +52,7 @@ func (q *groupQueue) retryBatch(b *batch) {
 	}
 	// A request that a relay may have lost is repeated at the member's own address.
 	b.outstanding &^= b.relayed & q.filterMembers(func(member *link) bool {
-		return b.retryCount > 1 || !member.relayRoute.isUsable
+		return b.retryCount > 2 || !member.relayRoute.isUsable || member.hasRelayFailed()
 	})
 	q.hedge(b)
 	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)

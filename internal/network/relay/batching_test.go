@@ -146,30 +146,6 @@ func TestBusyRelayCombinesTheFramesOfSeveralReads(t *testing.T) {
 	})
 }
 
-func TestRepliesLeaveWithTheLastAnswerOrAfterTheHold(t *testing.T) {
-	for _, pausedCount := range []int{0, 1} {
-		synctest.Test(t, func(t *testing.T) {
-			h := newMemoryHost(t, 0)
-			var queries [][]byte
-			for index := range h.nodes {
-				header := wire.RequestHeader{Kind: wire.KindQuery, Target: getTarget(index)}
-				queries = append(queries, header.Append(nil))
-			}
-			answer := (&wire.ReplyHeader{Kind: wire.KindQuery}).Append(h.replies[0][:envelopeBytes])
-			h.deliverFrames(h.SenderHandler(), &h.senders[0], queries)
-			for index := range nodeCount - pausedCount {
-				h.deliverFrames(h.NodeHandler(), &h.nodes[index], [][]byte{answer})
-			}
-			time.Sleep(time.Duration(pausedCount) * nodeCount * holdDurationPerNode)
-			synctest.Wait()
-			if sender := &h.senders[0]; sender.writtenCount != nodeCount-pausedCount || sender.writeCount != 1 {
-				t.Errorf("pausedCount=%d: %d replies in %d writes, expected %d in one",
-					pausedCount, sender.writtenCount, sender.writeCount, nodeCount-pausedCount)
-			}
-		})
-	}
-}
-
 // Request IDs of two coordinators can be equal, so such a reply would be a wrong answer.
 func TestLateReplyDoesNotReachTheNextSenderWithItsIndex(t *testing.T) {
 	h := newMemoryHost(t, 0)

@@ -3,8 +3,8 @@ package relay
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
@@ -13,136 +13,126 @@ type output struct {
 	conn platform.Conn
 	// isPending reports that a flush of conn will start later.
 	isPending atomic.Bool
-	// hasQuery reports that the next flush to a node includes a query.
-	hasQuery atomic.Bool
-	// awaitedSequence identifies the queryRound that awaits an answer of a node.
-	awaitedSequence uint64
+}
+
+// direction holds the outputs for requests, or those for replies.
+type direction struct {
+	frameCount, dropCount, writeCount atomic.Uint64
+	// pending is guarded by flusher.mutex.
+	pending []*output
+}
+
+func (d *direction) getStats() DirectionStats {
+	return DirectionStats{
+		FrameCount: d.frameCount.Load(), DropCount: d.dropCount.Load(), WriteCount: d.writeCount.Load(),
+	}
 }
 
 // flusher flushes the connections of one direction together, so that each receiver is woken once for the frames of
-// all sources. A flush that is due runs on the task that read the frames. The flusher's own task runs the others.
+// all sources. Under load the directions alternate, which leaves the nodes one interval to answer. A flush that is due
+// runs on the task that read the frames. The flusher's own task runs the others.
 type flusher struct {
-	runtime platform.Runtime
-	signal  platform.Signal
-	// replyFlusher is nil if this is the flusher of replies.
-	replyFlusher *flusher
+	runtime           platform.Runtime
+	signal            platform.Signal
+	requests, replies direction
 
-	frameCount, dropCount, writeCount atomic.Uint64
-
-	mutex          sync.Mutex
-	pacer          platform.Pacer
-	round          queryRound
-	pending, spare []*output
-	// holdEndTime is the earliest paced flush, or 0 if nothing is held.
-	holdEndTime time.Duration
-	isFlushing  bool
-	// isScheduled reports that the task will examine pending without another notification.
+	mutex  sync.Mutex
+	policy pacing.FlushPolicy
+	// lastDirection is the direction of the last flush.
+	lastDirection *direction
+	spare         []*output
+	isFlushing    bool
+	// isScheduled reports that the task will examine the pending outputs without another notification.
 	isScheduled bool
 	isClosed    bool
 }
 
-func startFlusher(runtime platform.Runtime, replyFlusher *flusher) *flusher {
-	f := &flusher{runtime: runtime, signal: runtime.NewSignal(), replyFlusher: replyFlusher}
+func startFlusher(runtime platform.Runtime) *flusher {
+	f := &flusher{runtime: runtime, signal: runtime.NewSignal()}
+	f.policy.Parameters = pacing.DefaultParameters
 	runtime.Go(f.run)
 	return f
 }
 
-// send queues one frame for the next flush. It drops the frame if the queue of destination is full.
-func (f *flusher) send(destination *output, header, body []byte) {
+// send queues one frame for the next flush of its direction. It drops the frame if the queue of destination is full.
+func (f *flusher) send(d *direction, destination *output, header, body []byte) {
 	if !destination.conn.Send(header, body) {
 		destination.conn.Flush() // The frames that pacing holds back must not cause a drop.
 		if !destination.conn.Send(header, body) {
-			f.dropCount.Add(1)
+			d.dropCount.Add(1)
 			return
 		}
 	}
 	if !destination.isPending.Load() && !destination.isPending.Swap(true) {
 		f.mutex.Lock()
-		f.pending = append(f.pending, destination)
+		d.pending = append(d.pending, destination)
 		f.mutex.Unlock()
 	}
 }
 
-// limitHold lets the pending frames wait until endTime, unless an earlier limit applies to some of them.
-func (f *flusher) limitHold(endTime, now time.Duration) {
+// requestFlush ends a read that queued frameCount frames in direction d.
+func (f *flusher) requestFlush(d *direction, frameCount int) {
+	d.frameCount.Add(uint64(frameCount))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.pending) == 0 || (f.holdEndTime != 0 && f.holdEndTime <= endTime) {
-		return
-	}
-	f.holdEndTime = endTime
-	if now < f.getFlushTime() {
-		f.isScheduled = false // The timer of the task may be too late.
-	}
-}
-
-// requestFlush ends a batch of frameCount frames. It flushes now, unless the relay is busy or its flushes are
-// expensive, in which case it follows the pacer.
-func (f *flusher) requestFlush(frameCount int, isBusy bool, now time.Duration) {
-	f.frameCount.Add(uint64(frameCount))
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if isPaced := isBusy || f.pacer.IsLoaded(); !isPaced || now >= f.getFlushTime() {
-		f.flushPending(now)
-	}
-	f.schedulePending()
-}
-
-// flushPending flushes the pending connections, unless a flush is in progress. The caller holds f.mutex, which is
-// released during the writes.
-func (f *flusher) flushPending(startTime time.Duration) {
-	if f.isFlushing || len(f.pending) == 0 {
-		return
-	}
-	outputs := f.pending
-	f.pending, f.isFlushing = f.spare, true
-	f.round.isComplete, f.holdEndTime = false, 0
-	f.mutex.Unlock()
-
-	if f.replyFlusher != nil {
-		f.replyFlusher.beginRound(outputs, startTime)
-	}
-	for _, destination := range outputs {
-		destination.isPending.Store(false)
-		destination.conn.Flush()
-	}
-	f.writeCount.Add(uint64(len(outputs)))
-	clear(outputs)
-	endTime := f.runtime.Now()
-
-	f.mutex.Lock()
-	f.pacer.RecordFlush(startTime, endTime)
-	f.spare, f.isFlushing = outputs[:0], false
-}
-
-// schedulePending hands the pending connections to the task. During a flush, that is left to whoever runs it. The
-// caller holds f.mutex.
-func (f *flusher) schedulePending() {
-	if len(f.pending) > 0 && !f.isScheduled && !f.isFlushing {
+	f.flushIfDue()
+	if f.selectDirection() != nil && !f.isScheduled {
 		f.isScheduled = true
 		f.signal.Notify()
 	}
 }
 
-func (f *flusher) run() {
-	for timeout, isClosed := platform.NoTimeout, false; !isClosed; timeout, isClosed = f.flushIfDue() {
-		f.signal.Wait(timeout)
+// selectDirection returns the direction of the next flush. It returns nil if nothing is pending, and during a flush,
+// whose task schedules the next one. The caller holds f.mutex.
+func (f *flusher) selectDirection() *direction {
+	switch hasRequests := len(f.requests.pending) > 0; {
+	case f.isFlushing:
+	case len(f.replies.pending) > 0 && (!hasRequests || f.lastDirection == &f.requests):
+		return &f.replies
+	case hasRequests:
+		return &f.requests
 	}
+	return nil
 }
 
-// flushIfDue is one step of the task. It returns the time until the next one.
-func (f *flusher) flushIfDue() (timeout time.Duration, isClosed bool) {
-	now := f.runtime.Now()
+// flushIfDue runs at most one flush. The caller holds f.mutex, which is released during the writes.
+func (f *flusher) flushIfDue() {
+	selected, startTime := f.selectDirection(), f.runtime.Now()
+	if selected == nil || startTime+platform.TimerSlack < f.policy.NextFlushTime() {
+		return
+	}
+	outputs := selected.pending
+	selected.pending, f.lastDirection, f.isFlushing = f.spare, selected, true
+	f.mutex.Unlock()
+
+	for _, destination := range outputs {
+		destination.isPending.Store(false)
+		destination.conn.Flush()
+	}
+	selected.writeCount.Add(uint64(len(outputs)))
+	clear(outputs)
+	endTime := f.runtime.Now()
+
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if now >= f.getFlushTime() {
-		f.flushPending(now)
+	f.policy.RecordFlush(pacing.Flush{StartTime: startTime, EndTime: endTime})
+	f.spare, f.isFlushing = outputs[:0], false
+}
+
+// run is the task of the flushes that are not due when their frames arrive.
+func (f *flusher) run() {
+	f.mutex.Lock()
+	for !f.isClosed {
+		f.flushIfDue()
+		timeout := platform.NoTimeout
+		f.isScheduled = f.selectDirection() != nil
+		if f.isScheduled {
+			timeout = max(f.policy.NextFlushTime()-f.runtime.Now(), 0)
+		}
+		f.mutex.Unlock()
+		f.signal.Wait(timeout)
+		f.mutex.Lock()
 	}
-	f.isScheduled = len(f.pending) > 0 && !f.isFlushing
-	if !f.isScheduled {
-		return platform.NoTimeout, f.isClosed
-	}
-	return max(0, f.getFlushTime()-f.runtime.Now()), f.isClosed
+	f.mutex.Unlock()
 }
 
 func (f *flusher) close() {
@@ -150,30 +140,4 @@ func (f *flusher) close() {
 	defer f.mutex.Unlock()
 	f.isClosed = true
 	f.signal.Notify()
-}
-
-func (f *flusher) getStats() DirectionStats {
-	return DirectionStats{
-		FrameCount: f.frameCount.Load(), DropCount: f.dropCount.Load(), WriteCount: f.writeCount.Load(),
-	}
-}
-
-// loadGauge tells concurrent requests from sequential ones. The cost of a flush cannot: a relay that flushes after
-// each reply of each node has cheap flushes, and spends all its time on them.
-type loadGauge struct {
-	mutex           sync.Mutex
-	unansweredCount int
-	busyEndTime     time.Duration
-}
-
-// update adds change to the number of unanswered requests, and reports whether the relay is busy.
-func (g *loadGauge) update(change int, now time.Duration) (isBusy bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.unansweredCount = max(0, g.unansweredCount+change)
-	if g.unansweredCount >= busyRequestCount {
-		// The count restarts, so that a request that is never answered counts only once.
-		g.unansweredCount, g.busyEndTime = 0, now+busyDuration
-	}
-	return now < g.busyEndTime
 }

@@ -12,10 +12,8 @@ type nodeConn struct {
 	output
 	// identity is guarded by Relay.mutex.
 	identity Identity
-	// batchFrameCount is the number of replies in the current read, and hasAnswer reports that one is to a query.
+	// batchFrameCount is the number of replies in the current read.
 	batchFrameCount int
-	hasAnswer       bool
-	replyHeader     wire.ReplyHeader
 }
 
 // nodeHandler forwards replies and maintains the routes.
@@ -40,12 +38,8 @@ func (r nodeHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 	case header.kind == kindClose:
 		sender.conn.Close()
 	default:
-		r.toSenders.send(&sender.output, nil, content)
+		r.flusher.send(&r.flusher.replies, &sender.output, nil, content)
 		node.batchFrameCount++
-		if !node.hasAnswer {
-			_, err := node.replyHeader.Parse(content)
-			node.hasAnswer = err == nil && node.replyHeader.Kind == wire.KindQuery
-		}
 	}
 	return nil
 }
@@ -62,12 +56,8 @@ func (r nodeHandler) findSender(id senderID) *senderConn {
 
 func (r nodeHandler) HandleBatchEnd(conn platform.Conn) {
 	if node := r.nodes.get(conn); node != nil && node.batchFrameCount > 0 {
-		if node.hasAnswer {
-			r.toSenders.recordAnswer(&node.output)
-		}
-		now := r.runtime.Now()
-		r.toSenders.requestFlush(node.batchFrameCount, r.load.update(-node.batchFrameCount, now), now)
-		node.batchFrameCount, node.hasAnswer = 0, false
+		r.flusher.requestFlush(&r.flusher.replies, node.batchFrameCount)
+		node.batchFrameCount = 0
 	}
 }
 

@@ -16,11 +16,8 @@ import (
 
 // Relay routes requests to nodes by their wire.Target, and returns the replies unchanged.
 type Relay struct {
-	runtime            platform.Runtime
-	toNodes, toSenders *flusher
-	load               loadGauge
-	gate               cycleGate
-	noRouteCount       atomic.Uint64
+	flusher      *flusher
+	noRouteCount atomic.Uint64
 
 	// The data path reads these two tables without a lock. They change under mutex.
 	routes         atomic.Pointer[map[wire.Target]*nodeConn]
@@ -37,8 +34,7 @@ type Relay struct {
 
 // New returns a Relay without connections. The caller accepts them for SenderHandler and NodeHandler.
 func New(runtime platform.Runtime) *Relay {
-	r := &Relay{runtime: runtime, toSenders: startFlusher(runtime, nil)}
-	r.toNodes = startFlusher(runtime, r.toSenders)
+	r := &Relay{flusher: startFlusher(runtime)}
 	r.routes.Store(new(map[wire.Target]*nodeConn))
 	r.sendersByIndex.Store(new([]atomic.Pointer[senderConn]))
 	return r
@@ -50,11 +46,8 @@ func (r *Relay) SenderHandler() platform.BatchHandler { return senderHandler{r} 
 // NodeHandler returns the handler of the connections of Links. It trusts them, so only nodes may reach its listener.
 func (r *Relay) NodeHandler() platform.BatchHandler { return nodeHandler{r} }
 
-// Close ends the tasks of the relay. The caller closes the connections.
-func (r *Relay) Close() {
-	r.toNodes.close()
-	r.toSenders.close()
-}
+// Close ends the task of the relay. The caller closes the connections.
+func (r *Relay) Close() { r.flusher.close() }
 
 // Stats describes a Relay. Its counts, other than NodeCount, only increase.
 type Stats struct {
@@ -72,7 +65,7 @@ type DirectionStats struct{ FrameCount, DropCount, WriteCount uint64 }
 // Stats returns the current counts.
 func (r *Relay) Stats() Stats {
 	return Stats{
-		Requests: r.toNodes.getStats(), Replies: r.toSenders.getStats(),
+		Requests: r.flusher.requests.getStats(), Replies: r.flusher.replies.getStats(),
 		NoRouteCount: r.noRouteCount.Load(), NodeCount: len(*r.routes.Load()),
 	}
 }

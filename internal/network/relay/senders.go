@@ -16,8 +16,6 @@ type senderConn struct {
 	envelope []byte
 	// batchFrameCount is the number of frames of the current read that had a route.
 	batchFrameCount int
-	// hasUnalignedFrame reports that one of them lacked wire.FlagAligned, and hasFlushEnd that the read ended a flush.
-	hasUnalignedFrame, hasFlushEnd bool
 	// refusal is the header of the last reply with wire.StatusNoRoute to the current read, or empty.
 	refusal []byte
 }
@@ -40,7 +38,6 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		}
 	}
 	if header.Flags&wire.FlagFlushEnd != 0 {
-		sender.hasFlushEnd = true
 		return nil
 	}
 	node := (*r.routes.Load())[header.Target]
@@ -48,12 +45,8 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		r.refuseRequest(sender, header)
 		return nil
 	}
-	if header.Kind == wire.KindQuery && !node.hasQuery.Load() {
-		node.hasQuery.Store(true)
-	}
-	r.toNodes.send(&node.output, sender.envelope, frame)
+	r.flusher.send(&r.flusher.requests, &node.output, sender.envelope, frame)
 	sender.batchFrameCount++
-	sender.hasUnalignedFrame = sender.hasUnalignedFrame || header.Flags&wire.FlagAligned == 0
 	return nil
 }
 
@@ -71,20 +64,13 @@ func (r senderHandler) HandleBatchEnd(conn platform.Conn) {
 	if sender == nil {
 		return
 	}
-	if sender.batchFrameCount > 0 || sender.hasFlushEnd {
-		now := r.runtime.Now()
-		holdEndTime := now
-		if !sender.hasUnalignedFrame {
-			holdEndTime += r.gate.recordArrival(r.runtime, sender.hasFlushEnd)
-		}
-		r.toNodes.limitHold(holdEndTime, now)
-		r.toNodes.requestFlush(sender.batchFrameCount, r.load.update(sender.batchFrameCount, now), now)
+	if sender.batchFrameCount > 0 {
+		r.flusher.requestFlush(&r.flusher.requests, sender.batchFrameCount)
 	}
 	if len(sender.refusal) > 0 {
 		conn.Flush()
 	}
 	sender.batchFrameCount, sender.refusal = 0, sender.refusal[:0]
-	sender.hasUnalignedFrame, sender.hasFlushEnd = false, false
 }
 
 func (r senderHandler) addSender(conn platform.Conn) (*senderConn, error) {

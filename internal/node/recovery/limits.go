@@ -17,11 +17,6 @@ const (
 	maxChunkInterval = 4 * time.Millisecond
 	// From busyStoreRate records per second, maxChunkInterval applies before the latency of the stores rises.
 	busyStoreRate = 25_000
-	// From activeStoreRate to busyStoreRate, the machines may be small, and a short transfer ends before its peers
-	// measure a delay. Its first initialChunkCount chunks, of about 6 ms of CPU time each, are spread over 0.5 s.
-	activeStoreRate      = 1000
-	initialChunkCount    = 25
-	initialChunkInterval = 20 * time.Millisecond
 
 	// maxRestartIncrement bounds the increase of an incarnation's writer ID at a restart. The ID starts below 2^63,
 	// which leaves room for 2^39 restarts.

@@ -28,7 +28,6 @@ type round struct {
 	trustedQuorumTime time.Duration
 	// nextChunkTime is the earliest time at which any source may process its next chunk.
 	nextChunkTime time.Duration
-	chunkCount    int
 	isOver        bool
 }
 
@@ -107,12 +106,7 @@ func (r *round) isGroupServing() bool {
 // schedule, so that their work is evenly spaced. The caller holds the mutex.
 func (r *round) scheduleChunk(now time.Duration, chunk wire.TransferReply) (pause time.Duration) {
 	startTime, interval := max(now, r.nextChunkTime), maxChunkInterval
-	r.chunkCount++
-	switch {
-	case chunk.StoreRate >= busyStoreRate:
-	case chunk.StoreRate >= activeStoreRate && r.chunkCount <= initialChunkCount:
-		interval = initialChunkInterval
-	default:
+	if chunk.StoreRate < busyStoreRate {
 		interval = min(interval, transfer.ComputePause(chunk.StoreDelay))
 	}
 	r.nextChunkTime = startTime + interval

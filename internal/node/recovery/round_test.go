@@ -17,7 +17,7 @@ func TestChunksAreSpacedOnlyWhilePeersAreLoaded(t *testing.T) {
 		{wire.TransferReply{}, 0},
 		{wire.TransferReply{StoreDelay: shortDelay}, transfer.ComputePause(shortDelay)},
 		{wire.TransferReply{StoreDelay: time.Second}, maxChunkInterval},
-		{wire.TransferReply{StoreRate: activeStoreRate}, initialChunkInterval},
+		{wire.TransferReply{StoreRate: busyStoreRate - 1}, 0},
 		{wire.TransferReply{StoreRate: busyStoreRate}, maxChunkInterval},
 	} {
 		r := newTestRound("USSSS")
@@ -27,16 +27,5 @@ func TestChunksAreSpacedOnlyWhilePeersAreLoaded(t *testing.T) {
 				t.Errorf("pause before chunk %d of %+v = %v, expected %v", index, testCase.chunk, actual, expected)
 			}
 		}
-	}
-}
-
-func TestOnlyTheInitialChunksAreSpacedAtAModerateRate(t *testing.T) {
-	r := newTestRound("USSSS")
-	var actual time.Duration
-	for range 2 * initialChunkCount {
-		actual = r.scheduleChunk(startTime, wire.TransferReply{StoreRate: activeStoreRate})
-	}
-	if expected := initialChunkCount * initialChunkInterval; actual != expected {
-		t.Errorf("pause before the last of %d chunks = %v, expected %v", 2*initialChunkCount, actual, expected)
 	}
 }

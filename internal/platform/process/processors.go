@@ -2,36 +2,43 @@ package process
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/korimo/quoreg/internal/pacing"
 )
 
-const (
-	scalingInterval = 100 * time.Millisecond
-	// The processor count doubles after one interval at growUtilization. It falls by a quarter, and at least by one,
-	// after shrinkIntervalCount intervals in which the remaining processors would have stayed below shrinkUtilization.
-	growUtilization     = 0.7
-	shrinkUtilization   = 0.55
-	shrinkIntervalCount = 3
-)
+// minContendedUtilization is the share of its processors below which a process does not read its time in the run
+// queue, which takes one file per thread.
+const minContendedUtilization = 0.25
 
 // ScaleProcessors keeps GOMAXPROCS between 1 and its initial value, at the number that the load needs, until ctx ends.
 // The Go scheduler wakes a thread for each goroutine that becomes runnable while a processor is idle, and that costs
 // more than handling a request does (journal/data-path.md).
 //
-// With startsAtOne, it does not begin at the initial value. A node that recovers would wake all those threads.
-func ScaleProcessors(ctx context.Context, startsAtOne bool) {
-	scaler := processorScaler{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)}
-	if startsAtOne {
-		scaler.count = 1
-		runtime.GOMAXPROCS(1)
+// A node begins at one processor, because its recovery would wake all the threads. Its time in the run queue does not
+// count as demand: it waits there for other nodes, and more threads would only lengthen that queue.
+func ScaleProcessors(ctx context.Context, isNode bool) {
+	var policy pacing.ConcurrencyPolicy
+	var runQueue runQueueMeter
+	count, maxCount := runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0)
+	if isNode {
+		count = 1
 	}
 	previousTime, previousCPUTime := time.Now(), readCPUTime()
-	for scaler.maxCount > 1 && ctx.Err() == nil {
-		time.Sleep(scalingInterval)
+	for maxCount > 1 && ctx.Err() == nil {
+		runtime.GOMAXPROCS(count)
+		time.Sleep(pacing.UtilizationWindow)
 		now, cpuTime := time.Now(), readCPUTime()
-		runtime.GOMAXPROCS(scaler.recordUsage(float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))))
+		utilization := float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime)) / float64(count)
+		if !isNode && utilization >= minContendedUtilization {
+			utilization *= 1 + runQueue.measureWaitRatio()
+		}
+		count = policy.ChooseCount(count, maxCount, utilization)
 		previousTime, previousCPUTime = now, cpuTime
 	}
 }
@@ -42,24 +49,18 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-type processorScaler struct {
-	count, maxCount int
-	// lowIntervalCount is the number of consecutive intervals in which fewer processors would have sufficed.
-	lowIntervalCount int
-}
+// runQueueMeter holds the nanoseconds for which the threads of the process have run, and have waited for a CPU.
+type runQueueMeter struct{ running, waiting float64 }
 
-// recordUsage returns the processor count after an interval in which the process used this many cores.
-func (s *processorScaler) recordUsage(cores float64) int {
-	smallerCount := s.count - max(s.count/4, 1)
-	switch {
-	case cores >= growUtilization*float64(s.count):
-		s.count, s.lowIntervalCount = min(2*s.count, s.maxCount), 0
-	case cores >= shrinkUtilization*float64(smallerCount):
-		s.lowIntervalCount = 0
-	case s.lowIntervalCount+1 >= shrinkIntervalCount:
-		s.count = smallerCount
-	default:
-		s.lowIntervalCount++
+// measureWaitRatio returns the waiting time per running time since its last call. It is 0 without Linux's /proc.
+func (m *runQueueMeter) measureWaitRatio() float64 {
+	previous := *m
+	*m = runQueueMeter{}
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		times, _ := thread.Schedstat() // A thread that has ended adds nothing.
+		m.running += float64(times.RunningNanoseconds)
+		m.waiting += float64(times.WaitingNanoseconds)
 	}
-	return s.count
+	return max(m.waiting-previous.waiting, 0) / max(m.running-previous.running, 1)
 }

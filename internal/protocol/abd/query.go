@@ -65,7 +65,7 @@ func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
 	case o.overwrites(result.Tag, result.answer.Has(wire.AnswerExists)):
 		return result.round.hasSpace() || result.round.nearLimit.IsQuorum() || !o.addsData(result.answer)
 	}
-	return result.IsConfirmed
+	return result.IsConfirmed || result.round.isExhaustive
 }
 
 func (o *Operation) repeatQuery(isFinal bool) Action {

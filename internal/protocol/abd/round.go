@@ -18,6 +18,8 @@ type Round struct {
 	nearLimit  quorum.Set
 	mismatched quorum.Set
 	entryCount int
+	// isExhaustive is set by MarkExhaustive.
+	isExhaustive bool
 	// selectedCount exceeds the index of every entry that Select has been called for.
 	selectedCount int
 	// wallClock is the coordinator's time of the first send, and medianClock caches that of the replies.
@@ -58,7 +60,7 @@ func (r *QueryResult) hasReturnableValue(fence uint64) bool {
 // Reset starts a round for a request with entryCount entries. view is the coordinator's view of the group, and must not
 // change. wallClock is in Unix microseconds.
 func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock uint64) {
-	r.phase, r.entryCount, r.wallClock = phase, entryCount, wallClock
+	r.phase, r.entryCount, r.wallClock, r.isExhaustive = phase, entryCount, wallClock, false
 	r.tally, r.nearLimit, r.mismatched, r.selectedCount = quorum.Tally{Expected: view}, 0, 0, 0
 }
 
@@ -102,6 +104,10 @@ func (r *Round) PrefetchAnswers() {
 		}
 	}
 }
+
+// MarkExhaustive records that no other member is expected to answer, so that a second query would add no reply. A read
+// whose replies differ then writes back at once.
+func (r *Round) MarkExhaustive() { r.isExhaustive = true }
 
 // Counted returns the members whose replies count (R15).
 func (r *Round) Counted() quorum.Set { return r.tally.Counted() }

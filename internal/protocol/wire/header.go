@@ -55,10 +55,9 @@ const (
 	FlagNearLimit
 	// FlagExpectedStamp, in a reply, replaces a stamp whose hash is RequestHeader.StampHash.
 	FlagExpectedStamp
-	// FlagAligned lets a relay hold a request until the other coordinators have sent theirs for the same cycle.
-	FlagAligned
-	// FlagFlushEnd tells a relay that the sender has no further request for this cycle. The frame has no other content,
-	// and gets no reply.
+	// Coordinators of release 0.2.0 may set this flag, and it has no effect.
+	_
+	// FlagFlushEnd marks a frame without content, which those coordinators send to relays. It gets no reply.
 	FlagFlushEnd
 )
 

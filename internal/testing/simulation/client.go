@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -38,10 +37,10 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 	started.id = c.processCount
 	config := coordinator.Config{
 		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout,
-		MinLoopCount:          drawElement(c.Scheduler, 1, 1, 3),
-		BatchInterval:         c.config.batchInterval,
-		MinAlignedMemberCount: 1 + started.id%2*math.MaxInt16, // Every other client aligns its flushes.
-		MinRelayedGroupCount:  min(len(c.relays), 1),          // The few groups of a run use its relays, if it has any.
+		MinLoopCount:         drawElement(c.Scheduler, 1, 1, 3),
+		BatchInterval:        c.config.batchInterval,
+		Pacing:               drawPacing(c.Scheduler),
+		MinRelayedGroupCount: min(len(c.relays), 1), // The few groups of a run use its relays, if it has any.
 	}
 	started.Go(func() {
 		for {

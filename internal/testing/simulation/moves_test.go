@@ -123,7 +123,8 @@ func TestF22TargetMemberWipedBetweenChunksLosesNoRecord(t *testing.T) {
 		s.holdPackets(hasKind(wire.Move.Kind), isTo(d, e))
 		s.holdPackets(hasKind(wire.Transfer.Kind), isFrom(d.address, e.address), negate(isReply))
 		move, resume := s.pauseCommandAt(newMove(shard, getGroupID(groups[1])), func(*network.Packet) bool {
-			return c.node != nil && c.node.Status().RecordCount == nameCount/2
+			// One commit can hold several chunks, so the count may skip any one value.
+			return c.node != nil && c.node.Status().RecordCount >= nameCount/2 && c.node.Status().RecordCount < nameCount
 		})
 		c.damageDisk((*disk).Wipe)
 		c.start()

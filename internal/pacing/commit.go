@@ -1,0 +1,41 @@
+package pacing
+
+import (
+	"math"
+	"time"
+)
+
+// nominalBytesPerSecond is the throughput of a slow disk. The time that bytes take at that rate is not queueing.
+const nominalBytesPerSecond = 256 << 20
+
+// CommitPolicy decides how long a store pauses between two syncs. It does not pause unless the disk has a standing
+// queue. As in FlushPolicy, the gain is the square root of the number of writers that share the load.
+type CommitPolicy struct {
+	Parameters
+	// SharingNodeCount is the number of nodes that are known to use the disk, or 0.
+	SharingNodeCount int
+	queue            queueEstimator
+}
+
+// Sync describes one durable write.
+type Sync struct {
+	EndTime, Duration time.Duration
+	ByteCount         int
+}
+
+// getDelay returns the part of the duration that is fixed cost or queueing.
+func (s Sync) getDelay() time.Duration {
+	return max(s.Duration-time.Duration(s.ByteCount)*time.Second/nominalBytesPerSecond, 0)
+}
+
+// RecordSync returns the time from the end of sync to the start of the next commit.
+func (p *CommitPolicy) RecordSync(sync Sync) (pause time.Duration) {
+	p.queue.recordDelay(sync.EndTime, sync.getDelay())
+	return p.computeQueueWait(&p.queue, math.Sqrt(float64(max(p.SharingNodeCount, 1))))
+}
+
+// ComputeBulkPause returns the time from the end of sync, which wrote a transfer or a compaction, to the start of the
+// next such write.
+func (p *CommitPolicy) ComputeBulkPause(sync Sync) time.Duration {
+	return ComputeBackgroundPause(sync.getDelay() - p.queue.getBaseline() - p.Tolerance)
+}

@@ -1,0 +1,58 @@
+package pacing
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// maxFlushCost bounds one sample of the duration of a flush. A longer one was preempted, or spent its time on
+	// bytes, which a longer interval does not save.
+	maxFlushCost = time.Millisecond
+	// unitGainSpacing is the time between two operations on a connection at which a sender waits for as long as the
+	// queue delays it. maxSpacing bounds that gain to 8.
+	unitGainSpacing = 64 * time.Microsecond
+	maxSpacing      = 64 * unitGainSpacing
+)
+
+// FlushPolicy decides when a sender writes its queued frames. The interval between two flushes is a multiple of their
+// duration, plus a multiple of the standing queue on the way to the receivers.
+//
+// The second multiple, the gain, grows with the square root of the time between two operations on one connection. That
+// minimizes the total wait of all senders for a given number of writes: a sender with few operations per write relieves
+// the queue most, and delays the fewest operations, when it waits.
+type FlushPolicy struct {
+	Parameters
+	lastFlushTime, interval time.Duration
+	cost, spacing           MovingAverage
+	queue                   queueEstimator
+}
+
+// Flush describes one flush.
+type Flush struct {
+	StartTime, EndTime time.Duration
+	// ConnectionCount is the number of connections that were written to.
+	ConnectionCount, OperationCount int
+}
+
+// RecordFlush starts the next interval.
+func (p *FlushPolicy) RecordFlush(flush Flush) {
+	elapsed := min(flush.StartTime-p.lastFlushTime, p.MaxWait)
+	spacing := elapsed * time.Duration(flush.ConnectionCount) / time.Duration(max(flush.OperationCount, 1))
+	p.spacing.AddSample(min(spacing, maxSpacing))
+	p.cost.AddSample(min(flush.EndTime-flush.StartTime, maxFlushCost))
+	gain := math.Sqrt(float64(p.spacing.Mean()) / float64(unitGainSpacing))
+	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.computeQueueWait(&p.queue, gain)
+	p.lastFlushTime = flush.StartTime
+}
+
+// RecordRoundTrip records the fastest round trip of one flush, which ended at now.
+func (p *FlushPolicy) RecordRoundTrip(now, roundTrip time.Duration) {
+	p.queue.recordDelay(now, roundTrip)
+}
+
+// Interval returns the time between the starts of two flushes.
+func (p *FlushPolicy) Interval() time.Duration { return p.interval }
+
+// NextFlushTime returns the earliest start of the next flush. It is in the past after an idle period.
+func (p *FlushPolicy) NextFlushTime() time.Duration { return p.lastFlushTime + p.interval }
