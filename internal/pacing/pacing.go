@@ -31,7 +31,7 @@ var DefaultParameters = Parameters{
 
 // computeQueueWait returns the wait for the standing delay of queue, which gain multiplies.
 func (p Parameters) computeQueueWait(queue *queueEstimator, gain float64) time.Duration {
-	excess := max(queue.getStandingDelay()-p.Tolerance, 0)
+	excess := max(queue.standingDelay.Mean()-p.Tolerance, 0)
 	return min(scaleDuration(excess, p.QueueFactor*gain), p.MaxWait)
 }
 

@@ -18,6 +18,9 @@ type queueEstimator struct {
 	// minimums holds the lowest delays of the current period, which ends at periodEndTime, and of the previous one.
 	minimums      [2]time.Duration
 	periodEndTime time.Duration
+	// standingDelay is the time that every request of a window has spent in the queue. Without the average, all users of
+	// a queue would stop waiting as soon as it had emptied once.
+	standingDelay MovingAverage
 }
 
 // recordDelay adds the delay of a request that ended at now.
@@ -31,11 +34,7 @@ func (e *queueEstimator) recordDelay(now, delay time.Duration) {
 	e.minimums[0] = min(e.minimums[0], delay)
 	e.window[e.sampleCount%windowSampleCount] = delay
 	e.sampleCount++
+	e.standingDelay.AddSample(max(slices.Min(e.window[:])-e.getBaseline(), 0))
 }
 
 func (e *queueEstimator) getBaseline() time.Duration { return slices.Min(e.minimums[:]) }
-
-// getStandingDelay returns the time that every request of the last window has spent in the queue.
-func (e *queueEstimator) getStandingDelay() time.Duration {
-	return max(slices.Min(e.window[:])-e.getBaseline(), 0)
-}
