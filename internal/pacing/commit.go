@@ -9,7 +9,7 @@ import (
 const nominalBytesPerSecond = 256 << 20
 
 // CommitPolicy decides how long a store pauses between two syncs. It does not pause unless the disk has a standing
-// queue. As in FlushPolicy, the gain is the square root of the number of writers that share the load.
+// queue. The gain is the square root of the number of nodes on the disk, so a single node pauses least.
 type CommitPolicy struct {
 	Parameters
 	// SharingNodeCount is the number of nodes that are known to use the disk, or 0.

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"math"
 	"time"
 )
 
@@ -11,16 +10,15 @@ const (
 	maxFlushCost = time.Millisecond
 	// unitGainSpacing is the time between two operations on a connection at which a sender waits for as long as the
 	// queue delays it. maxSpacing bounds that gain to 8.
-	unitGainSpacing = 64 * time.Microsecond
-	maxSpacing      = 64 * unitGainSpacing
+	unitGainSpacing = 100 * time.Microsecond
+	maxSpacing      = 8 * unitGainSpacing
 )
 
 // FlushPolicy decides when a sender writes its queued frames. The interval between two flushes is a multiple of their
 // duration, plus a multiple of the standing queue on the way to the receivers.
 //
-// The second multiple, the gain, grows with the square root of the time between two operations on one connection. That
-// minimizes the total wait of all senders for a given number of writes: a sender with few operations per write relieves
-// the queue most, and delays the fewest operations, when it waits.
+// The second multiple, the gain, is proportional to the time between two operations on one connection. A given queue
+// thus makes every sender collect the same number of operations per write, however many senders share the load.
 type FlushPolicy struct {
 	Parameters
 	lastFlushTime, interval time.Duration
@@ -41,7 +39,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	spacing := elapsed * time.Duration(flush.ConnectionCount) / time.Duration(max(flush.OperationCount, 1))
 	p.spacing.AddSample(min(spacing, maxSpacing))
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime, maxFlushCost))
-	gain := math.Sqrt(float64(p.spacing.Mean()) / float64(unitGainSpacing))
+	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
 	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.computeQueueWait(&p.queue, gain)
 	p.lastFlushTime = flush.StartTime
 }

@@ -21,7 +21,7 @@ type Parameters struct {
 
 // DefaultParameters were chosen by the measurements of journal/pacing.md.
 var DefaultParameters = Parameters{
-	CostFactor:  3,
+	CostFactor:  2,
 	QueueFactor: 1,
 	// On an idle machine, cold caches and sleeping processors keep every delay 0.1 to 0.3 ms above the lowest one.
 	Tolerance: 300 * time.Microsecond,
@@ -31,7 +31,7 @@ var DefaultParameters = Parameters{
 
 // computeQueueWait returns the wait for the standing delay of queue, which gain multiplies.
 func (p Parameters) computeQueueWait(queue *queueEstimator, gain float64) time.Duration {
-	excess := max(queue.standingDelay.Mean()-p.Tolerance, 0)
+	excess := max(queue.standingDelay-p.Tolerance, 0)
 	return min(scaleDuration(excess, p.QueueFactor*gain), p.MaxWait)
 }
 

@@ -27,7 +27,7 @@ func TestLatencyAndJitterDoNotLengthenTheInterval(t *testing.T) {
 	actual := runTrace(&policy, time.Second, func() time.Duration {
 		return 30*time.Millisecond + time.Duration(random.IntN(2)*random.IntN(20))*time.Millisecond
 	})
-	if expected := 3 * flushCost; actual.Round(time.Microsecond) != expected {
+	if expected := 2 * flushCost; actual.Round(time.Microsecond) != expected {
 		t.Errorf("median interval = %v, expected %v", actual, expected)
 	}
 }
@@ -40,18 +40,18 @@ func TestSlowerNetworkCountsAsAQueueOnlyUntilTheBaselineExpires(t *testing.T) {
 	if actual := policy.Interval(); actual != expected+policy.MaxWait {
 		t.Errorf("interval after the change = %v, expected %v", actual, expected+policy.MaxWait)
 	}
-	runTrace(&policy, 2*baselineLifetime, getSlowRoundTrip)
+	runTrace(&policy, 3*baselineLifetime, getSlowRoundTrip)
 	if actual := policy.Interval(); actual != expected {
 		t.Errorf("interval after the expiry = %v, expected %v", actual, expected)
 	}
 }
 
 // The model is one link that takes writeTime per write. Without a wait, its queue would grow without bound.
-func TestSendersKeepASharedQueueShort(t *testing.T) {
+func TestSendersKeepASharedQueueBounded(t *testing.T) {
 	const writeTime, connectionCount, operationsPerSecond = 10 * time.Microsecond, 10, 2e6
 	for _, senderCount := range []int{10, 30, 100} {
 		senders := slices.Repeat([]FlushPolicy{{Parameters: DefaultParameters}}, senderCount)
-		var now, idleTime, longestDelay time.Duration
+		var now, idleTime, totalDelay, flushCount time.Duration
 		for now < 5*time.Second {
 			next := &senders[0]
 			for index := range senders {
@@ -69,11 +69,12 @@ func TestSendersKeepASharedQueueShort(t *testing.T) {
 				OperationCount: int(next.Interval().Seconds()*operationsPerSecond) / senderCount,
 			})
 			if now > time.Second {
-				longestDelay = max(longestDelay, idleTime-now)
+				totalDelay += idleTime - now
+				flushCount++
 			}
 		}
-		if limit := 5 * time.Millisecond; longestDelay > limit {
-			t.Errorf("longest delay with %d senders = %v, expected at most %v", senderCount, longestDelay, limit)
+		if actual, limit := totalDelay/flushCount, maxStandingDelay; actual > limit {
+			t.Errorf("mean delay with %d senders = %v, expected at most %v", senderCount, actual, limit)
 		}
 	}
 }

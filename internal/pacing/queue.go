@@ -9,6 +9,13 @@ import (
 // counts as a queue for at most twice as long.
 const baselineLifetime = 10 * time.Second
 
+// The estimate rises at once, and falls by 1/decaySampleCount per sample. That is slower than a window notices a
+// queue, so its users do not all stop waiting as soon as it has emptied once.
+const decaySampleCount = 4 * windowSampleCount
+
+// maxStandingDelay keeps the requests of one outage from causing waits long after it has ended.
+const maxStandingDelay = 10 * time.Millisecond
+
 // queueEstimator separates the standing queue of a resource from the other parts of its delay. The lowest delay of a
 // long period, the baseline, is what the resource takes without a queue. Jitter and stolen time leave some samples of
 // each short window near the baseline, and a standing queue leaves none. The zero value has no queue.
@@ -18,9 +25,8 @@ type queueEstimator struct {
 	// minimums holds the lowest delays of the current period, which ends at periodEndTime, and of the previous one.
 	minimums      [2]time.Duration
 	periodEndTime time.Duration
-	// standingDelay is the time that every request of a window has spent in the queue. Without the average, all users of
-	// a queue would stop waiting as soon as it had emptied once.
-	standingDelay MovingAverage
+	// standingDelay is the time that every request of a recent window has spent in the queue.
+	standingDelay time.Duration
 }
 
 // recordDelay adds the delay of a request that ended at now.
@@ -34,7 +40,8 @@ func (e *queueEstimator) recordDelay(now, delay time.Duration) {
 	e.minimums[0] = min(e.minimums[0], delay)
 	e.window[e.sampleCount%windowSampleCount] = delay
 	e.sampleCount++
-	e.standingDelay.AddSample(max(slices.Min(e.window[:])-e.getBaseline(), 0))
+	current := min(slices.Min(e.window[:])-e.getBaseline(), maxStandingDelay)
+	e.standingDelay = max(current, e.standingDelay-e.standingDelay/decaySampleCount)
 }
 
 func (e *queueEstimator) getBaseline() time.Duration { return slices.Min(e.minimums[:]) }

@@ -91,7 +91,7 @@ func TestSlowDiskWithoutAQueueCausesNoPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := sharedDisk{serviceTime: 2 * time.Millisecond}
 		h := disk.startStore(t, 1)
-		h.sendRequests(h.store.Commit, time.Second, 30*time.Second) // The baseline of the undelayed start expires.
+		h.sendRequests(h.store.Commit, 100*time.Millisecond, 40*time.Second) // The baseline of the undelayed start expires.
 		initialCount := disk.syncCount
 		h.sendRequests(h.store.Commit, 200*time.Microsecond, time.Second)
 		disk.mutex.Lock()
