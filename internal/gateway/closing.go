@@ -52,7 +52,7 @@ func (c *connection) checkTimeouts() {
 		c.close()
 	case hasLargeInput && c.now-c.lastInputTime > stallTimeout && c.server.budgets.input.isExhausted():
 		c.closeWithWarning(c.server.budgets.input.newError())
-	case c.backlogBytes > 0 || hasLargeInput || c.phase == phaseLingering || c.heldBack.isActive:
+	case c.backlogBytes > 0 || hasLargeInput || c.phase == phaseLingering || c.delayed.isActive:
 		c.scheduleRetry()
 	}
 }

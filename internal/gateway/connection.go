@@ -45,7 +45,7 @@ type connection struct {
 	retryTimer    *time.Timer
 	retryTime     time.Duration
 	lingerEndTime time.Duration
-	heldBack      heldBackInput
+	delayed       delayedInput
 	receiver
 	scheduler
 	responder
@@ -62,7 +62,7 @@ func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arr
 		localAddress:  accepted.LocalAddr(),
 		accepted:      accepted,
 		stream:        rawsocket.NewStream(socket, server.config.MaxOutputBytes+2*chunkBytes),
-		heldBack:      heldBackInput{pauseCount: arrival.pauseCount},
+		delayed:       delayedInput{pauseCount: arrival.pauseCount},
 	}
 	c.arrivals.recordEmptySocket(arrival.earliestTime)
 	c.events.Store(eventScheduled)
@@ -143,7 +143,7 @@ func (c *connection) addEvents(events eventSet) (needsTurn bool) {
 	return c.events.Or(events|eventScheduled)&eventScheduled == 0
 }
 
-// runTurn handles the current events. Later ones wait for the next round, so that no connection delays the others.
+// runTurn handles the current events. Later ones wait for the next iteration, so that no connection delays the others.
 func (c *connection) runTurn() {
 	c.applyEvents(c.events.Swap(eventScheduled))
 	c.applyResults()
@@ -167,11 +167,11 @@ func (c *connection) applyEvents(events eventSet) {
 	}
 	var pauseCount uint64
 	c.now, pauseCount = c.server.pauses.observeTime()
-	if pauseCount != c.heldBack.pauseCount {
+	if pauseCount != c.delayed.pauseCount {
 		// A client cannot send the commands that it has queued until its handshake ends.
 		wasInHandshake := c.phase == phaseNew && c.server.config.TLS != nil
-		mayHaveBlocked := c.heldBack.mayHaveBlocked || wasInHandshake
-		c.heldBack = heldBackInput{pauseCount: pauseCount, isActive: true, mayHaveBlocked: mayHaveBlocked}
+		mayHaveBlocked := c.delayed.mayHaveBlocked || wasInHandshake
+		c.delayed = delayedInput{pauseCount: pauseCount, isActive: true, mayHaveBlocked: mayHaveBlocked}
 	}
 	if events&eventUrgentData != 0 {
 		c.stream.MarkUrgentData()
@@ -184,7 +184,7 @@ func (c *connection) applyEvents(events eventSet) {
 		events |= eventReadable
 	}
 	// The TLS handshake may have read the first commands, for which the socket then raises no event.
-	if events&(eventReadable|eventPeerClosed) != 0 || c.heldBack.isActive || c.phase == phaseNew {
+	if events&(eventReadable|eventPeerClosed) != 0 || c.delayed.isActive || c.phase == phaseNew {
 		c.isReadable = true
 		c.stream.MarkReadable(c.isPeerClosed.Load())
 	}

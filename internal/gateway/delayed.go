@@ -7,12 +7,12 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-var errHeldBack = fmt.Errorf("%w: the write was not applied, because a pause of the gateway for over %v delayed it",
+var errDelayed = fmt.Errorf("%w: the write was not applied, because a pause of the gateway for over %v delayed it",
 	register.ErrUnavailable, maxWriteDelay)
 
-// heldBackInput tracks which input of a connection a pause of the gateway may have delayed (R24). That is all input
+// delayedInput tracks which input of a connection a pause of the gateway may have delayed (R24). That is all input
 // until the socket is empty. If the socket had filled, it also includes what waited in the client's send buffer.
-type heldBackInput struct {
+type delayedInput struct {
 	pauseCount          uint64 // The pauses that the other fields account for.
 	isActive            bool
 	includesNextCommand bool // The next command began while isActive was true.
@@ -23,7 +23,7 @@ type heldBackInput struct {
 }
 
 // recordRead accounts for a read of byteCount bytes.
-func (h *heldBackInput) recordRead(byteCount int, isDrained bool, now time.Duration) {
+func (h *delayedInput) recordRead(byteCount int, isDrained bool, now time.Duration) {
 	h.byteCount += byteCount
 	h.mayHaveBlocked = h.mayHaveBlocked || h.byteCount >= minReceiveWindowBytes
 	if h.waitStartTime != 0 {
@@ -41,25 +41,25 @@ func (h *heldBackInput) recordRead(byteCount int, isDrained bool, now time.Durat
 
 // hasCaughtUp reports whether all input from before the end of the pause has been read. It adds up the waits and does
 // not require one long wait, which a client that sends continuously would never allow.
-func (h *heldBackInput) hasCaughtUp(roundTrip time.Duration) bool {
+func (h *delayedInput) hasCaughtUp(roundTrip time.Duration) bool {
 	isSenderEmpty := !h.mayHaveBlocked || h.totalWaitTime >= catchUpTime+catchUpRoundTripCount*roundTrip
-	return (h.waitStartTime != 0 && isSenderEmpty) || h.byteCount > maxHeldBackBytes
+	return (h.waitStartTime != 0 && isSenderEmpty) || h.byteCount > maxDelayedBytes
 }
 
-// updateHeldBackInput follows each read, and the parsing of its commands, while heldBack is active.
-func (c *connection) updateHeldBackInput(byteCount int, isDrained bool) {
-	c.heldBack.recordRead(byteCount, isDrained, c.now)
-	if !c.hasUnparsedCommands && c.heldBack.hasCaughtUp(getRoundTrip(c.descriptor)) {
-		c.heldBack = heldBackInput{pauseCount: c.heldBack.pauseCount, includesNextCommand: c.input != nil}
+// updateDelayedInput follows each read, and the parsing of its commands, while delayed is active.
+func (c *connection) updateDelayedInput(byteCount int, isDrained bool) {
+	c.delayed.recordRead(byteCount, isDrained, c.now)
+	if !c.hasUnparsedCommands && c.delayed.hasCaughtUp(getRoundTrip(c.descriptor)) {
+		c.delayed = delayedInput{pauseCount: c.delayed.pauseCount, includesNextCommand: c.input != nil}
 	}
 }
 
-// refuseHeldBackWrites fails the accesses of the command that was just parsed, if it is a delayed SET, DEL or CREATE.
-func (c *connection) refuseHeldBackWrites(accesses []access) {
-	c.heldBack.includesNextCommand = false
+// refuseDelayedWrites fails the accesses of the command that was just parsed, if it is a delayed SET, DEL or CREATE.
+func (c *connection) refuseDelayedWrites(accesses []access) {
+	c.delayed.includesNextCommand = false
 	for index := range accesses {
 		if current := &accesses[index]; current.kind.IsPlainWrite() {
-			current.isDone, current.err = true, errHeldBack
+			current.isDone, current.err = true, errDelayed
 		}
 	}
 }

@@ -44,7 +44,7 @@ func TestPauseFailsWritesInQueuesAndIncompleteCommand(t *testing.T) {
 	client.ExpectReplies("-UNAVAILABLE ", resp.OK)
 }
 
-func TestHeldBackInputEndsWhenSenderHasCaughtUp(t *testing.T) {
+func TestDelayedInputEndsWhenSenderHasCaughtUp(t *testing.T) {
 	for _, testCase := range []struct {
 		name                string
 		firstBytes          int
@@ -57,14 +57,14 @@ func TestHeldBackInputEndsWhenSenderHasCaughtUp(t *testing.T) {
 		{"client that sends continuously", chunkBytes, 1000, time.Millisecond, 0, catchUpTime},
 		{"distant client", chunkBytes, 0, time.Millisecond, 10 * time.Millisecond, 890 * time.Millisecond},
 		{"late gateway", chunkBytes, chunkBytes, 100 * time.Millisecond, 0, 6400 * time.Millisecond},
-		{"bulk load", chunkBytes, chunkBytes, time.Microsecond, 0, maxHeldBackBytes / chunkBytes * time.Microsecond},
+		{"bulk load", chunkBytes, chunkBytes, time.Microsecond, 0, maxDelayedBytes / chunkBytes * time.Microsecond},
 	} {
 		const startTime = time.Hour
-		heldBack, now := heldBackInput{isActive: true}, startTime
-		heldBack.recordRead(testCase.firstBytes, true, now)
-		for !heldBack.hasCaughtUp(testCase.roundTrip) {
+		delayed, now := delayedInput{isActive: true}, startTime
+		delayed.recordRead(testCase.firstBytes, true, now)
+		for !delayed.hasCaughtUp(testCase.roundTrip) {
 			now += testCase.interval
-			heldBack.recordRead(testCase.laterBytes, true, now)
+			delayed.recordRead(testCase.laterBytes, true, now)
 		}
 		if actual := now - startTime; actual != testCase.expected {
 			t.Errorf("%s: caught up after %v, expected %v", testCase.name, actual, testCase.expected)

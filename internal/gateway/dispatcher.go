@@ -31,7 +31,7 @@ const (
 	waitingForCalls
 )
 
-// dispatcher gives turns to the connections that have events. It works in rounds: it polls all sockets with one system
+// dispatcher gives turns to the connections that have events. It works in iterations: it polls all sockets with one system
 // call and serves every ready connection, so that a moderate load wakes one thread for many requests.
 type dispatcher struct {
 	poller        *poller
@@ -128,7 +128,7 @@ func (d *dispatcher) run() {
 			d.signal.Wait(maxPollDelay)
 		}
 		ready = d.takeReadyConnections(d.poller.pollEvents(state == waitingForSockets), ready[:0])
-		d.workers.serveRound(ready)
+		d.workers.serveReadyConnections(ready)
 		clear(ready)
 	}
 }

@@ -84,7 +84,7 @@ const (
 	busyCallCount = 8
 	// maxPollDelay bounds the time for which such a request waits.
 	maxPollDelay = time.Millisecond
-	// A round gets one goroutine for each minWorkerTime to maxWorkerTime of work, depending on the dispatcher's busy
+	// An iteration gets one goroutine for each minWorkerTime to maxWorkerTime of work, depending on the dispatcher's busy
 	// time in each utilizationWindow. Waking a thread costs about 20 us.
 	minWorkerTime     = 20 * time.Microsecond
 	maxWorkerTime     = 500 * time.Microsecond
@@ -107,8 +107,8 @@ const (
 	maxOwnCounterCount = 512
 	// minReceiveWindowBytes is a quarter of the initial TCP window. Less unread input cannot have blocked the sender.
 	minReceiveWindowBytes = 16 << 10
-	// maxHeldBackBytes exceeds the largest socket buffers of Linux, 4 MiB to send and 32 MiB to receive.
-	maxHeldBackBytes = 64 << 20
+	// maxDelayedBytes exceeds the largest socket buffers of Linux, 4 MiB to send and 32 MiB to receive.
+	maxDelayedBytes = 64 << 20
 	// A blocked sender has emptied its buffer once the gateway has waited for it for catchUpTime, which includes one
 	// retransmission timeout of 200 ms, and for catchUpRoundTripCount round trips, which carry 4 MiB at 64 KiB each.
 	catchUpTime           = 250 * time.Millisecond

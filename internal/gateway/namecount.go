@@ -22,13 +22,13 @@ type nameCounter struct {
 	backend Backend
 
 	mutex     sync.Mutex
-	latest    *countRound // This is the round that was requested last, or nil.
-	lastEnded *countRound
+	latest    *countRequest // This is the request that was requested last, or nil.
+	lastEnded *countRequest
 }
 
-// countRound is one call of Backend.CountNames.
-type countRound struct {
-	startTime time.Time     // It is zero while the round waits for its predecessor. nameCounter.mutex guards it.
+// countRequest is one call of Backend.CountNames.
+type countRequest struct {
+	startTime time.Time     // It is zero while the request waits for its predecessor. nameCounter.mutex guards it.
 	done      chan struct{} // It is closed when nameCount and err are set.
 	nameCount int64
 	err       error
@@ -36,54 +36,54 @@ type countRound struct {
 
 // countNames returns a count that starts after this call, and therefore includes the caller's own writes.
 func (n *nameCounter) countNames() (int64, error) {
-	round := n.requestRound()
-	<-round.done
-	return round.nameCount, round.err
+	request := n.scheduleCount()
+	<-request.done
+	return request.nameCount, request.err
 }
 
 // getRecentCount is countNames for a caller that must stay fast while a group is unavailable.
 func (n *nameCounter) getRecentCount() (int64, error) {
 	n.mutex.Lock()
-	round := n.lastEnded
+	request := n.lastEnded
 	n.mutex.Unlock()
-	if round == nil {
+	if request == nil {
 		return n.countNames()
 	}
 	// A stale count of zero would be misleading and not only imprecise.
-	if time.Since(round.startTime) > maxCountAge || (round.nameCount == 0 && round.err == nil) {
-		next := n.requestRound()
+	if time.Since(request.startTime) > maxCountAge || (request.nameCount == 0 && request.err == nil) {
+		next := n.scheduleCount()
 		select {
 		case <-next.done:
-			round = next
+			request = next
 		case <-time.After(maxCountDelay):
 		}
 	}
-	return round.nameCount, round.err
+	return request.nameCount, request.err
 }
 
-// requestRound returns a round that has not started.
-func (n *nameCounter) requestRound() *countRound {
+// scheduleCount returns a request that has not started.
+func (n *nameCounter) scheduleCount() *countRequest {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if previous := n.latest; previous == nil || !previous.startTime.IsZero() {
-		n.latest = &countRound{done: make(chan struct{})}
-		go n.runRound(n.latest, previous)
+		n.latest = &countRequest{done: make(chan struct{})}
+		go n.runCount(n.latest, previous)
 	}
 	return n.latest
 }
 
-func (n *nameCounter) runRound(round, previous *countRound) {
-	defer close(round.done)
+func (n *nameCounter) runCount(request, previous *countRequest) {
+	defer close(request.done)
 	if previous != nil {
 		<-previous.done
 		time.Sleep(minCountInterval - time.Since(previous.startTime))
 	}
 	n.mutex.Lock()
-	round.startTime = time.Now()
+	request.startTime = time.Now()
 	n.mutex.Unlock()
-	round.nameCount, round.err = n.backend.CountNames(context.Background())
+	request.nameCount, request.err = n.backend.CountNames(context.Background())
 	n.mutex.Lock()
-	n.lastEnded = round
+	n.lastEnded = request
 	n.mutex.Unlock()
 }
 

@@ -81,8 +81,8 @@ func (c *connection) readInput() {
 		c.isPeerClosed.Store(true)
 		c.phase = max(c.phase, phaseAnswering)
 	}
-	if c.heldBack.isActive {
-		c.updateHeldBackInput(byteCount, isDrained)
+	if c.delayed.isActive {
+		c.updateDelayedInput(byteCount, isDrained)
 	}
 }
 
@@ -205,15 +205,15 @@ func (c *connection) openNewBatch(class sizeClass) {
 	c.openBatch.prefetchForCommands()
 	c.openBatch.readTime = c.lastInputTime
 	c.openBatch.deadline = c.computeDeadline()
-	c.openBatch.arrival = arrivalBound{earliestTime: c.arrivals.earliestTime, pauseCount: c.heldBack.pauseCount}
+	c.openBatch.arrival = arrivalBound{earliestTime: c.arrivals.earliestTime, pauseCount: c.delayed.pauseCount}
 	c.openBatch.invocationTime = c.arrivals.advanceInvocationTime()
 }
 
 // addCommand appends a command whose accesses are already in the open batch.
 func (c *connection) addCommand(added command) {
 	open := c.getOpenBatch()
-	if c.heldBack.isActive || c.heldBack.includesNextCommand {
-		c.refuseHeldBackWrites(open.accesses[len(open.accesses)-added.accessCount:])
+	if c.delayed.isActive || c.delayed.includesNextCommand {
+		c.refuseDelayedWrites(open.accesses[len(open.accesses)-added.accessCount:])
 	}
 	added.spec, c.currentSpec = c.currentSpec, nil
 	open.commands = append(reserveCapacity(open.commands, 1), added)

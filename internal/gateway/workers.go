@@ -9,21 +9,21 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-// workerPolicy runs the rounds of the dispatcher, and decides how many goroutines share each one. While the dispatcher
-// has idle time, it shares only long rounds, which saves wakeups. While it has none, it shares ever shorter ones.
+// workerPolicy runs the iterations of the dispatcher, and decides how many goroutines share each one. While the dispatcher
+// has idle time, it shares only long iterations, which saves wakeups. While it has none, it shares ever shorter ones.
 type workerPolicy struct {
 	meanTurnTime    time.Duration
-	workerTime      time.Duration // The work for which a round gets one more goroutine.
+	workerTime      time.Duration // The work for which an iteration gets one more goroutine.
 	windowStartTime time.Duration
 	windowBusyTime  time.Duration
 }
 
-// serveRound returns when every connection of ready has begun its turn. It does not wait for the other workers.
-func (p *workerPolicy) serveRound(ready []*connection) {
+// serveReadyConnections returns when every connection of ready has begun its turn. It does not wait for the other workers.
+func (p *workerPolicy) serveReadyConnections(ready []*connection) {
 	startTime := platform.System{}.Now()
 	turnCount := len(ready)
 	if workerCount := p.countWorkers(len(ready)); workerCount > 1 {
-		shared := &sharedRound{connections: slices.Clone(ready)}
+		shared := &workQueue{connections: slices.Clone(ready)}
 		for range workerCount - 1 {
 			go shared.serveConnections()
 		}
@@ -33,7 +33,7 @@ func (p *workerPolicy) serveRound(ready []*connection) {
 			current.runTurn()
 		}
 	}
-	p.recordRound(turnCount, startTime, platform.System{}.Now())
+	p.recordIteration(turnCount, startTime, platform.System{}.Now())
 }
 
 func (p *workerPolicy) countWorkers(turnCount int) int {
@@ -43,8 +43,8 @@ func (p *workerPolicy) countWorkers(turnCount int) int {
 	return 1
 }
 
-// recordRound takes the number of turns that the dispatcher ran itself.
-func (p *workerPolicy) recordRound(turnCount int, startTime, endTime time.Duration) {
+// recordIteration takes the number of turns that the dispatcher ran itself.
+func (p *workerPolicy) recordIteration(turnCount int, startTime, endTime time.Duration) {
 	const smoothingFactor = 8
 	if turnCount > 0 {
 		turnTime := min((endTime-startTime)/time.Duration(turnCount), maxWorkerTime)
@@ -63,13 +63,13 @@ func (p *workerPolicy) recordRound(turnCount int, startTime, endTime time.Durati
 	p.windowStartTime, p.windowBusyTime = endTime, 0
 }
 
-// sharedRound divides the turns of a round among goroutines.
-type sharedRound struct {
+// workQueue divides the turns of an iteration among goroutines.
+type workQueue struct {
 	connections []*connection
 	takenCount  atomic.Int64
 }
 
-func (r *sharedRound) serveConnections() (turnCount int) {
+func (r *workQueue) serveConnections() (turnCount int) {
 	for ; ; turnCount++ {
 		index := int(r.takenCount.Add(1)) - 1
 		if index >= len(r.connections) {
