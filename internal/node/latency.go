@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"github.com/korimo/quoreg/internal/pacing"
 )
 
 // latencyMeter averages the time from the arrival of a client's store to its acknowledgement.
 type latencyMeter struct {
-	mutex                         sync.Mutex
-	recent, usual, lastSampleTime time.Duration
+	mutex                 sync.Mutex
+	recent                pacing.MovingAverage
+	usual, lastSampleTime time.Duration
 }
 
 // record adds one store. The usual latency starts at toleratedLatency at most, so that slow first stores are an excess.
@@ -17,9 +20,9 @@ func (m *latencyMeter) record(arrivalTime, now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	sample, elapsed := now-arrivalTime, min(now-m.lastSampleTime, latencyLifetime)
-	m.recent, m.usual = cmp.Or(m.recent, sample), cmp.Or(m.usual, min(sample, toleratedLatency))
-	m.recent += (sample - m.recent) / latencySampleCount
-	m.usual += time.Duration(float64(m.recent-m.usual) * elapsed.Seconds() / usualLatencyWindow.Seconds())
+	m.recent, m.usual = cmp.Or(m.recent, pacing.MovingAverage(sample)), cmp.Or(m.usual, min(sample, toleratedLatency))
+	m.recent.AddSample(sample)
+	m.usual += time.Duration(float64(m.recent.Mean()-m.usual) * elapsed.Seconds() / usualLatencyWindow.Seconds())
 	m.lastSampleTime = now
 }
 
@@ -30,5 +33,5 @@ func (m *latencyMeter) getExcess(now time.Duration) time.Duration {
 	if now-m.lastSampleTime > latencyLifetime {
 		return 0
 	}
-	return max(m.recent-max(m.usual*toleratedPercent/100, toleratedLatency), 0)
+	return max(m.recent.Mean()-max(m.usual*toleratedPercent/100, toleratedLatency), 0)
 }

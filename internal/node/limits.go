@@ -9,8 +9,6 @@ const lookupBatchLength = 256
 
 // The latency of stores, by which transfers are paced.
 const (
-	// latencySampleCount is the approximate number of stores in the recent mean: eight commits with four coordinators.
-	latencySampleCount = 32
 	// usualLatencyWindow is the time constant of the usual mean. It is several times as long as a recovery.
 	usualLatencyWindow = 10 * time.Second
 	// latencyLifetime is the time without a store after which a node counts as idle.

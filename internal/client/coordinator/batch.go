@@ -48,8 +48,8 @@ func (q *groupQueue) sendBatch(phase abd.Phase) {
 // fillBatch moves waiting tasks into b and encodes its request.
 func (q *groupQueue) fillBatch(b *batch) {
 	l, waiting, takenCount := q.loop, q.waiting[b.phase], 0
-	prefetch.LocateCapacity(b.tasks).Prefetch()
-	prefetch.LocateCapacity(b.body).Prefetch()
+	prefetch.Slice(b.tasks[:min(cap(b.tasks), prefetchLength)])
+	prefetch.Bytes(b.body[:cap(b.body)])
 	l.builder.Reset(b.phase, len(waiting))
 	for ; takenCount < len(waiting) && b.entryCount < wire.MaxBatchEntries && b.size < maxBatchBytes; takenCount++ {
 		if takenCount%prefetchLength == 0 {

@@ -1,21 +1,12 @@
 package coordinator
 
-import "github.com/korimo/quoreg/internal/platform/prefetch"
-
 // BlockingCall is a Call for Run, which does not use Done.
-//
-// Of the calls that end together, the loop wakes only the first goroutine, and each goroutine wakes the next. The Go
-// scheduler then runs them in that order on one processor, so each can prefetch the memory of its successors. That
-// memory has left the cache if thousands of goroutines wait (journal/speed-per-core.md).
 type BlockingCall struct {
 	Call
 	// Single can hold the element of Operations, which saves a call of one operation its own cache misses.
 	Single [1]Operation
 
 	hasEnded chan struct{}
-	// caller is the memory that the waiting goroutine needs in order to continue.
-	caller    [2]prefetch.Region
-	successor *BlockingCall
 }
 
 // Run submits call and waits until all its operations have ended. It cancels them when canceled, which may be nil, is
@@ -24,7 +15,6 @@ func (c *Coordinator) Run(call *BlockingCall, canceled <-chan struct{}) {
 	if call.blocking == nil {
 		call.blocking, call.hasEnded = call, make(chan struct{}, 1)
 	}
-	call.caller = [...]prefetch.Region{prefetch.LocateGoroutine(), prefetch.LocateStack()}
 	if !c.startCall(&call.Call) {
 		return
 	}
@@ -37,46 +27,5 @@ func (c *Coordinator) Run(call *BlockingCall, canceled <-chan struct{}) {
 			c.Cancel(&call.Call)
 			<-call.hasEnded
 		}
-	}
-	if successor := call.successor; successor != nil {
-		call.successor = nil
-		successor.wakeCaller()
-	}
-}
-
-func (c *BlockingCall) wakeCaller() {
-	if second := c.successor; second != nil {
-		prefetch.Channel(second.hasEnded)
-		prefetch.Regions(second.caller[:])
-		if second.successor != nil {
-			prefetch.Value(second.successor)
-		}
-	}
-	c.hasEnded <- struct{}{}
-}
-
-// wakeChain is a list of blocking calls that have ended.
-type wakeChain struct {
-	first, last *BlockingCall
-	length      int
-}
-
-func (w *wakeChain) addCall(ended *BlockingCall) {
-	if w.first == nil {
-		w.first = ended
-	} else {
-		w.last.successor = ended
-	}
-	w.last = ended
-	w.length++
-	if w.length == maxWakeChainLength {
-		w.wakeCallers()
-	}
-}
-
-func (w *wakeChain) wakeCallers() {
-	if w.first != nil {
-		w.first.wakeCaller()
-		*w = wakeChain{}
 	}
 }

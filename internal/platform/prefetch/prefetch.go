@@ -4,12 +4,8 @@ package prefetch
 
 import "unsafe"
 
-const (
-	// maxBytes is the length beyond which the processor's own sequential prefetching takes over.
-	maxBytes = 256
-	// channelBytes is about the size of the runtime's state of a channel.
-	channelBytes = 112
-)
+// maxBytes is the length beyond which the processor's own sequential prefetching takes over.
+const maxBytes = 256
 
 // Range prefetches byteCount bytes at address.
 func Range(address unsafe.Pointer, byteCount int) {
@@ -36,9 +32,4 @@ func Bytes(data []byte) { Slice(data[:min(len(data), maxBytes)]) }
 // String prefetches the start of text, which is not empty.
 func String(text string) {
 	prefetchLines(uintptr(unsafe.Pointer(unsafe.StringData(text))), min(len(text), maxBytes))
-}
-
-// Channel prefetches the state of channel.
-func Channel[Item any](channel chan Item) {
-	prefetchLines(*(*uintptr)(unsafe.Pointer(&channel)), channelBytes)
 }

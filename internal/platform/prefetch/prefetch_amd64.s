@@ -13,9 +13,3 @@ loop:
 	JB         loop
 	PREFETCHT0 -1(BX)
 	RET
-
-// func getGoroutineAddress() uintptr
-TEXT ·getGoroutineAddress(SB), NOSPLIT, $0-8
-	MOVQ (TLS), AX
-	MOVQ AX, ret+0(FP)
-	RET

@@ -14,8 +14,3 @@ loop:
 	SUB  $1, R1
 	PRFM (R1), PLDL1KEEP
 	RET
-
-// func getGoroutineAddress() uintptr
-TEXT ·getGoroutineAddress(SB), NOSPLIT, $0-8
-	MOVD g, ret+0(FP)
-	RET

@@ -3,5 +3,3 @@
 package prefetch
 
 func prefetchLines(uintptr, int) {}
-
-func getGoroutineAddress() uintptr { return 0 }

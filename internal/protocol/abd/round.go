@@ -99,7 +99,7 @@ func (r *Round) PrefetchAnswers() {
 	const maxPrefetchBytes = 4 << 10
 	for memberIndex := range r.Counted().All() {
 		if source := &r.replies[memberIndex]; r.phase != PhaseStore {
-			prefetch.LocateCapacity(slices.Clip(source.offsets)).Prefetch()
+			prefetch.Slice(source.offsets[:min(len(source.offsets), maxPrefetchBytes/16)])
 			prefetch.Slice(source.body[:min(len(source.body), maxPrefetchBytes)])
 		}
 	}
