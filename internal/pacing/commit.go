@@ -8,6 +8,10 @@ import (
 // nominalBytesPerSecond is the throughput of a slow disk. The time that bytes take at that rate is not queueing.
 const nominalBytesPerSecond = 256 << 20
 
+// maxPausePerNode is the time of one sync on a disk that completes 5,000 per second. A pause in which every node can
+// sync once empties the queue.
+const maxPausePerNode = 200 * time.Microsecond
+
 // CommitPolicy decides how long a store pauses between two syncs. It does not pause unless the disk has a standing
 // queue. The gain is the square root of the number of nodes on the disk, so a single node pauses least.
 type CommitPolicy struct {
@@ -31,7 +35,8 @@ func (s Sync) getDelay() time.Duration {
 // RecordSync returns the time from the end of sync to the start of the next commit.
 func (p *CommitPolicy) RecordSync(sync Sync) (pause time.Duration) {
 	p.queue.recordDelay(sync.EndTime, sync.getDelay())
-	return p.computeQueueWait(&p.queue, math.Sqrt(float64(max(p.SharingNodeCount, 1))))
+	nodeCount := float64(max(p.SharingNodeCount, 1))
+	return min(p.computeQueueWait(&p.queue, math.Sqrt(nodeCount)), scaleDuration(maxPausePerNode, nodeCount))
 }
 
 // ComputeBulkPause returns the time from the end of sync, which wrote a transfer or a compaction, to the start of the
