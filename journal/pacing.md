@@ -17,3 +17,66 @@ two zones are paused? The same twenty machines are needed for the same bytes.
 
 Written before the run. How does the result compare with 25c1f7f on the same twenty machines, alternately, with faults, with 100
 gateways and with regions? One machine saturates before it can show that.
+
+## The trace
+
+b877d93 records each hop and switches settings every 2 s of one run, so that all settings meet the same neighbors. These are
+medians in ms on the first fleet (200 nodes, 10 gateways, 2 million operations per second, 5 stolen cores), 6 s per setting.
+
+| Hop | 25c1f7f's rules | Cost factor 3, no commit pause |
+|---|---|---|
+| Generator and gateway, outside the coordinator (the remainder) | 2.6 | 3.2 |
+| Wait for the first flush | 1.2 | 0.6 |
+| Query of the slowest group | 5.7 | 7.2 |
+| Next flush, and store at the slowest group | 11.6 | 9.1 |
+| **Write** | **21.0** | **20.1** |
+| One query: wait in the relay, node, wait for the reply's flush | 1.8, 0.3, 0.9 | 0.9, 0.3, 0.5 |
+| One query: the network (the remainder) | 2.3 | 4.2 |
+| One store in the node, and its sync | 2.9, 0.7 | 1.0, 0.7 |
+| Server cores | 31 | 42 |
+
+My wrong guess was that removing our waits would remove their milliseconds. The fleet's network is a single-threaded tunnel per
+machine, about 60% busy. Shorter intervals send more packets, and the time moves into that queue.
+
+Each change by itself, from 25c1f7f's rules with immediate gateway polls and no early bypass (read / write p50, 9.6 / 23.0, 31 cores):
+
+| Change | p50 | Cores |
+|---|---|---|
+| No commit pause | 10.2 / 20.5 | 34 |
+| Relay flushes requests at 3 times their cost, not 8 | 9.2 / 21.5 | 35 |
+| The same for replies | 10.7 / 24.8 | 32 |
+| Gateway interval 1.6 ms, or 4 ms, not 2.6 | 10.2 / 23.5, 10.4 / 24.0 | 33, 29 |
+| Queries to four members, or one source of values | 11.1 / 24.2, 11.6 / 24.0 | 30, 31 |
+| Four processors for gateways and relays | 9.5 / 22.8 | 34 |
+
+From the second column of the trace (10.6 / 20.1): without the reply hold 11.1 / 20.5, which is within the noise, so it is removed.
+Queries to three members gave 16.0 / 27.0. A gateway cost factor of 1.5 without a queue signal gave 14.2 / 27.5. Without the early
+bypass of a late relay it was 10.2 / 19.2, and 900 direct frames per second fell to none.
+
+With ten nodes at 40,000 operations per second on one machine, the commit pause was most of a write: 7.9 ms fell to 3.0, and p99
+from 14 to 7.3 (4 s each, with the instrument's build).
+
+## What failed
+
+- Without a tolerance, an idle disk showed a standing delay of 0.2 ms, and the pause stayed at 1.5 ms.
+- A gain of `sqrt(spacing / 12 us)` made ten gateways wait 6 ms on a fleet with 22 stolen cores: 15.8 / 28.8, against 14.7 / 27.0 with
+  no gain. With 100 gateways, no gain collapsed (a query took 70 ms, against 10). Hence the linear gain.
+- 1ac0d39 (cost factor 3, square root, averaged delay) had worse medians than 25c1f7f with 26 stolen cores: 19 / 36.5 against
+  15.4 / 33.5, in one pair. Both failed operations there, and the reference's p99 was 52 ms.
+- In the queueing model with 100 senders, the longest delay was 31 ms with the raw estimate, 51 with an average, and 20 with a
+  slow decay. It still oscillates, so its test bounds only the mean.
+- Never bypassing a late relay stalled calls for 430 ms in `TestFailedRelayIsNotAFailedMember`.
+- Without the coordinator's closed-loop detector, 4 to 64 blocking callers lost 25 to 45% of their Gets (three alternating runs
+  on a shared machine), so it stays.
+
+## Not shown
+
+The immediate write-back showed no gain in its one noisy run: without a commit pause, under 0.5% of calls need a second query.
+Removing alignment and commit turns was tried only on a saturated machine, where reads took 31 ms without and 26.5 to 28.5 with
+them, and writes failed in all cases. The removals of `loadGauge`, the store's closed-loop detector, the slow start of recovery,
+`indexPool`, the spin lock and the TLS prefetching were not measured by themselves, nor was the run-queue signal for processors.
+
+## The next design
+
+The relay's two waits and the node's wakeup take 1.7 to 3 ms per phase, and split the replies to one request over several packets.
+A relay that answers queries from shared memory would remove both. It was not built.
