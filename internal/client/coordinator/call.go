@@ -74,6 +74,7 @@ type completion struct {
 
 // notifyCallers passes the results of completed to their callers. No lock is held.
 func notifyCallers(completed []completion) {
+	var chain wakeChain
 	for len(completed) > 0 {
 		call, count := completed[0].call, 1
 		for count < len(completed) && completed[count].call == call {
@@ -83,12 +84,13 @@ func notifyCallers(completed []completion) {
 		case call.shared != nil:
 			call.shared.completeOperations(completed[:count])
 		case call.blocking != nil:
-			call.blocking.hasEnded <- struct{}{}
+			chain.addCall(call.blocking)
 		default:
 			call.Done()
 		}
 		completed = completed[count:]
 	}
+	chain.wakeCallers()
 }
 
 // Trace divides the duration of a Call among its phases.

@@ -37,6 +37,9 @@ const (
 	maxReusedBufferBytes = 4 << 10
 )
 
+// maxWakeChainLength bounds the goroutines that wake each other in turn, so that several processors share them.
+const maxWakeChainLength = 32
+
 // Limits on batches.
 const (
 	maxBatchBytes = 256 << 10
