@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/platform/process"
@@ -21,6 +24,7 @@ const fleetGroupCount = 5
 // fleet is a cluster on five hosts. A host is one "quoreg nodes" process, with a relay and one member of each group.
 type fleet struct {
 	*testCluster
+	fleetOptions
 	hosts []fleetHost
 	// relays has the relay of host I in place of node I, for its metrics.
 	relays *testCluster
@@ -34,9 +38,9 @@ type fleetHost struct {
 }
 
 // startFleet uses TLS. The first two gateways wait for a quorum, as the Go clients do, and the third often times out.
-func startFleet(t *testing.T) *fleet {
+func startFleet(t *testing.T, options fleetOptions) *fleet {
 	c := startCluster(t, localcluster.Options{TLS: true, SkipInit: true})
-	f := &fleet{testCluster: c, spareAddresses: c.Seeds()}
+	f := &fleet{testCluster: c, fleetOptions: options, spareAddresses: c.Seeds()}
 	f.relays = &testCluster{Cluster: new(localcluster.Cluster), t: t}
 	group, err := process.NewGroup()
 	testkit.RequireNoError(t, err)
@@ -45,15 +49,21 @@ func startFleet(t *testing.T) *fleet {
 		f.addHost(group)
 	}
 	f.waitForEndpoint("/livez", allMembers...)
-	f.runCommand(append([]string{"init"}, f.Seeds()[len(f.spareAddresses):]...)...)
+	initCommand := []string{"init", fmt.Sprint("--hash-tags=", f.hasHashTags)}
+	f.runCommand(append(initCommand, f.Seeds()[len(f.spareAddresses):]...)...)
 	f.waitForEndpoint("/readyz", allMembers...)
-	for _, flags := range [][]string{
+	for index, flags := range [][]string{
 		{"--timeout", progressTimeout.String()},
 		{"--timeout", progressTimeout.String(), "--batch-interval=4ms"},
 		{"--timeout", shortTimeout.String()},
 	} {
-		_, err := f.AddGateway(t.Context(), flags...)
+		gateway, err := f.AddGateway(t.Context(), flags...)
 		testkit.RequireNoError(t, err)
+		if binary, isReplaced := f.gatewayBinaries[index]; isReplaced {
+			gateway.Arguments[0] = binary
+			testkit.RequireNoError(t, gateway.Restart(t.Context()))
+			testkit.RequireNoError(t, gateway.WaitUntilReady(t.Context()))
+		}
 	}
 	return f
 }
@@ -71,8 +81,10 @@ func (f *fleet) addHost(group *process.Group) {
 	supervisor.DataDirectory = filepath.Join(f.Directory, supervisor.Name)
 	supervisor.LogPath = supervisor.DataDirectory + ".log"
 	supervisor.Environment = process.BuildEnvironment(f.GetTLSFiles("node").Environment())
+	binaryLink := supervisor.DataDirectory + "-quoreg"
+	testkit.RequireNoError(f.t, os.Symlink(cmp.Or(f.hostBinaries[len(f.hosts)], f.Binary), binaryLink))
 	supervisor.Arguments = []string{
-		f.Binary, "nodes", "--count", strconv.Itoa(fleetGroupCount), "--data-dir", supervisor.DataDirectory,
+		binaryLink, "nodes", "--count", strconv.Itoa(fleetGroupCount), "--data-dir", supervisor.DataDirectory,
 		"--host", supervisor.Name, "--zone", supervisor.Name, "--restart-delay", "100ms",
 		"--listen", getAddress(0), "--http", getAddress(fleetGroupCount),
 		"--relay-http", getAddress(2 * fleetGroupCount),
@@ -139,8 +151,22 @@ func (f *fleet) signalChildren(signal syscall.Signal, pattern string, hostIndexe
 func (f *fleet) killHosts(hostIndexes ...int) {
 	for _, hostIndex := range hostIndexes {
 		testkit.RequireNoError(f.t, f.hosts[hostIndex].supervisor.Pause())
+		if f.alternatesVersions {
+			f.switchVersion(f.hosts[hostIndex])
+		}
 	}
 	f.signalChildren(syscall.SIGKILL, "*", hostIndexes...)
+}
+
+// switchVersion makes host start its next children from the other one of the current and the released binary.
+func (f *fleet) switchVersion(host fleetHost) {
+	binaryLink, nextBinary := host.supervisor.Arguments[0], f.Binary
+	binary, err := os.Readlink(binaryLink)
+	testkit.RequireNoError(f.t, err)
+	if binary == f.Binary {
+		nextBinary = *releasedBinary
+	}
+	testkit.RequireNoError(f.t, renameio.Symlink(nextBinary, binaryLink))
 }
 
 func (f *fleet) startHosts(hostIndexes ...int) {

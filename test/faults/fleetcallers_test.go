@@ -21,7 +21,9 @@ const (
 	// namesPerBurst makes it likely that a burst needs all groups, and therefore uses the relays.
 	namesPerBurst = 32
 	burstInterval = 20 * time.Millisecond
-	// tombstoneLifetime exceeds the lowest --min-age of 10 s by two cycles.
+	// minTombstoneAge is the lowest --min-age.
+	minTombstoneAge = 10 * time.Second
+	// tombstoneLifetime exceeds minTombstoneAge by two cycles.
 	tombstoneLifetime = 20 * time.Second
 )
 
@@ -54,30 +56,59 @@ func (w *workload) runAsyncBurst(client *quoreg.Client) {
 	time.Sleep(burstInterval)
 }
 
-// startChurn writes new names and deletes most of them. After tombstoneLifetime, it repeats the PutAt of each, and then
-// reads and creates it. listNames may be called once the callers have stopped.
-func (w *workload) startChurn(client *quoreg.Client) (listNames func() []string) {
+// runTimestampedDeletion deletes a name, and then sends a PutAt and a second DeleteAt with the same timestamp.
+func (w *workload) runTimestampedDeletion(client *quoreg.Client) {
+	name, timestamp := w.names[rand.N(1+rand.N(len(w.names)))], time.Now().Add(-rand.N(burstInterval))
+	for _, kind := range []history.Kind{history.KindDeleteAt, history.KindPutAt, history.KindDeleteAt} {
+		w.runTimestampedWrite(client, kind, name, timestamp)
+		w.runGet(w.t.Context(), client, name)
+	}
+	time.Sleep(burstInterval)
+}
+
+// runTimestampedWrite sends a PutAt or DeleteAt, which may expire only once timestamp is older than minTombstoneAge.
+func (w *workload) runTimestampedWrite(client *quoreg.Client, kind history.Kind, name string, timestamp time.Time) {
+	var valueID uint64
+	var err error
+	call := w.beginCall(w.t.Context())
+	call.timestamp = uint64(timestamp.UnixMicro())
+	if kind == history.KindPutAt {
+		valueID = call.timestamp
+		err = client.PutAt(call.ctx, name, timestamp, encodeValue(name, valueID))
+	} else {
+		err = client.DeleteAt(call.ctx, name, timestamp)
+	}
+	isExpired := errors.Is(err, quoreg.ErrExpired) || errors.Is(err, quoreg.ErrUnknownOutcome) // R26
+	if isExpired && time.Since(timestamp) > minTombstoneAge && time.Since(call.startTime) < progressTimeout {
+		w.history.Record(call.buildOperation(kind, name, valueID, err))
+	} else {
+		call.record(kind, name, valueID, err)
+	}
+}
+
+// startChurn writes new names and deletes most of them. After tombstoneLifetime, it repeats the timestamped writes of
+// each, and then reads and creates it. listNames may be called once the callers have stopped.
+func (w *workload) startChurn(client *quoreg.Client, deletionKind history.Kind) (listNames func() []string) {
 	var writeTimes []time.Time
 	var revisitedCount int
 	ctx, prefix := w.t.Context(), fmt.Sprintf("churn-%d/", len(w.stepCounts))
-	getName := func(index int) string { return fmt.Sprint(prefix, index) }
-	putFirstVersion := func(index int) {
-		call, name, valueID := w.beginCall(ctx), getName(index), uint64(writeTimes[index].UnixMicro())
-		call.timestamp = valueID
-		err := client.PutAt(ctx, name, writeTimes[index], encodeValue(name, valueID))
-		if !errors.Is(err, quoreg.ErrExpired) {
-			call.record(history.KindPutAt, name, valueID, err)
+	getName := func(index int) string { return fmt.Sprint(prefix, index, w.formatHashTag(index)) }
+	sendTimestampedWrites := func(index int) {
+		w.runTimestampedWrite(client, history.KindPutAt, getName(index), writeTimes[index])
+		if index%4 != 0 && deletionKind == history.KindDeleteAt {
+			w.runGet(ctx, client, getName(index))
+			w.runTimestampedWrite(client, deletionKind, getName(index), writeTimes[index])
 		}
 	}
 	w.startCaller(func() {
 		index := len(writeTimes)
 		writeTimes = append(writeTimes, time.Now())
-		putFirstVersion(index)
-		if index%4 != 0 {
+		sendTimestampedWrites(index)
+		if index%4 != 0 && deletionKind == history.KindDelete {
 			w.runDelete(ctx, client, getName(index))
 		}
 		if time.Since(writeTimes[revisitedCount]) > tombstoneLifetime {
-			putFirstVersion(revisitedCount)
+			sendTimestampedWrites(revisitedCount)
 			w.runGet(ctx, client, getName(revisitedCount))
 			w.runCreate(ctx, client, getName(revisitedCount))
 			revisitedCount++
@@ -97,12 +128,18 @@ type gatewayCaller struct {
 	*workload
 	connection *redis.Client
 	onError    func(error)
+	// lastKind is the highest kind that the gateway supports.
+	lastKind history.Kind
 }
 
 func (w *workload) startGatewayCallers(gateway *localcluster.Server, onError func(error)) {
 	g := gatewayCaller{workload: w, onError: onError, connection: redis.NewClient(&redis.Options{
 		Addr: gateway.Address, TLSConfig: w.cluster.GatewayTLS, MaxRetries: -1, ReadTimeout: progressTimeout,
 	})}
+	g.lastKind = history.KindDeleteAt
+	if gateway.Arguments[0] == *releasedBinary {
+		g.lastKind = history.KindPutAt
+	}
 	w.t.Cleanup(func() { g.connection.Close() })
 	for range callersPerClient {
 		w.startCaller(g.runPipeline)
@@ -138,7 +175,7 @@ func (g gatewayCaller) queueCommand(pipeline redis.Pipeliner, call recordedCall,
 	var valueID uint64
 	kind := history.KindGet
 	if rand.N(2) == 0 {
-		kind = rand.N(history.KindPutAt + 1)
+		kind = rand.N(g.lastKind + 1)
 	}
 	switch kind {
 	case history.KindGet:
@@ -155,6 +192,9 @@ func (g gatewayCaller) queueCommand(pipeline redis.Pipeliner, call recordedCall,
 	case history.KindPutAt:
 		valueID, call.timestamp = g.lastValueID.Add(1), uint64(time.Now().Add(-rand.N(burstInterval)).UnixMicro())
 		command = pipeline.Do(call.ctx, "QUOREG.SETAT", name, call.timestamp, encodeValue(name, valueID))
+	case history.KindDeleteAt:
+		call.timestamp = uint64(time.Now().Add(-rand.N(burstInterval)).UnixMicro())
+		command = pipeline.Do(call.ctx, "QUOREG.DELAT", name, call.timestamp)
 	}
 	return func() {
 		value, isString := command.Val().(string)
@@ -162,7 +202,7 @@ func (g gatewayCaller) queueCommand(pipeline redis.Pipeliner, call recordedCall,
 			valueID = g.decodeValue(name, []byte(value))
 		}
 		operation := call.buildOperation(kind, name, valueID, g.convertError(command.Err()))
-		operation.IsSuperseded = kind == history.KindPutAt && command.Val() == int64(0)
+		operation.IsSuperseded = call.timestamp != 0 && command.Val() == int64(0)
 		operation.Found = command.Val() == int64(1) || (kind == history.KindGet && isString)
 		operation.IsFoundUnreported = kind == history.KindCreate
 		g.history.Record(operation)

@@ -38,19 +38,32 @@ type promisePhase struct {
 	hasQuorum  bool
 }
 
-// TestPromises checks one history of Go clients and gateways against P1 to P5, the write order and the errors of
-// docs/guarantees.md, while hosts fail, shards move and tombstones are reclaimed.
+// TestPromises checks, in each scenario, a history of Go clients and gateways against P1 to P5, the write order and
+// the errors of docs/guarantees.md, while hosts fail, shards move and tombstones are reclaimed.
 func TestPromises(t *testing.T) {
 	if !*checksPromises {
 		t.Skip("enable with: go test ./test/faults -run TestPromises -v -promise-check")
 	}
-	p := &promiseCheck{fleet: startFleet(t)}
-	p.load = startWorkload(p.testCluster, workloadOptions{interruptsCalls: true, hasStableClock: true})
+	for name, buildOptions := range promiseScenarios {
+		t.Run(name, func(t *testing.T) { checkPromises(t, buildOptions(t)) })
+	}
+}
+
+func checkPromises(t *testing.T, options fleetOptions) {
+	p := &promiseCheck{fleet: startFleet(t, options)}
+	loadOptions := workloadOptions{interruptsCalls: true, hasStableClock: !options.hasWrongGatewayClocks}
+	if options.hasHashTags {
+		loadOptions.hashTagCount = namesPerBurst
+	}
+	p.load = startWorkload(p.testCluster, loadOptions)
 	scanCounts := []*atomic.Int64{p.load.getScanCount()}
 	var churnListers []func() []string
 	for _, client := range p.load.clients {
 		p.load.startCaller(func() { p.load.runAsyncBurst(client) })
-		churnListers = append(churnListers, p.load.startChurn(client), p.load.startChurn(client))
+		p.load.startCaller(func() { p.load.runTimestampedDeletion(client) })
+		for _, deletionKind := range []history.Kind{history.KindDelete, history.KindDelete, history.KindDeleteAt} {
+			churnListers = append(churnListers, p.load.startChurn(client, deletionKind))
+		}
 	}
 	for _, gateway := range p.Gateways[:2] {
 		p.load.startGatewayCallers(gateway, p.checkGatewayError)
@@ -107,7 +120,7 @@ func (p *promiseCheck) startReclaiming() (stop func()) {
 	commands.Go(func() {
 		var outputs []string
 		for ctx.Err() == nil {
-			result, err := p.RunCommand(ctx, "reclaim", "--min-age", "10s")
+			result, err := p.RunCommand(ctx, "reclaim", "--min-age", minTombstoneAge.String())
 			if err == nil && !strings.HasPrefix(result.Stdout, "Reclaimed 0 ") {
 				outputs = append(outputs, strings.Fields(result.Stdout)[1])
 			} else if err != nil && ctx.Err() == nil {

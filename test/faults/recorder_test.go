@@ -180,7 +180,7 @@ func (c recordedCall) buildOperation(kind history.Kind, name string, valueID uin
 	operation := history.Operation{
 		Kind: kind, Name: name, Found: isRead && err == nil, IsFoundUnreported: !isRead, Outcome: history.ClassifyError(err),
 		Start: int64(c.startTime.Sub(c.startedAt)), End: int64(time.Since(c.startedAt)),
-		Timestamp: c.timestamp, IsSuperseded: kind == history.KindPutAt && errors.Is(err, quoreg.ErrSuperseded),
+		Timestamp: c.timestamp, IsSuperseded: c.timestamp != 0 && errors.Is(err, quoreg.ErrSuperseded),
 	}
 	if valueID != 0 {
 		operation.Value = strconv.FormatUint(valueID, 10)

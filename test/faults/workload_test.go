@@ -33,6 +33,8 @@ type workloadOptions struct {
 	interruptsCalls bool
 	// hasStableClock asserts that the wall clock is not set back during the test, and sets recorder.checksClocks.
 	hasStableClock bool
+	// hashTagCount, unless 0, is the number of hash tags among which the names are divided.
+	hashTagCount int
 }
 
 // workload calls every method of several clients concurrently and records the results. Names follow a Zipf
@@ -56,6 +58,9 @@ func startWorkload(c *testCluster, options workloadOptions) *workload {
 	options.prefix = cmp.Or(options.prefix, "load/")
 	w := &workload{recorder: newRecorder(c.t), workloadOptions: options, cluster: c, names: formatNames(options.prefix, workloadNameCount)}
 	w.checksClocks = options.hasStableClock
+	for index := range w.names {
+		w.names[index] += w.formatHashTag(index)
+	}
 	for range workloadClientCount {
 		w.clients = append(w.clients, c.dialClient())
 	}
@@ -75,6 +80,13 @@ func startWorkload(c *testCluster, options workloadOptions) *workload {
 		time.Sleep(scanInterval)
 	})
 	return w
+}
+
+func (o workloadOptions) formatHashTag(nameIndex int) string {
+	if o.hashTagCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("{region-%d}", nameIndex%o.hashTagCount)
 }
 
 // startCaller repeats runStep on a new goroutine until the workload stops.
