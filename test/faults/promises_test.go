@@ -42,7 +42,7 @@ type promisePhase struct {
 // the errors of docs/guarantees.md, while hosts fail, shards move and tombstones are reclaimed.
 func TestPromises(t *testing.T) {
 	if !*checksPromises {
-		t.Skip("enable with: go test ./test/faults -run TestPromises -v -promise-check")
+		t.Skip("enable with: go test ./test/faults -run TestPromises -v -timeout 30m -promise-check")
 	}
 	for name, buildOptions := range promiseScenarios {
 		t.Run(name, func(t *testing.T) { checkPromises(t, buildOptions(t)) })
