@@ -9,8 +9,8 @@ go test ./test/faults -run TestPromises -v -timeout 30m -promise-check -released
 
 | Scenario | Configuration | Result |
 |---|---|---|
-| `default` | No hash tags, correct clocks | Not finished |
-| `hash-tags` | 32 hash tags | Not finished |
+| `default` | No hash tags, correct clocks | Passed, 1,240,000 operations |
+| `hash-tags` | 32 hash tags | Passed, 1,267,573 operations |
 | `mixed-versions` | Three hosts and a gateway start with `25c1f7f`. A killed host changes its version. | Passed, 941,673 operations |
 | `two-hosts-ahead` | Two hosts are an hour ahead. | Passed, 1,222,317 operations |
 | `hosts-ahead-and-behind` | Hash tags. One host is an hour ahead, and one an hour behind. | Passed, 1,164,170 operations |
