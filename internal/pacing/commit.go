@@ -42,5 +42,5 @@ func (p *CommitPolicy) RecordSync(sync Sync) (pause time.Duration) {
 // ComputeBulkPause returns the time from the end of sync, which wrote a transfer or a compaction, to the start of the
 // next such write.
 func (p *CommitPolicy) ComputeBulkPause(sync Sync) time.Duration {
-	return ComputeBackgroundPause(sync.getDelay() - p.queue.getBaseline() - p.Tolerance)
+	return min(ComputeBackgroundPause(sync.getDelay()-p.queue.getBaseline()-p.Tolerance), p.MaxWait)
 }

@@ -21,7 +21,7 @@ type Parameters struct {
 
 // DefaultParameters were chosen by the measurements of journal/pacing.md.
 var DefaultParameters = Parameters{
-	CostFactor:  2,
+	CostFactor:  4,
 	QueueFactor: 1,
 	// On an idle machine, cold caches and sleeping processors keep every delay 0.1 to 0.3 ms above the lowest one.
 	Tolerance: 300 * time.Microsecond,

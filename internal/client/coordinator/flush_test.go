@@ -29,7 +29,7 @@ func (n *scriptedNetwork) measureCallLatency(callerCount, callCount int) time.Du
 
 const (
 	scriptedRoundTrip = 500 * time.Microsecond
-	// A flush to three members takes three times scriptedFlushDuration, which makes the interval 0.6 ms.
+	// A flush to three members takes three times scriptedFlushDuration, which makes the interval 1.2 ms.
 	scriptedFlushDuration = 100 * time.Microsecond
 	// The three replies flush too, and the remaining margin is for the first calls.
 	maxUndelayedLatency = scriptedRoundTrip + 8*scriptedFlushDuration
@@ -70,7 +70,7 @@ func TestCallerAfterAnIdlePeriodWaitsForNoOther(t *testing.T) {
 
 func TestOpenLoopKeepsTheFlushInterval(t *testing.T) {
 	runAfterClosedLoop(t, func(t *testing.T, n *scriptedNetwork) {
-		const minInterval = 600 * time.Microsecond
+		const minInterval = 1200 * time.Microsecond
 		startTime, initialCount := n.clock.Now(), n.coordinator.Stats().BatchCount
 		for range 2000 {
 			n.submitCall(KindGet, 1, nil)

@@ -76,7 +76,7 @@ const (
 	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
 	relayProbeInterval = 250 * time.Millisecond
 	// minTimerInterval is the shortest flush interval that is worth a timer.
-	minTimerInterval = 3 * platform.TimerSlack
+	minTimerInterval = 5 * platform.TimerSlack
 	// syncRetryDelay separates a failed directory sync from the next.
 	syncRetryDelay = 100 * time.Millisecond
 	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.
