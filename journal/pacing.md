@@ -68,6 +68,14 @@ from 14 to 7.3 (4 s each, with the instrument's build).
 - Never bypassing a late relay stalled calls for 430 ms in `TestFailedRelayIsNotAFailedMember`.
 - Without the coordinator's closed-loop detector, 4 to 64 blocking callers lost 25 to 45% of their Gets (three alternating runs
   on a shared machine), so it stays.
+- With a cost factor of 2 (31a8d4a), three alternating fleet runs gave 10.2 / 20.0 at 40 cores, against 8.9 / 20.5 at 24 for 25c1f7f.
+  The packets cost more than the waits saved, so the factor is 4. That build took 11 / 21 with 30 gateways, and 15.4 / 29.5 with 100,
+  where 25c1f7f took 19.2 / 38.5 and failed 620,000 operations.
+- 400 regions with 100 gateways took 16.8 / 33 and failed 38,000 operations. Their relays were idle: a flush for few groups goes to
+  each member directly, which doubled the network's round trip. They were not rebalanced either.
+- Without wake chains and their prefetching, the peak of blocking calls fell from 235,000 to 138,000 per second (three runs), so
+  the chains stay. Their gain without the prefetching was not measured. Disabling the coordinator's prefetching changed the CPU time
+  through the gateway from 2.35–2.78 to 2.96–3.35 us, so it stays.
 
 ## Not shown
 

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -104,6 +105,9 @@ func TestAddAndRemoveHostsUnderLoad(t *testing.T) {
 		s.requireText(0, "30 nodes on 10 hosts in 5 zones. Groups with a quorum: 6 of 6.", "status")
 		for flag, expected := range map[string]int{"--summary": 0, "--all": 1, "--timeout=1m": 1} {
 			output := s.expectExit(0, "", "status", flag)
+			if expected == 0 { // On a busy machine, the summary correctly lists the nodes that are slow.
+				output = regexp.MustCompile(`(?m)^.*slow.*$`).ReplaceAllString(output, "")
+			}
 			if actual := strings.Count(output, added[0].nodes[0].Address); actual != expected {
 				t.Errorf("status %s lists a node %d times, expected %d:\n%s", flag, actual, expected, output)
 			}

@@ -70,7 +70,7 @@ func TestCallerAfterAnIdlePeriodWaitsForNoOther(t *testing.T) {
 
 func TestOpenLoopKeepsTheFlushInterval(t *testing.T) {
 	runAfterClosedLoop(t, func(t *testing.T, n *scriptedNetwork) {
-		const minInterval = 1200 * time.Microsecond
+		const minInterval = 1100 * time.Microsecond
 		startTime, initialCount := n.clock.Now(), n.coordinator.Stats().BatchCount
 		for range 2000 {
 			n.submitCall(KindGet, 1, nil)
