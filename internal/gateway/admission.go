@@ -5,6 +5,8 @@ import (
 	"net"
 	"runtime"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxConcurrentHandshakes is about 10 ms of key exchanges and signatures, which other goroutines may wait behind.
@@ -21,29 +23,28 @@ type handshakeLimiter struct {
 }
 
 type handshakeWaiter struct {
-	socket     *limitedSocket
-	isAdmitted chan bool
+	socket *limitedSocket
+	resume func()
 }
 
-// acquireSlot returns false, without a slot, if socket is found closed while it waits.
-func (l *handshakeLimiter) acquireSlot(socket *limitedSocket) bool {
-	waiter := handshakeWaiter{socket, make(chan bool, 1)}
+// requestSlot calls resume, which must not block, once socket has a slot or is found closed.
+func (l *handshakeLimiter) requestSlot(socket *limitedSocket, resume func()) {
 	l.mutex.Lock()
-	if l.activeCount < maxConcurrentHandshakes {
-		l.activeCount++
-		waiter.isAdmitted <- true
-	} else {
-		l.waiters = append(l.waiters, waiter)
+	defer l.mutex.Unlock()
+	if l.activeCount == maxConcurrentHandshakes {
+		l.waiters = append(l.waiters, handshakeWaiter{socket, resume})
+		return
 	}
-	l.mutex.Unlock()
-	return <-waiter.isAdmitted
+	l.activeCount++
+	socket.hasSlot = true
+	resume()
 }
 
 func (l *handshakeLimiter) releaseSlot() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.waiters) > 0 && l.waiters[0].socket.isClosed() {
-		l.waiters[0].isAdmitted <- false
+		l.waiters[0].resume()
 		l.waiters = l.waiters[1:]
 	}
 	if len(l.waiters) == 0 {
@@ -52,12 +53,13 @@ func (l *handshakeLimiter) releaseSlot() {
 		return
 	}
 	newestIndex := len(l.waiters) - 1
-	l.waiters[newestIndex].isAdmitted <- true
+	l.waiters[newestIndex].socket.hasSlot = true
+	l.waiters[newestIndex].resume()
 	l.waiters = l.waiters[:newestIndex]
 }
 
 // limitedSocket is the socket of a TLS handshake. Before its first write, each read returns with a slot of limiter.
-// The next read or write releases the slot, so an idle or slow client holds none.
+// A write, or a read that may block, releases the slot, so an idle or slow client holds none.
 type limitedSocket struct {
 	net.Conn
 	accepted            *net.TCPConn // Conn reads and writes this socket.
@@ -66,15 +68,21 @@ type limitedSocket struct {
 }
 
 func (s *limitedSocket) Read(buffer []byte) (int, error) {
-	s.releaseSlot()
+	if s.hasSlot && !s.hasEvent(unix.POLLIN) {
+		s.releaseSlot()
+	}
 	byteCount, err := s.Conn.Read(buffer)
 	if err != nil || s.hasWritten {
 		return byteCount, err
 	}
-	s.hasSlot = s.limiter.acquireSlot(s)
+	if !s.hasSlot {
+		resumed := make(chan struct{})
+		s.limiter.requestSlot(s, func() { close(resumed) })
+		<-resumed
+	}
 	// Without a yield, only GOMAXPROCS slots would be in use, and the others would wait in the scheduler, oldest first.
 	runtime.Gosched()
-	if !s.hasSlot || s.isClosed() {
+	if s.isClosed() {
 		return 0, errHandshakeAbandoned
 	}
 	return byteCount, nil
@@ -95,10 +103,12 @@ func (s *limitedSocket) releaseSlot() {
 }
 
 // isClosed reports whether the client or the gateway has closed the socket.
-func (s *limitedSocket) isClosed() bool {
-	isClosed := true // Both calls fail only if the gateway has closed it.
+func (s *limitedSocket) isClosed() bool { return s.hasEvent(pollPeerClosed) }
+
+func (s *limitedSocket) hasEvent(events int16) bool {
+	hasEvent := true // Both calls fail only if the gateway has closed the socket.
 	if raw, err := s.accepted.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { isClosed = hasPollEvent(int(descriptor), pollPeerClosed) })
+		_ = raw.Control(func(descriptor uintptr) { hasEvent = hasPollEvent(int(descriptor), events) })
 	}
-	return isClosed
+	return hasEvent
 }

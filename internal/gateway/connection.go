@@ -70,9 +70,9 @@ func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arr
 	return c
 }
 
-// start runs the TLS handshake, which blocks, and passes the connection to the dispatcher.
-func (c *connection) start() {
-	err := c.runHandshake()
+// start runs the TLS handshake, which blocks, and passes the connection to the dispatcher. Without TLS, socket is nil.
+func (c *connection) start(socket *limitedSocket) {
+	err := c.runHandshake(socket)
 	if err != nil {
 		c.server.authenticationFailureCount.Add(1)
 		c.server.logWarning("TLS handshake failed", c.remoteAddress, err)
@@ -95,16 +95,18 @@ func (c *connection) start() {
 	c.server.dispatcher.addConnection(c)
 }
 
-func (c *connection) runHandshake() error {
-	config := c.server.config.TLS
-	if config == nil {
+func (c *connection) runHandshake(socket *limitedSocket) error {
+	if socket == nil {
 		return c.startSession(tls.ConnectionState{})
 	}
-	socket := &limitedSocket{accepted: c.accepted, limiter: &c.server.handshakes}
 	defer socket.releaseSlot()
+	if socket.isClosed() {
+		_ = c.accepted.Close() // This saves the separate FIN of closeAccepted, which nobody would read.
+		return errHandshakeAbandoned
+	}
 	wrapTLS := func(inner net.Conn) *tls.Conn {
 		socket.Conn = inner
-		return tls.Server(socket, config)
+		return tls.Server(socket, c.server.config.TLS)
 	}
 	state, err := c.stream.Handshake(context.Background(), wrapTLS)
 	if err != nil {

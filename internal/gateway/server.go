@@ -182,7 +182,13 @@ func (s *Server) addConnection(connection *connection) {
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
 	s.mutex.Unlock()
-	go connection.start()
+	if s.config.TLS == nil {
+		go connection.start(nil)
+		return
+	}
+	// Under overload, most clients time out while they wait. Without a goroutine or TLS state, they cost little.
+	socket := &limitedSocket{accepted: connection.accepted, limiter: &s.handshakes}
+	s.handshakes.requestSlot(socket, func() { go connection.start(socket) })
 }
 
 func (s *Server) removeConnection(connection *connection) {
