@@ -29,19 +29,35 @@ type position struct {
 	CompletedSequence int `json:"completed_sequence"`
 }
 
+type driver struct {
+	positionName     string
+	lastMicroseconds int64
+}
+
+// advanceTimestamp returns strictly increasing times, also within one microsecond and after the clock steps back.
+func (d *driver) advanceTimestamp() time.Time {
+	d.lastMicroseconds = max(d.lastMicroseconds+1, time.Now().UnixMicro())
+	return time.UnixMicro(d.lastMicroseconds)
+}
+
 func main() {
 	seeds := flag.String("seeds", "127.0.0.1:7400", "comma-separated node addresses")
 	city := flag.String("city", "helsinki", "home city of the drivers, which is the hash tag of their names")
 	driverCount := flag.Uint("driver-count", 20, "number of drivers")
 	roundCount := flag.Uint("round-count", 1, "number of reports per driver")
 	interval := flag.Duration("interval", 4*time.Second, "time between two reports of a driver")
+	goesOffline := flag.Bool("go-offline", false, "delete the positions after the last round")
 	flag.Parse()
-	if err := ingestPositions(strings.Split(*seeds, ","), *city, *driverCount, *roundCount, *interval); err != nil {
+	drivers := make([]driver, *driverCount)
+	for index := range drivers {
+		drivers[index].positionName = fmt.Sprintf("driver/{%s}/%d/position", *city, index)
+	}
+	if err := ingestPositions(strings.Split(*seeds, ","), drivers, *roundCount, *interval, *goesOffline); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func ingestPositions(seeds []string, city string, driverCount, roundCount uint, interval time.Duration) error {
+func ingestPositions(seeds []string, drivers []driver, roundCount uint, interval time.Duration, goesOffline bool) error {
 	ctx := context.Background()
 	client, err := quoreg.Dial(ctx, quoreg.Config{Seeds: seeds})
 	if err != nil {
@@ -53,11 +69,26 @@ func ingestPositions(seeds []string, city string, driverCount, roundCount uint, 
 		if round > 0 {
 			time.Sleep(interval)
 		}
-		entries, err := simulateReports(city, driverCount)
+		entries, err := simulateReports(drivers)
 		if err != nil {
 			return err
 		}
-		fmt.Printf("stored %d of %d positions\n", storeReports(ctx, client, entries), driverCount)
+		fmt.Printf("stored %d of %d positions\n", storeReports(ctx, client, entries), len(drivers))
+	}
+	if goesOffline {
+		return deletePositions(ctx, client, drivers)
+	}
+	return nil
+}
+
+// deletePositions uses DeleteAt: Delete would take its version from another clock, and could supersede the next report.
+func deletePositions(ctx context.Context, client *quoreg.Client, drivers []driver) error {
+	for index := range drivers {
+		name := drivers[index].positionName
+		err := client.DeleteAt(ctx, name, drivers[index].advanceTimestamp())
+		if err != nil && !errors.Is(err, quoreg.ErrSuperseded) {
+			return fmt.Errorf("delete %q: %w", name, err)
+		}
 	}
 	return nil
 }
@@ -77,10 +108,10 @@ func storeReports(ctx context.Context, client *quoreg.Client, entries []quoreg.E
 	return storedCount
 }
 
-func simulateReports(city string, driverCount uint) ([]quoreg.Entry, error) {
-	entries := make([]quoreg.Entry, driverCount)
-	for driver := range entries {
-		reportTime := time.Now()
+func simulateReports(drivers []driver) ([]quoreg.Entry, error) {
+	entries := make([]quoreg.Entry, len(drivers))
+	for index := range drivers {
+		reportTime := drivers[index].advanceTimestamp()
 		value, err := json.Marshal(position{
 			Latitude:   60.15 + rand.Float64()/20,
 			Longitude:  24.90 + rand.Float64()/10,
@@ -89,8 +120,7 @@ func simulateReports(city string, driverCount uint) ([]quoreg.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		name := fmt.Sprintf("driver/{%s}/%d/position", city, driver)
-		entries[driver] = quoreg.Entry{Name: name, Value: value, Timestamp: reportTime}
+		entries[index] = quoreg.Entry{Name: drivers[index].positionName, Value: value, Timestamp: reportTime}
 	}
 	return entries, nil
 }
