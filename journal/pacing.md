@@ -77,6 +77,13 @@ from 14 to 7.3 (4 s each, with the instrument's build).
   the chains stay. Their gain without the prefetching was not measured. Disabling the coordinator's prefetching changed the CPU time
   through the gateway from 2.35–2.78 to 2.96–3.35 us, so it stays.
 
+## Result
+
+With a factor of 4, three runs took 9.6 / 18.8 at 32 cores, against 8.9 / 20.1 at 25 for the two runs of 25c1f7f that produced a
+report. With two zones paused it was 14 / 28.5, against 10.4 / 25.5 and 15.8 / 38.5. That is no clear gain. 100 gateways took
+20.5 / 38, which is worse than with a factor of 2, so one factor does not suit both. 1,000 nodes were not run, because the result on
+200 already misses.
+
 ## Not shown
 
 The immediate write-back showed no gain in its one noisy run: without a commit pause, under 0.5% of calls need a second query.

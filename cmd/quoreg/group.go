@@ -18,7 +18,7 @@ type groupCommand struct {
 
 type groupAddCommand struct {
 	Addresses addressList `arg:"" name:"addr" help:"Addresses of a multiple of 5 empty nodes."`
-	Rebalance bool        `default:"true" negatable:"" help:"Move an equal share of the shards to the new groups."`
+	Rebalance bool        `default:"true" negatable:"" help:"Move an equal share of the data to the new groups."`
 	colocationFlags
 	moveFlags
 }

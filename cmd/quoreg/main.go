@@ -45,7 +45,7 @@ type commandLine struct {
 	CheckStop checkStopCommand `cmd:"" group:"Administration" help:"Exit 0 if stopping these nodes leaves every quorum available, and 3 otherwise."`
 	Replace   replaceCommand   `cmd:"" group:"Administration" help:"Give the member at a stopped node to an empty node."`
 	Group     groupCommand     `cmd:"" group:"Administration" help:"Add, remove or recover a group of 5 nodes."`
-	Rebalance rebalanceCommand `cmd:"" group:"Administration" help:"Finish every move and give the groups equal shares of the shards."`
+	Rebalance rebalanceCommand `cmd:"" group:"Administration" help:"Finish every move and even out the bytes or the load of the groups."`
 	Reclaim   reclaimCommand   `cmd:"" group:"Administration" help:"Free the tombstones of deleted names now. Nodes also do so by themselves."`
 	Backup    backupCommand    `cmd:"" group:"Administration" help:"Copy every name and value of a running cluster to one file."`
 	Restore   restoreCommand   `cmd:"" group:"Administration" help:"Load a backup, or a part of it, into a cluster of any size."`
