@@ -8,6 +8,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -135,7 +136,7 @@ func (c *copier) copyChunkUnder(
 		}
 	}
 	c.recordCount.Add(int64(len(chunk.Entries)))
-	c.sleepUntil(ctx, max(resumeTime, runtime.Now()+transfer.ComputePause(chunk.StoreDelay)))
+	c.sleepUntil(ctx, max(resumeTime, runtime.Now()+pacing.ComputeBackgroundPause(chunk.StoreDelay)))
 	return chunk.LastHash, nil
 }
 

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/replication"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -113,7 +113,7 @@ func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 		reply, err = rpc.Call(endpoint, wire.Transfer, request, payload)
 		delay := max(reply.Message.StoreDelay, n.storeLatency.getExcess(runtime.Now()))
 		if delay > 0 || n.hasRecentStores() {
-			platform.Sleep(runtime, max(transfer.ComputePause(delay), minRepairPause))
+			platform.Sleep(runtime, max(pacing.ComputeBackgroundPause(delay), minRepairPause))
 		}
 		return reply, err
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -73,7 +73,7 @@ func (r *reclaimer) readRange(hashes register.HashRange, requiredHash uint64, ma
 		for _, entry := range chunk.Entries {
 			result.records = append(result.records, entry.Record)
 		}
-		platform.Sleep(r.Pool.Runtime, transfer.ComputePause(chunk.StoreDelay))
+		platform.Sleep(r.Pool.Runtime, pacing.ComputeBackgroundPause(chunk.StoreDelay))
 		result.lastHash, request.Hashes.First = chunk.LastHash, chunk.LastHash+1
 		if chunk.LastHash >= requiredHash {
 			return result

@@ -11,6 +11,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -80,6 +81,6 @@ func readRange(
 			return nil
 		}
 		request.Hashes.First = chunk.LastHash + 1
-		time.Sleep(transfer.ComputePause(chunk.StoreDelay))
+		time.Sleep(pacing.ComputeBackgroundPause(chunk.StoreDelay))
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/node/replication"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -107,7 +107,7 @@ func (r *round) isGroupServing() bool {
 func (r *round) scheduleChunk(now time.Duration, chunk wire.TransferReply) (pause time.Duration) {
 	startTime, interval := max(now, r.nextChunkTime), maxChunkInterval
 	if chunk.StoreRate < busyStoreRate {
-		interval = min(interval, transfer.ComputePause(chunk.StoreDelay))
+		interval = min(interval, pacing.ComputeBackgroundPause(chunk.StoreDelay))
 	}
 	r.nextChunkTime = startTime + interval
 	return startTime - now

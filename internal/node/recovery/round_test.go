@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -15,7 +15,7 @@ func TestChunksAreSpacedOnlyWhilePeersAreLoaded(t *testing.T) {
 		expected time.Duration
 	}{
 		{wire.TransferReply{}, 0},
-		{wire.TransferReply{StoreDelay: shortDelay}, transfer.ComputePause(shortDelay)},
+		{wire.TransferReply{StoreDelay: shortDelay}, pacing.ComputeBackgroundPause(shortDelay)},
 		{wire.TransferReply{StoreDelay: time.Second}, maxChunkInterval},
 		{wire.TransferReply{StoreRate: busyStoreRate - 1}, 0},
 		{wire.TransferReply{StoreRate: busyStoreRate}, maxChunkInterval},
