@@ -64,7 +64,7 @@ func (f clusterFlags) connectCoordinator(
 	dial := func(ctx context.Context, tlsConfig *tls.Config) (*coordinator.Coordinator, error) {
 		return coordinator.Connect(ctx, coordinator.Config{
 			Runtime: platform.System{}, Network: transport.Dialer{TLS: tlsConfig}, Seeds: f.Seeds, Timeout: timeout,
-			Zone: zone,
+			Zone: zone, IsBackground: true,
 		})
 	}
 	return dialCluster(ctx, f, timeout, dial)

@@ -16,6 +16,11 @@ func BenchmarkRestore(b *testing.B) {
 	source.requireExit(0, "Wrote", "backup", path)
 	source.Close()
 	for b.Loop() {
+		idle, startTime := startCluster(b, localcluster.Options{}), time.Now()
+		idle.requireExit(0, "Restored", "restore", path)
+		b.ReportMetric(time.Since(startTime).Seconds(), "idle-restore-s")
+		idle.Close()
+
 		c := startCluster(b, localcluster.Options{})
 		l := startLoad(c, *callerCountFlag)
 		reportPhase := l.newPhaseReporter(b)

@@ -4,8 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // LoadOptions are the parameters of Load.
@@ -26,6 +30,7 @@ type LoadResult struct {
 }
 
 // Load writes the records of source to destination. Records with the same name take effect in the order of source.
+// It slows down while clients' stores are delayed. Unless destination has Config.IsBackground, its own count as such.
 func Load(
 	ctx context.Context, destination *coordinator.Coordinator, source Source, options LoadOptions,
 	onProgress func(float64),
@@ -33,7 +38,7 @@ func Load(
 	l := &loader{
 		LoadOptions: options, destination: destination, pendingHashes: make(map[uint64]bool), filling: newLoadBatch(),
 	}
-	err := source(ctx, l.addRecord, onProgress)
+	err := source(ctx, func(name, value []byte) error { return l.addRecord(ctx, name, value) }, onProgress)
 	if err == nil {
 		err = l.submitBatch(0)
 	}
@@ -66,9 +71,10 @@ type loader struct {
 	// pendingHashes holds the name hashes of filling and submitted, whose operations are concurrent.
 	pendingHashes map[uint64]bool
 	result        LoadResult
+	window        pacing.BackgroundWindow
 }
 
-func (l *loader) addRecord(name, value []byte) error {
+func (l *loader) addRecord(ctx context.Context, name, value []byte) error {
 	hash := l.destination.Hasher().HashName(name)
 	if l.pendingHashes[hash] {
 		if err := l.submitBatch(0); err != nil {
@@ -87,10 +93,26 @@ func (l *loader) addRecord(name, value []byte) error {
 	}
 	batch.call.Operations = append(batch.call.Operations, operation)
 	l.pendingHashes[hash] = true
-	if batch.bytes < maxBatchBytes && len(batch.call.Operations) < maxBatchRecordCount {
+	if batch.bytes < l.window.ScaleLimit(maxBatchBytes) &&
+		len(batch.call.Operations) < l.window.ScaleLimit(maxBatchRecordCount) {
 		return nil
 	}
-	return l.submitBatch(maxPendingBatches - 1)
+	if err := l.submitBatch(l.window.ScaleLimit(maxPendingBatches - 1)); err != nil {
+		return err
+	}
+	return l.yieldToClients(ctx, hash)
+}
+
+// yieldToClients adapts the window to the delay of clients' stores at the owner of hash, and pauses accordingly.
+func (l *loader) yieldToClients(ctx context.Context, hash uint64) error {
+	request := wire.TransferRequest{Hashes: register.HashRange{First: hash, Last: hash}, OmitValues: true}
+	chunk, err := l.destination.ReadChunk(ctx, request)
+	if err != nil {
+		return fmt.Errorf("read the delay of clients' stores: %w", err)
+	}
+	l.window.RecordDelay(chunk.StoreDelay)
+	time.Sleep(pacing.ComputeBackgroundPause(chunk.StoreDelay))
+	return nil
 }
 
 // submitBatch submits filling, and waits until at most remainingCount batches are in flight.

@@ -37,6 +37,9 @@ type Config struct {
 	// MinRelayedGroupCount is the number of groups in one flush from which queries go to all members. Relays are used
 	// if each also has that many of those members on average. The default is 5.
 	MinRelayedGroupCount int
+	// IsBackground sets wire.FlagBulk on every store, so that nodes commit it at a lower priority and leave it out of
+	// wire.TransferReply.StoreDelay.
+	IsBackground bool
 	// Pacing defaults to pacing.DefaultParameters.
 	Pacing pacing.Parameters
 	// Logger, if set, gets a record when a member becomes slow or recovers.

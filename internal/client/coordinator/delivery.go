@@ -57,7 +57,7 @@ func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (i
 	if b.phase == abd.PhaseStore {
 		request.kind = wire.KindStore
 	}
-	if q.isBulk {
+	if q.isBulk || (q.loop.config.IsBackground && request.kind == wire.KindStore) {
 		request.flags |= wire.FlagBulk
 	}
 	for memberIndex := range members.All() {

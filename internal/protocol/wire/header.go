@@ -49,7 +49,7 @@ type Flags uint8
 const (
 	// FlagValues asks for the values of the query entries that need one.
 	FlagValues Flags = 1 << iota
-	// FlagBulk raises the limits on the values in a query reply.
+	// FlagBulk raises the limits on the values in a query reply, and lowers the commit priority of a store.
 	FlagBulk
 	// FlagNearLimit, in a reply, reports that the replica is near its memory or disk limit.
 	FlagNearLimit
