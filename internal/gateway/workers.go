@@ -6,13 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
 // workerPolicy runs the iterations of the dispatcher, and decides how many goroutines share each one. While the dispatcher
 // has idle time, it shares only long iterations, which saves wakeups. While it has none, it shares ever shorter ones.
 type workerPolicy struct {
-	meanTurnTime    time.Duration
+	meanTurnTime    pacing.MovingAverage
 	workerTime      time.Duration // The work for which an iteration gets one more goroutine.
 	windowStartTime time.Duration
 	windowBusyTime  time.Duration
@@ -37,7 +38,7 @@ func (p *workerPolicy) serveReadyConnections(ready []*connection) {
 }
 
 func (p *workerPolicy) countWorkers(turnCount int) int {
-	if usefulCount := int(time.Duration(turnCount) * p.meanTurnTime / p.workerTime); usefulCount > 1 {
+	if usefulCount := int(time.Duration(turnCount) * p.meanTurnTime.Mean() / p.workerTime); usefulCount > 1 {
 		return min(usefulCount, turnCount, runtime.GOMAXPROCS(0))
 	}
 	return 1
@@ -45,10 +46,9 @@ func (p *workerPolicy) countWorkers(turnCount int) int {
 
 // recordIteration takes the number of turns that the dispatcher ran itself.
 func (p *workerPolicy) recordIteration(turnCount int, startTime, endTime time.Duration) {
-	const smoothingFactor = 8
 	if turnCount > 0 {
 		turnTime := min((endTime-startTime)/time.Duration(turnCount), maxWorkerTime)
-		p.meanTurnTime += (turnTime - p.meanTurnTime) / smoothingFactor
+		p.meanTurnTime.AddSample(turnTime)
 	}
 	p.windowBusyTime += endTime - startTime
 	windowTime := endTime - p.windowStartTime

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+
+	"github.com/korimo/quoreg/internal/pacing"
 )
 
 func TestF65WorkersServeEveryReadyConnection(t *testing.T) {
@@ -23,7 +25,7 @@ func TestF65WorkersServeEveryReadyConnection(t *testing.T) {
 		t.Fatalf("connection %d had no turn, expected one for each", index)
 	}
 
-	policy := workerPolicy{meanTurnTime: maxWorkerTime, workerTime: minWorkerTime}
+	policy := workerPolicy{meanTurnTime: pacing.MovingAverage(maxWorkerTime), workerTime: minWorkerTime}
 	shared := ready[connectionCount/2:]
 	if actual := policy.countWorkers(len(shared)); actual != workerCount {
 		t.Fatalf("countWorkers(%d) = %d, expected %d", len(shared), actual, workerCount)
