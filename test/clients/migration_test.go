@@ -158,9 +158,9 @@ func TestImportUsesMutualTLS(t *testing.T) {
 	m.checkRecords()
 }
 
-func TestImportReadsEveryMasterOfACluster(t *testing.T) {
-	m := startMigration(t, localcluster.Options{})
-	var masters []*redis.Client
+// startSourceCluster starts a Valkey cluster of three masters, and returns them in the order of their slots.
+func (m *migration) startSourceCluster() (masters []*redis.Client) {
+	t := m.t
 	var addresses []string
 	for range 3 {
 		master := m.startSource("--cluster-enabled", "yes", "--cluster-port", m.reservePort())
@@ -174,7 +174,14 @@ func TestImportReadsEveryMasterOfACluster(t *testing.T) {
 			return strings.Contains(master.ClusterInfo(t.Context()).Val(), "cluster_state:ok")
 		})
 	}
-	source := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses, Password: password})
+	return masters
+}
+
+func TestImportReadsEveryMasterOfACluster(t *testing.T) {
+	m := startMigration(t, localcluster.Options{})
+	masters := m.startSourceCluster()
+	source := redis.NewClusterClient(
+		&redis.ClusterOptions{Addrs: []string{masters[0].Options().Addr}, Password: password})
 	defer source.Close()
 	m.writeDrivers(source, 10_000)
 	url := formatSourceURL("redis", masters[1])

@@ -10,13 +10,9 @@ import (
 	"github.com/korimo/quoreg/internal/admin/bulk"
 )
 
-// Write sets a string key for each of records, and returns their names. It fails if a server restarts, fails over or
-// evicts keys meanwhile, because acknowledged keys can then be missing.
+// Write sets a string key for each of records, and returns their names. It fails if a server restarts, fails over,
+// flushes or evicts keys meanwhile, because acknowledged keys can then be missing.
 func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func(float64)) (map[string]bool, error) {
-	initialEvictedCount, err := s.countEvictedKeys(ctx)
-	if err != nil {
-		return nil, err
-	}
 	names, pipeline, pendingBytes := make(map[string]bool), s.client.Pipeline(), 0
 	addRecord := func(name, value []byte) error {
 		names[string(name)] = true
@@ -28,19 +24,12 @@ func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func
 		pendingBytes = 0
 		return executeWrites(ctx, pipeline)
 	}
-	err = s.runWithStableTopology(ctx, func() error {
+	err := s.runWithStableTopology(ctx, func() error {
 		if err := records(ctx, addRecord, onProgress); err != nil {
 			return err
 		}
 		return executeWrites(ctx, pipeline)
 	})
-	if err != nil {
-		return nil, err
-	}
-	evictedCount, err := s.countEvictedKeys(ctx)
-	if err == nil && evictedCount > initialEvictedCount {
-		err = fmt.Errorf("the target evicted %d keys; raise its maxmemory", evictedCount-initialEvictedCount)
-	}
 	return names, err
 }
 

@@ -34,6 +34,8 @@ type Options struct {
 	Prefix string
 	// ConvertedKinds may hold KindExpiring and KindHash.
 	ConvertedKinds []Kind
+	// AllowReplicaLag lets Read start before a replica is known to have every earlier write of its primary.
+	AllowReplicaLag bool
 }
 
 // Source is a connection to a server or a cluster.
@@ -51,7 +53,7 @@ type Source struct {
 // Open connects to the server of connection, or to its whole cluster if it belongs to one.
 func Open(ctx context.Context, connection *redis.Options, options Options) (*Source, error) {
 	logging.Disable() // Every failure is also returned as an error.
-	source := &Source{options: options, database: connection.DB, client: newCheckedClient(*connection)}
+	source := &Source{options: options, database: connection.DB, client: options.newCheckedClient(*connection)}
 	info, err := source.client.Info(ctx, "cluster").Result()
 	if err != nil {
 		source.Close()
@@ -64,7 +66,7 @@ func Open(ctx context.Context, connection *redis.Options, options Options) (*Sou
 			TLSConfig: connection.TLSConfig, DialTimeout: connection.DialTimeout, ReadTimeout: connection.ReadTimeout,
 			NewClient: func(node *redis.Options) *redis.Client {
 				node.DB = connection.DB
-				return newCheckedClient(*node)
+				return options.newCheckedClient(*node)
 			},
 		})
 	}
@@ -74,8 +76,8 @@ func Open(ctx context.Context, connection *redis.Options, options Options) (*Sou
 // Close closes the connections.
 func (s *Source) Close() error { return s.client.Close() }
 
-// Read is a bulk.Source. It visits every key that exists throughout the call and is not skipped. SCAN can return a key
-// twice while the server resizes its table.
+// Read is a bulk.Source. It visits every key that exists throughout the call and is not skipped, and fails if a
+// server flushes or evicts keys meanwhile. SCAN can return a key twice while the server resizes its table.
 func (s *Source) Read(ctx context.Context, visit bulk.Visitor, onProgress func(float64)) error {
 	s.SkippedCounts, s.ConvertedCounts = make(map[Kind]int64), make(map[Kind]int64)
 	totalCount, err := s.client.DBSize(ctx).Result()
@@ -84,7 +86,16 @@ func (s *Source) Read(ctx context.Context, visit bulk.Visitor, onProgress func(f
 	}
 	var scannedCount int
 	scanMaster := func(ctx context.Context, master *redis.Client) error {
+		if !s.options.AllowReplicaLag {
+			if err := waitForReplication(ctx, master); err != nil {
+				return err
+			}
+		}
 		return s.scanServer(ctx, master, func(keys []key) error {
+			// After a SWAPDB, keys holds the values of another database, which a second import would keep.
+			if err := checkServer(ctx, master); err != nil {
+				return err
+			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			scannedCount += len(keys)
