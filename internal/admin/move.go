@@ -49,7 +49,7 @@ func (m *mover) moveRun(ctx context.Context, snapshot *directory.Directory, run 
 		return m.finishMove(ctx, placement, run, true)
 	}
 	run.Destination = run.Source
-	if !hasPlacement(current, run, placement) {
+	if !hasAssignments(current, run, placement) {
 		return cluster.ErrObsolete
 	}
 	if cancellationErr := m.moveRun(ctx, current, run); cancellationErr != nil {
@@ -60,6 +60,16 @@ func (m *mover) moveRun(ctx context.Context, snapshot *directory.Directory, run 
 
 func hasPlacement(current *directory.Directory, run directory.Move, placement *directory.Placement) bool {
 	return current.HasFingerprint(current.GetHashRange(run.FirstShard, run.LastShard), placement.Fingerprint)
+}
+
+// hasAssignments is hasPlacement without the thresholds, which a reclamation cycle may raise during a copy.
+func hasAssignments(current *directory.Directory, run directory.Move, placement *directory.Placement) bool {
+	for shard := run.FirstShard; shard <= run.LastShard; shard++ {
+		if current.GetPlacement(shard).AssignmentFingerprint != placement.AssignmentFingerprint {
+			return false
+		}
+	}
+	return true
 }
 
 // addTarget makes run.Destination the highest target, unless it is already, and returns the resulting placement.

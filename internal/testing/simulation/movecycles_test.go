@@ -1,9 +1,14 @@
 package simulation
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
@@ -62,6 +67,42 @@ func TestF67CycleBetweenChunksLosesNoValueAndRestoresNoDeletedName(t *testing.T)
 		s.reclaimTombstones()
 		s.finishWithoutRestart(move, resume)
 		applyToAll((*machine).crash, s.groups[0]...)
+		s.readAllNames()
+	})
+}
+
+// A full target makes the shard refuse new names until the move is canceled, so a cycle must not restart that copy.
+// No scan of the cycle sees the target, because its write-backs would copy the records and leave nothing to refuse.
+func TestF67CycleDoesNotDelayTheCancellationOfAMoveToAFullGroup(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.storage.MaxMemoryBytes = 128 << 10
+	runSeed(t, 0, config, func(s *schedule) {
+		s.formCluster(2)
+		writer, source, destination := s.connectClient(), s.groups[0], s.groups[1]
+		s.fillShard(writer, 0, 24)
+		s.runOperation(writer, coordinator.KindDelete, s.listNamesOfShard(0, 1)[0])
+		s.RunFor(2 * testTombstoneAge)
+		reclaim, resumeReclaim := s.pauseCommandAt(
+			s.newReclaim(admin.ReclaimOptions{MinAge: testTombstoneAge}), carriesRegister(directory.KindFloor))
+		move, resume := s.pauseCommandAt(newMove(0, getGroupID(destination)), storesLaterChunk)
+		resumeReclaim()
+		s.waitUntil("the floor to rise", func() bool { return s.versions.merged.GetPlacement(0).Floor > 0 })
+		s.RunFor(settleDuration)
+		reclaim.Crash()
+		names := s.listNamesOfShard(config.shardCount-1, maxFillNameCount)
+		s.fillUntilFull(writer, func(index int) string { return names[index] })
+
+		repeated := s.holdPackets(storesFirstChunk, isTo(destination...))
+		resume()
+		s.waitUntil("the move to end", func() bool { return move.hasReturned || len(repeated.Packets) > 0 })
+		if !errors.Is(move.err, register.ErrNoSpace) {
+			s.t.Fatalf("move = %v after %d repeated stores, expected ErrNoSpace", move.err, len(repeated.Packets))
+		}
+		expected := []directory.GroupID{getGroupID(source)}
+		if actual := s.versions.merged.GetPlacement(0).Groups; !slices.Equal(actual, expected) {
+			s.t.Fatalf("groups of shard 0 = %v, expected %v", actual, expected)
+		}
 		s.readAllNames()
 	})
 }
