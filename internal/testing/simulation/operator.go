@@ -21,14 +21,16 @@ type operator struct {
 	replacementCount int
 }
 
+var moveAction = fault{"move", injectCommand(func(r *run) procedure {
+	return newMove(r.getShard(drawElement(r.Scheduler, r.workload.names[:2]...)), r.drawGroup())
+})}
+
 var operatorActions = []fault{
 	{"replace", (*run).startReplace},
 	{"group add", (*run).startGroupAdd},
 	{"group remove", injectCommand(func(r *run) procedure { return r.newGroupRemove(r.drawGroup()) })},
 	{"rebalance", injectCommand(func(*run) procedure { return newRebalance() })},
-	{"move", injectCommand(func(r *run) procedure {
-		return newMove(r.getShard(drawElement(r.Scheduler, r.workload.names[:2]...)), r.drawGroup())
-	})},
+	moveAction,
 	{"repeated command", (*run).repeatCommand},
 	{"command pause", injectIntoCommand(func(r *run, victim *command) { r.pauseHost(victim.Host) })},
 	{"command crash", injectIntoCommand(func(_ *run, victim *command) { victim.Crash() })},
