@@ -47,6 +47,7 @@ type batch struct {
 	arrival        arrivalBound
 	invocationTime uint64 // The wall clock of R2, in Unix microseconds.
 	reservedBytes  int    // The usage of the command budget.
+	timeoutCount   uint32 // timeoutCount is throttle.timeoutCount when the batch was opened.
 	next           *batch
 	sizeClass      sizeClass
 	observation

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // call is a coordinator.Call with one run for each operation.
@@ -24,6 +26,7 @@ type callOptions struct {
 	isWrite        bool
 	wasAbandoned   bool // checkAbandoned has refused one of the writes.
 	isRetry        bool
+	isExpectedSoon bool          // isExpectedSoon is true if the call counts in dispatcher.readCallCount.
 	hasSuccessor   bool          // Some run had a later access waiting for it when the call was submitted.
 	hasReservation bool          // The memory for the result was reserved before the call was submitted.
 	fullDeadline   time.Duration // Call.Deadline may be earlier; see submitCalls.
@@ -62,10 +65,20 @@ func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, ti
 	operation.EarliestTimestamp = c.arrival.earliestTime
 }
 
+func (c *call) hasTimedOutOperation() bool {
+	for index := range c.Operations {
+		err := c.Operations[index].Err
+		if errors.Is(err, register.ErrUnavailable) || errors.Is(err, register.ErrUnknownOutcome) {
+			return true
+		}
+	}
+	return false
+}
+
 // notifyConnection is the coordinator.Call.Done of c.
 func (c *call) notifyConnection() {
 	owner := c.connection
-	if !c.isWrite {
+	if c.isExpectedSoon {
 		owner.server.dispatcher.readCallCount.Add(-1)
 	}
 	for {

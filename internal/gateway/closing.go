@@ -69,6 +69,7 @@ func (c *connection) close() {
 	}
 	c.phase = phaseClosed
 	c.isPeerClosed.Store(true)
+	c.throttle.deactivate(0)
 	c.server.dispatcher.removeConnection(c)
 	_ = unix.Close(c.descriptor) // No caller can act on a failure to close.
 	c.server.removeConnection(c)

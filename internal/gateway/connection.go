@@ -46,6 +46,7 @@ type connection struct {
 	retryTime     time.Duration
 	lingerEndTime time.Duration
 	delayed       delayedInput
+	throttle      throttle
 	receiver
 	scheduler
 	responder
@@ -65,6 +66,7 @@ func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arr
 		delayed:       delayedInput{pauseCount: arrival.pauseCount},
 	}
 	c.arrivals.recordEmptySocket(arrival.earliestTime)
+	c.throttle.bucket, c.throttle.wakeup = &server.throttledTokens, c
 	c.events.Store(eventScheduled)
 	c.handshakeTimer = time.AfterFunc(server.config.HandshakeTimeout, c.abort)
 	return c

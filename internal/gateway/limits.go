@@ -64,6 +64,15 @@ const (
 	smallRequestBytes = 64 << 10
 )
 
+// Limits of the throttled connections together, in bytes of the command budget.
+const (
+	// throttledBytesPerTimeout is admitted per Config.Timeout. A command for a group without a quorum keeps its
+	// reservation for that long, so such commands use about half of the limit of priorityLow.
+	throttledBytesPerTimeout = commandBudgetBytes / 4
+	// maxThrottledBurstBytes is admitted at once. It covers 1,500 names, or about 2 ms of the dispatcher's time.
+	maxThrottledBurstBytes = 2 << 20
+)
+
 // Timeouts of one connection.
 const (
 	// retryInterval is the period at which a connection checks its timeouts, and repeats a failed reservation.

@@ -38,7 +38,8 @@ type receiver struct {
 }
 
 func (c *connection) canAcceptCommand() bool {
-	return c.phase == phaseOpen && !c.isQuitting && c.batchCount < maxQueuedBatchCount && c.blockingTask == nil
+	return c.phase == phaseOpen && !c.isQuitting && c.batchCount < maxQueuedBatchCount && c.blockingTask == nil &&
+		!c.throttle.isWaiting.Load()
 }
 
 // receiveCommands submits the commands of at most one read, and reports whether it has added a batch.
@@ -123,7 +124,7 @@ func (c *connection) parseCommands(data []byte) (offset int) {
 		arguments, consumedBytes, err := parser.Parse(data[offset:], limits)
 		switch {
 		case len(arguments) > 0:
-			if !c.admitCommand(arguments, consumedBytes) {
+			if !c.admitCommand(arguments, consumedBytes, len(data)-offset) {
 				c.hasUnparsedCommands = true
 				return offset
 			}
@@ -145,12 +146,16 @@ func (c *connection) parseCommands(data []byte) (offset int) {
 	return offset
 }
 
-// admitCommand handles a command, or returns false if the command has to wait for memory.
-func (c *connection) admitCommand(arguments [][]byte, encodedBytes int) bool {
+// admitCommand handles a command, or returns false if the command has to wait for memory or tokens.
+// unparsedBytes includes the encodedBytes of the command.
+func (c *connection) admitCommand(arguments [][]byte, encodedBytes, unparsedBytes int) bool {
 	commandBytes := encodedBytes + max(len(arguments)-1, 1)*argumentOverheadBytes
 	switch {
+	case c.throttle.isActive && !c.throttle.hasTokens(commandBytes, commandBytes*(unparsedBytes/encodedBytes)):
+		return false
 	case commandBytes <= c.spareBytes || c.extendReservation(commandBytes):
 		c.spareBytes -= commandBytes
+		c.throttle.spendTokens(commandBytes)
 		c.handleCommand(arguments[0], arguments[1:])
 	case c.batchCount > 0 || c.openBatch != nil || c.waitForMemory(&c.commandWaitStartTime):
 		return false
@@ -203,6 +208,7 @@ func (c *connection) openNewBatch(class sizeClass) {
 	c.openBatch = batchPool[class].get()
 	c.openBatch.sizeClass = class
 	c.openBatch.prefetchForCommands()
+	c.openBatch.timeoutCount = c.throttle.timeoutCount
 	c.openBatch.readTime = c.lastInputTime
 	c.openBatch.deadline = c.computeDeadline()
 	c.openBatch.arrival = arrivalBound{earliestTime: c.arrivals.earliestTime, pauseCount: c.delayed.pauseCount}

@@ -118,6 +118,7 @@ func (c *connection) finishFirstBatch() {
 	}
 	c.batchCount--
 	c.recordBatch(answered, c.now)
+	c.throttle.recordAnsweredBatch(answered)
 	c.server.budgets.commands.addUsage(-answered.reservedBytes)
 	answered.release()
 	if c.isReadable || c.hasUnparsedCommands || c.blockingTask != nil {

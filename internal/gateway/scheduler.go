@@ -100,6 +100,9 @@ func (c *connection) applyResults() {
 func (c *connection) finishCall(ended *call) {
 	c.prefetchCall(ended)
 	ended.runs[0].first.batch.recordCall(&ended.Call)
+	if c.now >= ended.fullDeadline && ended.hasTimedOutOperation() {
+		c.throttle.recordTimeout()
+	}
 	for index, endedRun := range ended.runs {
 		ended.prefetchLaterRun(index)
 		operation := &ended.Operations[index]
@@ -232,7 +235,8 @@ func (c *connection) submitCalls() {
 		}
 		c.openCalls[index] = nil
 		c.callCount++
-		if !open.isWrite {
+		open.isExpectedSoon = !open.isWrite && !c.throttle.isActive
+		if open.isExpectedSoon {
 			c.server.dispatcher.readCallCount.Add(1)
 		}
 		c.server.config.Backend.Submit(&open.Call)

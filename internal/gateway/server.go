@@ -77,6 +77,7 @@ type Server struct {
 	acceptQueue     *acceptQueue
 	startTime       time.Time
 	budgets         *budgets
+	throttledTokens tokenBucket
 	dispatcher      *dispatcher
 	pauses          pauseDetector
 	stopHeartbeat   context.CancelFunc
@@ -112,14 +113,15 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	config.MaxOutputBytes = cmp.Or(config.MaxOutputBytes, DefaultMaxOutputBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	server := &Server{
-		config:        config,
-		listener:      listener,
-		acceptQueue:   acceptQueue,
-		startTime:     time.Now(),
-		budgets:       newBudgets(config.MaxOutputBytes),
-		dispatcher:    dispatcher,
-		stopHeartbeat: stopHeartbeat,
-		connections:   make(map[*connection]struct{}),
+		config:          config,
+		listener:        listener,
+		acceptQueue:     acceptQueue,
+		startTime:       time.Now(),
+		budgets:         newBudgets(config.MaxOutputBytes),
+		throttledTokens: tokenBucket{period: config.Timeout, tokenCount: maxThrottledBurstBytes},
+		dispatcher:      dispatcher,
+		stopHeartbeat:   stopHeartbeat,
+		connections:     make(map[*connection]struct{}),
 	}
 	server.configureCommands(&config)
 	server.backgroundTasks.Go(dispatcher.run)
