@@ -33,46 +33,47 @@ type clientIdentity struct {
 	attributes  [len(clientAttributeNames)]string
 }
 
-// clientSnapshot is a copy of the identity of connection.
+// clientSnapshot is a copy of the identity of session.
 type clientSnapshot struct {
 	clientIdentity
-	connection *connection
+	session *session
 }
 
-func (c *connection) updateIdentity(update func(*clientIdentity)) {
-	c.identityMutex.Lock()
-	defer c.identityMutex.Unlock()
-	update(&c.identity)
+func (s *session) updateIdentity(update func(*clientIdentity)) {
+	s.identityMutex.Lock()
+	defer s.identityMutex.Unlock()
+	update(&s.identity)
 }
 
-func (c *connection) getSnapshot() clientSnapshot {
-	c.identityMutex.Lock()
-	defer c.identityMutex.Unlock()
-	return clientSnapshot{c.identity, c}
+func (s *session) getSnapshot() clientSnapshot {
+	s.identityMutex.Lock()
+	defer s.identityMutex.Unlock()
+	return clientSnapshot{s.identity, s}
 }
 
 // listClients returns the connections that have a session, in ascending order of ID.
 func (s *Server) listClients() (clients []clientSnapshot) {
-	connections := s.listConnections()
-	slices.SortFunc(connections, func(left, right *connection) int { return cmp.Compare(left.id, right.id) })
-	for _, connection := range connections {
-		if client := connection.getSnapshot(); !client.connectTime.IsZero() {
+	for _, connection := range s.listConnections() {
+		if client := connection.session.getSnapshot(); !client.connectTime.IsZero() {
 			clients = append(clients, client)
 		}
 	}
+	slices.SortFunc(clients, func(left, right clientSnapshot) int {
+		return cmp.Compare(left.session.id, right.session.id)
+	})
 	return clients
 }
 
-func (c *connection) encodeClients(clients ...clientSnapshot) []byte {
+func encodeClients(version resp.Version, clients ...clientSnapshot) []byte {
 	var text strings.Builder
 	for _, client := range clients {
 		fmt.Fprintf(&text,
 			"id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-			client.connection.id, client.connection.remoteAddress, client.connection.localAddress,
+			client.session.id, client.session.remoteAddress, client.session.localAddress,
 			client.attributes[clientName], time.Since(client.connectTime)/time.Second, client.username, client.version,
 			client.attributes[clientLibraryName], client.attributes[clientLibraryVersion])
 	}
-	return c.version.AppendText(nil, text.String())
+	return version.AppendText(nil, text.String())
 }
 
 // isClientList identifies the one subcommand that must run as a blocking task: its reply can have 50,000 lines.
@@ -82,35 +83,35 @@ func isClientList(spec *commandSpec, arguments []string) bool {
 
 // handleClient refuses CLIENT TRACKING and CLIENT REPLY. A client that took either as accepted would cache stale values
 // or misalign its replies.
-func (c *connection) handleClient(arguments []string) ([]byte, error) {
+func (s *session) handleClient(arguments []string) ([]byte, error) {
 	switch subcommand, options := strings.ToLower(arguments[0]), arguments[1:]; {
 	case subcommand == "setname" && len(options) == 1:
-		return []byte(resp.OK), c.setClientAttribute(clientName, options[0])
+		return []byte(resp.OK), s.setClientAttribute(clientName, options[0])
 	case subcommand == "getname" && len(options) == 0:
-		if name := c.getSnapshot().attributes[clientName]; name != "" {
+		if name := s.getSnapshot().attributes[clientName]; name != "" {
 			return resp.AppendBulk(nil, name), nil
 		}
-		return c.version.AppendNull(nil), nil
+		return s.version.AppendNull(nil), nil
 	case subcommand == "setinfo" && len(options) == 2:
 		if index := slices.Index(clientAttributeNames[:], strings.ToLower(options[0])); index > int(clientName) {
-			return []byte(resp.OK), c.setClientAttribute(clientAttribute(index), options[1])
+			return []byte(resp.OK), s.setClientAttribute(clientAttribute(index), options[1])
 		}
 		return []byte(resp.OK), nil
 	case subcommand == "id" && len(options) == 0:
-		return resp.AppendInteger(nil, int(c.id)), nil
+		return resp.AppendInteger(nil, int(s.id)), nil
 	case subcommand == "info" && len(options) == 0:
-		return c.encodeClients(c.getSnapshot()), nil
+		return encodeClients(s.version, s.getSnapshot()), nil
 	case subcommand == "list":
-		clients, err := c.selectClients(options, false)
-		return c.encodeClients(clients...), err
+		clients, err := s.selectClients(options, false)
+		return encodeClients(s.version, clients...), err
 	case subcommand == "kill" && len(options) == 1:
-		killedCount, err := c.killClients([]string{"ADDR", options[0]})
+		killedCount, err := s.killClients([]string{"ADDR", options[0]})
 		if killedCount == 0 {
 			return nil, codedError("ERR No such client")
 		}
 		return []byte(resp.OK), err
 	case subcommand == "kill" && len(options) > 1:
-		killedCount, err := c.killClients(options)
+		killedCount, err := s.killClients(options)
 		return resp.AppendInteger(nil, killedCount), err
 	case subcommand == "tracking":
 		return nil, errors.New("CLIENT TRACKING is not supported: a cached value is not linearizable; " +
@@ -121,40 +122,40 @@ func (c *connection) handleClient(arguments []string) ([]byte, error) {
 	}
 }
 
-func (c *connection) setClientAttribute(attribute clientAttribute, value string) error {
+func (s *session) setClientAttribute(attribute clientAttribute, value string) error {
 	isForbidden := func(character rune) bool { return character <= ' ' || character > '~' }
 	if len(value) > maxClientAttributeBytes || strings.ContainsFunc(value, isForbidden) {
 		return fmt.Errorf("invalid client %s %.64q, expected at most %d printable ASCII characters without spaces",
 			clientAttributeNames[attribute], value, maxClientAttributeBytes)
 	}
-	c.updateIdentity(func(identity *clientIdentity) { identity.attributes[attribute] = value })
+	s.updateIdentity(func(identity *clientIdentity) { identity.attributes[attribute] = value })
 	return nil
 }
 
-func (c *connection) killClients(filters []string) (killedCount int, _ error) {
-	clients, err := c.selectClients(filters, true)
+func (s *session) killClients(filters []string) (killedCount int, _ error) {
+	clients, err := s.selectClients(filters, true)
 	if err != nil {
 		return 0, err
 	}
 	for _, client := range clients {
-		if client.connection == c {
-			c.isQuitting = true
+		if client.session == s {
+			s.isQuitting = true
 		} else {
-			client.connection.abort()
+			client.session.abortConnection()
 		}
 	}
-	c.server.config.Logger.Info("connections killed", "address", c.remoteAddress.String(), "user", c.user.Name,
+	s.server.config.Logger.Info("connections killed", "address", s.remoteAddress.String(), "user", s.user.Name,
 		"filters", fmt.Sprintf("%.256s", strings.Join(filters, " ")), "connection_count", len(clients))
 	return len(clients), nil
 }
 
 // selectClients returns the clients that match all filters. SKIPME overrides skipsCaller.
-func (c *connection) selectClients(filters []string, skipsCaller bool) ([]clientSnapshot, error) {
+func (s *session) selectClients(filters []string, skipsCaller bool) ([]clientSnapshot, error) {
 	const maxFilterCount = 8
 	if len(filters)%2 != 0 || len(filters) > 2*maxFilterCount {
 		return nil, fmt.Errorf("syntax error, expected up to %d pairs of a filter and its value", maxFilterCount)
 	}
-	clients := c.server.listClients()
+	clients := s.server.listClients()
 	for pair := range slices.Chunk(filters, 2) {
 		filter, value := strings.ToUpper(pair[0]), pair[1]
 		if filter == "SKIPME" && (strings.EqualFold(value, "yes") || strings.EqualFold(value, "no")) {
@@ -167,18 +168,18 @@ func (c *connection) selectClients(filters []string, skipsCaller bool) ([]client
 		}
 		clients = slices.DeleteFunc(clients, isExcluded)
 	}
-	isSkipped := func(client clientSnapshot) bool { return skipsCaller && client.connection == c }
+	isSkipped := func(client clientSnapshot) bool { return skipsCaller && client.session == s }
 	return slices.DeleteFunc(clients, isSkipped), nil
 }
 
 func parseClientFilter(filter, value string) (isExcluded func(clientSnapshot) bool, _ error) {
 	switch number, err := strconv.ParseUint(value, 10, 64); {
 	case filter == "ID" && err == nil:
-		return func(client clientSnapshot) bool { return client.connection.id != number }, nil
+		return func(client clientSnapshot) bool { return client.session.id != number }, nil
 	case filter == "ADDR":
-		return func(client clientSnapshot) bool { return client.connection.remoteAddress.String() != value }, nil
+		return func(client clientSnapshot) bool { return client.session.remoteAddress.String() != value }, nil
 	case filter == "LADDR":
-		return func(client clientSnapshot) bool { return client.connection.localAddress.String() != value }, nil
+		return func(client clientSnapshot) bool { return client.session.localAddress.String() != value }, nil
 	case filter == "USER":
 		return func(client clientSnapshot) bool { return client.username != value }, nil
 	case filter == "MAXAGE" && err == nil:

@@ -58,7 +58,7 @@ func (c *connection) checkTimeouts() {
 }
 
 func (c *connection) closeWithWarning(cause error) {
-	c.server.logWarning("closing connection", c.remoteAddress, cause)
+	c.server.logWarning("closing connection", c.session.remoteAddress, cause)
 	c.close()
 }
 

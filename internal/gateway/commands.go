@@ -11,8 +11,8 @@ import (
 
 // handleCommand adds exactly one command to the open batch.
 func (c *connection) handleCommand(name []byte, arguments [][]byte) {
-	if users := c.server.users.Load(); users != c.users {
-		c.refreshUser(users)
+	if users := c.server.users.Load(); users != c.session.users {
+		c.session.refreshUser(users)
 	}
 	spec := findCommandSpec(name)
 	c.currentSpec = spec
@@ -28,15 +28,15 @@ func (c *connection) handleCommand(name []byte, arguments [][]byte) {
 // startCommand returns an error if the command is rejected before it runs.
 func (c *connection) startCommand(spec *commandSpec, name []byte, arguments [][]byte) error {
 	switch {
-	case !c.isAuthenticated && (spec == nil || !spec.allowsUnauthenticated):
-		c.server.logWarning("command refused", c.remoteAddress, errNotAuthenticated)
+	case !c.session.isAuthenticated && (spec == nil || !spec.allowsUnauthenticated):
+		c.server.logWarning("command refused", c.session.remoteAddress, errNotAuthenticated)
 		return errNotAuthenticated
-	case spec == nil || (c.isInTransaction && spec.name != "quit" && spec.name != "reset"):
-		return c.refuseCommand(name)
+	case spec == nil || (c.session.isInTransaction && spec.name != "quit" && spec.name != "reset"):
+		return c.session.refuseCommand(name)
 	case len(arguments) < spec.minArgumentCount || len(arguments) > spec.maxArgumentCount:
 		return newArgumentCountError(spec)
-	case !spec.allowsUnauthenticated && !c.user.CanRun(spec.aclCommand.ResolveSubcommand(arguments)):
-		return c.refusePermission(spec.aclCommand.ResolveSubcommand(arguments))
+	case !spec.allowsUnauthenticated && !c.session.user.CanRun(spec.aclCommand.ResolveSubcommand(arguments)):
+		return c.session.refusePermission(spec.aclCommand.ResolveSubcommand(arguments))
 	case spec.handle == nil:
 		return c.addDataCommand(spec, arguments)
 	}
@@ -67,8 +67,8 @@ func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err 
 		if err := register.ValidateNameLength(len(name)); err != nil {
 			return err
 		}
-		if !c.canAccess(spec.aclCommand, name) {
-			return c.refuseName(spec.name, name)
+		if !c.session.canAccess(spec.aclCommand, name) {
+			return c.session.refuseName(spec.name, name)
 		}
 	}
 	if c.openBatch == nil {
@@ -80,7 +80,7 @@ func (c *connection) addDataCommand(spec *commandSpec, arguments [][]byte) (err 
 	for _, name := range names {
 		open.addAccess(spec.kind, name, value).timestamp = timestamp
 	}
-	c.addCommand(command{reply: spec.reply, version: c.version, accessCount: len(names)})
+	c.addCommand(command{reply: spec.reply, version: c.session.version, accessCount: len(names)})
 	return nil
 }
 
@@ -100,8 +100,8 @@ func (c *connection) runHandler(spec *commandSpec, arguments [][]byte) {
 		texts[index] = string(argument)
 	}
 	if spec.isBlocking || isClientList(spec, texts) {
-		c.runBlocking(func() ([]byte, error) { return spec.handle(c, texts) })
-	} else if reply, err := spec.handle(c, texts); err != nil {
+		c.runBlocking(func() ([]byte, error) { return spec.handle(&c.session, texts) })
+	} else if reply, err := spec.handle(&c.session, texts); err != nil {
 		c.addError(err)
 	} else {
 		c.addReply(reply)

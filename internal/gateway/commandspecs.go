@@ -13,7 +13,7 @@ const (
 )
 
 // commandHandler returns the encoded reply to a command. arguments excludes the command name.
-type commandHandler func(c *connection, arguments []string) (reply []byte, err error)
+type commandHandler func(caller *session, arguments []string) (reply []byte, err error)
 
 // commandSpec describes a supported command. Argument counts exclude the command name.
 type commandSpec struct {
@@ -53,27 +53,27 @@ func init() {
 		newDataSpec("pttl", 1, 1, coordinator.KindExists, replyTimeToLive),
 		newDataSpec("quoreg.create", 1, 1, coordinator.KindCreate, replyOK),
 		newDataSpec("quoreg.lookup", 1, 1, coordinator.KindLookup, replyValue),
-		newBlockingSpec("scan", 1, unlimited, (*connection).handleScan),
-		newBlockingSpec("dbsize", 0, 0, (*connection).handleDBSize),
-		newBlockingSpec("slowlog", 1, 2, (*connection).handleSlowLog),
-		newBlockingSpec("info", 0, unlimited, (*connection).handleInfo),
-		newHandshakeSpec("hello", 0, unlimited, (*connection).handleHello),
-		newHandshakeSpec("auth", 1, 2, (*connection).handleAuth),
-		newHandshakeSpec("quit", 0, unlimited, (*connection).handleQuit),
-		newHandshakeSpec("reset", 0, 0, (*connection).handleReset),
-		newConnectionSpec("ping", 0, 1, (*connection).handlePing),
-		newConnectionSpec("echo", 1, 1, (*connection).handlePing),
-		newConnectionSpec("select", 1, 1, (*connection).handleSelect),
-		newConnectionSpec("client", 1, unlimited, (*connection).handleClient),
-		newConnectionSpec("command", 0, unlimited, (*connection).handleCommandQuery),
-		newConnectionSpec("config", 1, unlimited, (*connection).handleConfig),
-		newConnectionSpec("time", 0, 0, (*connection).handleTime),
-		newConnectionSpec("cluster", 1, unlimited, (*connection).handleCluster),
-		newConnectionSpec("readonly", 0, 0, (*connection).handleReadMode),
-		newConnectionSpec("readwrite", 0, 0, (*connection).handleReadMode),
-		newConnectionSpec("role", 0, 0, (*connection).handleRole),
-		newConnectionSpec("wait", 2, 2, (*connection).handleWait),
-		newConnectionSpec("waitaof", 3, 3, (*connection).handleWaitAOF),
+		newBlockingSpec("scan", 1, unlimited, handleScan),
+		newBlockingSpec("dbsize", 0, 0, handleDBSize),
+		newBlockingSpec("slowlog", 1, 2, handleSlowLog),
+		newBlockingSpec("info", 0, unlimited, handleInfo),
+		newHandshakeSpec("hello", 0, unlimited, (*session).handleHello),
+		newHandshakeSpec("auth", 1, 2, (*session).handleAuth),
+		newHandshakeSpec("quit", 0, unlimited, (*session).handleQuit),
+		newHandshakeSpec("reset", 0, 0, (*session).handleReset),
+		newConnectionSpec("ping", 0, 1, handlePing),
+		newConnectionSpec("echo", 1, 1, handlePing),
+		newConnectionSpec("select", 1, 1, handleSelect),
+		newConnectionSpec("client", 1, unlimited, (*session).handleClient),
+		newConnectionSpec("command", 0, unlimited, handleCommandQuery),
+		newConnectionSpec("config", 1, unlimited, handleConfig),
+		newConnectionSpec("time", 0, 0, handleTime),
+		newConnectionSpec("cluster", 1, unlimited, handleCluster),
+		newConnectionSpec("readonly", 0, 0, handleReadMode),
+		newConnectionSpec("readwrite", 0, 0, handleReadMode),
+		newConnectionSpec("role", 0, 0, handleRole),
+		newConnectionSpec("wait", 2, 2, handleWait),
+		newConnectionSpec("waitaof", 3, 3, handleWaitAOF),
 	}
 	for index := range commandSpecs {
 		commandSpecs[index].index = index

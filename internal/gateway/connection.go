@@ -26,15 +26,12 @@ const (
 // connection is the state of one client. It has no goroutine: the dispatcher gives it a turn for its events, in which
 // it does all work that is possible without blocking.
 type connection struct {
-	server                      *Server
-	id                          uint64
-	remoteAddress, localAddress net.Addr
-	accepted                    *net.TCPConn // It is open only until the handshake ends.
-	descriptor                  int
-	handshakeTimer              *time.Timer
-	events                      atomic.Uint32
-	isPeerClosed                atomic.Bool // A FIN or a reset has arrived, or the phase is phaseClosed.
-	lastPollTime                atomic.Int64
+	server       *Server
+	accepted     *net.TCPConn // It is open only until the handshake ends.
+	descriptor   int
+	events       atomic.Uint32
+	isPeerClosed atomic.Bool // A FIN or a reset has arrived, or the phase is phaseClosed.
+	lastPollTime atomic.Int64
 	// polledEmptyTime precedes the input that the dispatcher has seen since the last turn. It is 0 without such input.
 	polledEmptyTime atomic.Uint64
 
@@ -50,25 +47,26 @@ type connection struct {
 	receiver
 	scheduler
 	responder
-	session
+	session session
 }
 
 // newConnection takes the earliest moment at which the client may have connected.
 func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arrivalBound) *connection {
 	socket := handshakeSocket{Conn: accepted, pauses: &server.pauses}
 	c := &connection{
-		server:        server,
-		id:            id,
-		remoteAddress: accepted.RemoteAddr(),
-		localAddress:  accepted.LocalAddr(),
-		accepted:      accepted,
-		stream:        rawsocket.NewStream(socket, server.config.MaxOutputBytes+2*chunkBytes),
-		delayed:       delayedInput{pauseCount: arrival.pauseCount},
+		server:   server,
+		accepted: accepted,
+		stream:   rawsocket.NewStream(socket, server.config.MaxOutputBytes+2*chunkBytes),
+		delayed:  delayedInput{pauseCount: arrival.pauseCount},
 	}
 	c.arrivals.recordEmptySocket(arrival.earliestTime)
 	c.throttle.bucket, c.throttle.wakeup = &server.throttledTokens, c
 	c.events.Store(eventScheduled)
-	c.handshakeTimer = time.AfterFunc(server.config.HandshakeTimeout, c.abort)
+	c.session = session{
+		server: server, id: id, remoteAddress: accepted.RemoteAddr(), localAddress: accepted.LocalAddr(),
+		abortConnection: c.abort,
+	}
+	c.session.handshakeTimer = time.AfterFunc(server.config.HandshakeTimeout, c.session.abortConnection)
 	return c
 }
 
@@ -77,29 +75,29 @@ func (c *connection) start(socket *limitedSocket) {
 	err := c.runHandshake(socket)
 	if err != nil {
 		c.server.authenticationFailureCount.Add(1)
-		c.server.logWarning("TLS handshake failed", c.remoteAddress, err)
+		c.server.logWarning("TLS handshake failed", c.session.remoteAddress, err)
 		c.closeAccepted()
 		return
 	}
 	c.descriptor, err = rawsocket.Detach(c.accepted)
 	if err != nil {
 		if !errors.Is(err, net.ErrClosed) {
-			c.server.logWarning("accept failed", c.remoteAddress, err)
+			c.server.logWarning("accept failed", c.session.remoteAddress, err)
 		}
 		c.closeAccepted()
 		return
 	}
 	c.stream.SetDescriptor(uintptr(c.descriptor))
 	c.stream.RecordArrivalTimes()
-	if c.isAuthenticated {
-		c.handshakeTimer.Stop()
+	if c.session.isAuthenticated {
+		c.session.handshakeTimer.Stop()
 	}
 	c.server.dispatcher.addConnection(c)
 }
 
 func (c *connection) runHandshake(socket *limitedSocket) error {
 	if socket == nil {
-		return c.startSession(tls.ConnectionState{})
+		return c.session.startSession(tls.ConnectionState{})
 	}
 	defer socket.releaseSlot()
 	if socket.isClosed() {
@@ -114,7 +112,7 @@ func (c *connection) runHandshake(socket *limitedSocket) error {
 	if err != nil {
 		return err
 	}
-	return c.startSession(state)
+	return c.session.startSession(state)
 }
 
 // abort closes the connection and discards its pending replies. Any goroutine may call it.

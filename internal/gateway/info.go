@@ -6,30 +6,32 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
 // handleInfo fails only if the keyspace section is named and cannot be counted. Otherwise it omits that section, so
 // that clients can connect while a group is unavailable.
-func (c *connection) handleInfo(arguments []string) ([]byte, error) {
+func handleInfo(caller *session, arguments []string) ([]byte, error) {
 	isNamed := func(title string) bool {
 		return slices.ContainsFunc(arguments, func(argument string) bool { return strings.EqualFold(argument, title) })
 	}
 	includesAll := isNamed("all") || isNamed("everything")
 	includesDefault := includesAll || len(arguments) == 0 || isNamed("default")
-	sections := slices.DeleteFunc(c.server.listLocalSections(), func(section infoSection) bool {
+	sections := slices.DeleteFunc(caller.server.listLocalSections(), func(section infoSection) bool {
 		return !includesDefault && !isNamed(section.title)
 	})
 	if includesAll || isNamed("commandstats") {
-		sections = append(sections, infoSection{"Commandstats", c.server.formatCommandStats()})
+		sections = append(sections, infoSection{"Commandstats", caller.server.formatCommandStats()})
 	}
 	if isNamed("keyspace") {
-		nameCount, err := c.server.nameCounter.countNames()
+		nameCount, err := caller.server.nameCounter.countNames()
 		if err != nil {
 			return nil, err
 		}
 		sections = append(sections, newKeyspaceSection(nameCount))
 	} else if includesDefault {
-		if nameCount, err := c.server.nameCounter.getRecentCount(); err == nil {
+		if nameCount, err := caller.server.nameCounter.getRecentCount(); err == nil {
 			sections = append(sections, newKeyspaceSection(nameCount))
 		}
 	}
@@ -37,11 +39,11 @@ func (c *connection) handleInfo(arguments []string) ([]byte, error) {
 	for _, section := range sections {
 		texts = append(texts, "# "+section.title+"\n"+section.fields)
 	}
-	return c.encodeInfoText(strings.Join(texts, "\n")), nil
+	return encodeInfoText(caller.version, strings.Join(texts, "\n")), nil
 }
 
-func (c *connection) encodeInfoText(text string) []byte {
-	return c.version.AppendText(nil, strings.ReplaceAll(text, "\n", "\r\n"))
+func encodeInfoText(version resp.Version, text string) []byte {
+	return version.AppendText(nil, strings.ReplaceAll(text, "\n", "\r\n"))
 }
 
 type infoSection struct{ title, fields string }

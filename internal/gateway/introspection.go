@@ -12,14 +12,14 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-func (c *connection) handleTime([]string) ([]byte, error) {
+func handleTime(*session, []string) ([]byte, error) {
 	now := time.Now()
 	microseconds := now.Nanosecond() / int(time.Microsecond)
 	return resp.AppendBulkArray(nil, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(microseconds)), nil
 }
 
 // handleConfig reports the Redis settings whose meaning is closest to the gateway's behavior.
-func (c *connection) handleConfig(arguments []string) ([]byte, error) {
+func handleConfig(caller *session, arguments []string) ([]byte, error) {
 	if !strings.EqualFold(arguments[0], "GET") || len(arguments) < 2 {
 		return nil, newSubcommandError(arguments, "CONFIG GET pattern")
 	}
@@ -28,7 +28,7 @@ func (c *connection) handleConfig(arguments []string) ([]byte, error) {
 		{"appendfsync", "always"},
 		{"appendonly", "yes"},
 		{"databases", "1"},
-		{"maxclients", strconv.Itoa(c.server.config.MaxConnectionCount)},
+		{"maxclients", strconv.Itoa(caller.server.config.MaxConnectionCount)},
 		{"maxmemory-policy", "noeviction"},
 		{"proto-max-bulk-len", strconv.Itoa(register.MaxValueBytes)},
 		{"save", ""},
@@ -38,10 +38,10 @@ func (c *connection) handleConfig(arguments []string) ([]byte, error) {
 			matches = append(matches, setting.name, setting.value)
 		}
 	}
-	return resp.AppendBulks(c.version.AppendMapHeader(nil, len(matches)/2), matches...), nil
+	return resp.AppendBulks(caller.version.AppendMapHeader(nil, len(matches)/2), matches...), nil
 }
 
-func (c *connection) handleCommandQuery(arguments []string) ([]byte, error) {
+func handleCommandQuery(caller *session, arguments []string) ([]byte, error) {
 	names := make([]string, len(commandSpecs))
 	for index, spec := range commandSpecs {
 		names[index] = spec.name
@@ -52,11 +52,11 @@ func (c *connection) handleCommandQuery(arguments []string) ([]byte, error) {
 	}
 	switch {
 	case subcommand == "INFO" && len(arguments) > 1:
-		return c.describeCommands(arguments[1:]), nil
+		return describeCommands(caller.version, arguments[1:]), nil
 	case subcommand == "INFO":
-		return c.describeCommands(names), nil
+		return describeCommands(caller.version, names), nil
 	case subcommand == "DOCS":
-		return c.version.AppendMapHeader(nil, 0), nil
+		return caller.version.AppendMapHeader(nil, 0), nil
 	case subcommand == "COUNT" && len(arguments) == 1:
 		return resp.AppendInteger(nil, len(names)), nil
 	case subcommand == "LIST" && len(arguments) == 1:
@@ -65,13 +65,13 @@ func (c *connection) handleCommandQuery(arguments []string) ([]byte, error) {
 	return nil, newSubcommandError(arguments, "COMMAND COUNT, DOCS, INFO or LIST")
 }
 
-func (c *connection) describeCommands(names []string) []byte {
+func describeCommands(version resp.Version, names []string) []byte {
 	reply := resp.AppendArrayHeader(nil, len(names))
 	for _, name := range names {
 		if spec := findCommandSpec([]byte(name)); spec != nil {
 			reply = spec.appendDescription(reply)
 		} else {
-			reply = c.version.AppendNull(reply)
+			reply = version.AppendNull(reply)
 		}
 	}
 	return reply

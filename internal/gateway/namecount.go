@@ -87,7 +87,7 @@ func (n *nameCounter) runCount(request, previous *countRequest) {
 	n.mutex.Unlock()
 }
 
-func (c *connection) handleDBSize([]string) ([]byte, error) {
-	nameCount, err := c.server.nameCounter.countNames()
+func handleDBSize(caller *session, _ []string) ([]byte, error) {
+	nameCount, err := caller.server.nameCounter.countNames()
 	return resp.AppendInteger(nil, int(nameCount)), err
 }

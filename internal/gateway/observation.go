@@ -31,29 +31,29 @@ func (o *observation) recordCall(ended *coordinator.Call) {
 
 // recordBatch is called when the last reply of answered has been encoded. Each command counts with the duration of the
 // whole batch, so that the shared counters change once per batch and commandSpec.
-func (c *connection) recordBatch(answered *batch, now time.Duration) {
-	server, duration := c.server, max(now-answered.readTime, 0)
-	server.commandCount.Add(uint64(len(answered.commands)))
+func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session) {
+	duration := max(now-answered.readTime, 0)
+	s.commandCount.Add(uint64(len(answered.commands)))
 	var callCounts [commandSpecCount]uint32
 	lastSpecIndex := 0
 	for current, accesses := range answered.iterateExecutedCommands {
 		callCounts[current.spec.index]++
 		lastSpecIndex = max(lastSpecIndex, current.spec.index)
 		if current.spec.kind.IsTimestamped() && !accesses[0].isFound {
-			server.countUnstoredWrite(accesses[0].err)
+			s.countUnstoredWrite(accesses[0].err)
 		}
 		if hasFailed(current, accesses) {
-			server.commandCounters[current.spec.index].failedCount.Add(1)
+			s.commandCounters[current.spec.index].failedCount.Add(1)
 		}
 	}
 	for index, callCount := range callCounts[:lastSpecIndex+1] {
 		if callCount > 0 {
-			server.commandCounters[index].callCount.Add(uint64(callCount))
-			server.commandCounters[index].microseconds.Add(uint64(callCount) * uint64(duration.Microseconds()))
+			s.commandCounters[index].callCount.Add(uint64(callCount))
+			s.commandCounters[index].microseconds.Add(uint64(callCount) * uint64(duration.Microseconds()))
 		}
 	}
-	if duration >= server.slowLog.threshold {
-		c.logSlowBatch(answered, duration)
+	if duration >= s.slowLog.threshold {
+		s.slowLog.addBatch(answered, duration, caller)
 	}
 }
 

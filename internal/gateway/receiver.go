@@ -38,7 +38,7 @@ type receiver struct {
 }
 
 func (c *connection) canAcceptCommand() bool {
-	return c.phase == phaseOpen && !c.isQuitting && c.batchCount < maxQueuedBatchCount && c.blockingTask == nil &&
+	return c.phase == phaseOpen && !c.session.isQuitting && c.batchCount < maxQueuedBatchCount && c.blockingTask == nil &&
 		!c.throttle.isWaiting.Load()
 }
 
@@ -53,7 +53,7 @@ func (c *connection) receiveCommands() bool {
 		c.readInput()
 	}
 	c.startBlockingTask()
-	if c.isQuitting {
+	if c.session.isQuitting {
 		c.phase = max(c.phase, phaseAnswering)
 	}
 	return c.batchCount > previousBatchCount
@@ -118,7 +118,7 @@ func (c *connection) parseCommands(data []byte) (offset int) {
 	parser := &c.input.parser
 	for offset < len(data) && c.canAcceptCommand() {
 		limits := &unauthenticatedLimits
-		if c.isAuthenticated {
+		if c.session.isAuthenticated {
 			limits = &authenticatedLimits
 		}
 		arguments, consumedBytes, err := parser.Parse(data[offset:], limits)
@@ -134,7 +134,7 @@ func (c *connection) parseCommands(data []byte) (offset int) {
 		case len(data)-offset > minInputBytes && c.server.budgets.input.isExhausted():
 			var canContinue bool
 			consumedBytes, canContinue = parser.SkipCommand()
-			c.isQuitting = !canContinue
+			c.session.isQuitting = !canContinue
 			c.addError(c.server.budgets.input.newError())
 		default:
 			c.hasUnparsedCommands = false
@@ -188,9 +188,9 @@ func (c *connection) extendReservation(minBytes int) bool {
 func (c *connection) handleParseError(err error) {
 	if errors.Is(err, resp.ErrProtocol) {
 		c.server.protocolErrorCount.Add(1)
-		c.server.logWarning("closing connection", c.remoteAddress, err)
-		c.isQuitting = true
-	} else if !c.isAuthenticated {
+		c.server.logWarning("closing connection", c.session.remoteAddress, err)
+		c.session.isQuitting = true
+	} else if !c.session.isAuthenticated {
 		err = errNotAuthenticated
 	}
 	c.addError(err)

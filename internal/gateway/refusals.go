@@ -76,15 +76,15 @@ var refusals = []refusal{{
 
 // refuseCommand returns the error for an unsupported command, or for any command of a refused transaction. Clients
 // send a whole transaction before they read the reply to MULTI, so its commands must not run one by one.
-func (c *connection) refuseCommand(name []byte) error {
+func (s *session) refuseCommand(name []byte) error {
 	const maxQuotedBytes = 64
 	uppercase := strings.ToUpper(string(name[:min(len(name), maxQuotedBytes)]))
-	if c.isInTransaction {
-		c.isInTransaction = uppercase != "EXEC" && uppercase != "DISCARD"
+	if s.isInTransaction {
+		s.isInTransaction = uppercase != "EXEC" && uppercase != "DISCARD"
 		return fmt.Errorf("%.64q was not run, because it is between a refused MULTI and its EXEC or DISCARD: %s",
 			name, transactionExplanation)
 	}
-	c.isInTransaction = uppercase == "MULTI"
+	s.isInTransaction = uppercase == "MULTI"
 	isMatch := func(pattern string) bool { return glob.Match(pattern, uppercase) }
 	for _, candidate := range refusals {
 		if slices.ContainsFunc(candidate.commands, isMatch) {

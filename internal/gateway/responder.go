@@ -117,7 +117,7 @@ func (c *connection) finishFirstBatch() {
 		c.lastBatch = nil
 	}
 	c.batchCount--
-	c.recordBatch(answered, c.now)
+	c.server.recordBatch(answered, c.now, &c.session)
 	c.throttle.recordAnsweredBatch(answered)
 	c.server.budgets.commands.addUsage(-answered.reservedBytes)
 	answered.release()

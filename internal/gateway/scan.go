@@ -36,16 +36,16 @@ type scanOptions struct {
 	includesStrings bool // Every value has the Redis type string.
 }
 
-func (c *connection) handleScan(arguments []string) ([]byte, error) {
+func handleScan(caller *session, arguments []string) ([]byte, error) {
 	options, err := parseScanOptions(arguments)
 	if err != nil {
 		return nil, err
 	}
 	var page coordinator.ScanPage
 	if options.includesStrings {
-		ctx, cancel := context.WithTimeout(context.Background(), c.server.config.Timeout)
+		ctx, cancel := context.WithTimeout(context.Background(), caller.server.config.Timeout)
 		defer cancel()
-		page, err = c.server.config.Backend.ScanPage(ctx, coordinator.ScanRequest{
+		page, err = caller.server.config.Backend.ScanPage(ctx, coordinator.ScanRequest{
 			Cursor: options.cursor << cursorShift, CursorZeroBits: cursorShift,
 			Prefix: glob.GetLiteralPrefix(options.pattern), OmitValues: true, MinEntryCount: options.count,
 		})
@@ -57,7 +57,7 @@ func (c *connection) handleScan(arguments []string) ([]byte, error) {
 	entries := slices.DeleteFunc(page.Entries, func(entry transfer.Entry) bool {
 		name := string(entry.Record.Name())
 		replyBytes += maxNameFramingBytes + len(name)
-		return !glob.Match(options.pattern, name) || !c.user.CanAccess(scanCommand, name)
+		return !glob.Match(options.pattern, name) || !caller.user.CanAccess(scanCommand, name)
 	})
 	reply := resp.AppendArrayHeader(make([]byte, 0, replyBytes), 2)
 	reply = resp.AppendBulk(reply, strconv.FormatUint(page.NextCursor>>cursorShift, 10))

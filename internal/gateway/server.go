@@ -194,7 +194,7 @@ func (s *Server) addConnection(connection *connection) {
 }
 
 func (s *Server) removeConnection(connection *connection) {
-	connection.handshakeTimer.Stop()
+	connection.session.handshakeTimer.Stop()
 	s.mutex.Lock()
 	delete(s.connections, connection)
 	s.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"time"
@@ -16,8 +17,16 @@ import (
 // compatibleRedisVersion is the version from which clients infer the protocol features that they may use.
 const compatibleRedisVersion = "7.2.4"
 
-// session is the state that commands keep for a connection.
+// session holds the identity, the user and the protocol settings of one client. It is all that a commandHandler can
+// access of a connection.
 type session struct {
+	server                      *Server
+	id                          uint64
+	remoteAddress, localAddress net.Addr
+	// abortConnection may be called by any goroutine. handshakeTimer calls it unless the client authenticates in time.
+	abortConnection func()
+	handshakeTimer  *time.Timer
+
 	version         resp.Version
 	isAuthenticated bool
 	isInTransaction bool // The connection is between a refused MULTI and its EXEC or DISCARD.
@@ -34,66 +43,66 @@ type session struct {
 }
 
 // startSession precedes the first command. state is zero without TLS. An error closes the connection.
-func (c *connection) startSession(state tls.ConnectionState) error {
+func (s *session) startSession(state tls.ConnectionState) error {
 	username, err := security.GetPeerUsername(state)
 	if err != nil {
 		return err
 	}
-	c.users, c.certificateUsername = c.server.users.Load(), username
-	c.needsPassword = state.HandshakeComplete && (len(state.PeerCertificates) == 0 || username != "")
-	if username != "" && c.users.Find(username) == nil {
+	s.users, s.certificateUsername = s.server.users.Load(), username
+	s.needsPassword = state.HandshakeComplete && (len(state.PeerCertificates) == 0 || username != "")
+	if username != "" && s.users.Find(username) == nil {
 		return fmt.Errorf("the certificate names the user %q, which is off or not in --users-file", username)
 	}
-	c.updateIdentity(func(identity *clientIdentity) { identity.connectTime = time.Now() })
-	c.resetSession()
+	s.updateIdentity(func(identity *clientIdentity) { identity.connectTime = time.Now() })
+	s.resetSession()
 	return nil
 }
 
-func (c *connection) resetSession() {
-	c.isInTransaction = false
-	c.setVersion(resp.Version2)
-	if c.certificateUsername != "" {
-		c.setUser(c.users.Find(c.certificateUsername))
+func (s *session) resetSession() {
+	s.isInTransaction = false
+	s.setVersion(resp.Version2)
+	if s.certificateUsername != "" {
+		s.setUser(s.users.Find(s.certificateUsername))
 	} else {
-		c.setUser(c.admitUser(c.users.FindAnonymous()))
+		s.setUser(s.admitUser(s.users.FindAnonymous()))
 	}
 }
 
-func (c *connection) setVersion(version resp.Version) {
-	c.version = version
-	c.updateIdentity(func(identity *clientIdentity) { identity.version = version })
+func (s *session) setVersion(version resp.Version) {
+	s.version = version
+	s.updateIdentity(func(identity *clientIdentity) { identity.version = version })
 }
 
-func (c *connection) handleReset([]string) ([]byte, error) {
-	wasAuthenticated := c.isAuthenticated
-	c.resetSession()
-	if wasAuthenticated && !c.isAuthenticated {
-		c.handshakeTimer.Reset(c.server.config.HandshakeTimeout)
+func (s *session) handleReset([]string) ([]byte, error) {
+	wasAuthenticated := s.isAuthenticated
+	s.resetSession()
+	if wasAuthenticated && !s.isAuthenticated {
+		s.handshakeTimer.Reset(s.server.config.HandshakeTimeout)
 	}
-	return []byte("+RESET\r\n"), c.setClientAttribute(clientName, "")
+	return []byte("+RESET\r\n"), s.setClientAttribute(clientName, "")
 }
 
-func (c *connection) handlePing(arguments []string) ([]byte, error) {
+func handlePing(_ *session, arguments []string) ([]byte, error) {
 	if len(arguments) == 0 {
 		return []byte("+PONG\r\n"), nil
 	}
 	return resp.AppendBulk(nil, arguments[0]), nil
 }
 
-func (c *connection) handleQuit([]string) ([]byte, error) {
-	c.isQuitting = true
+func (s *session) handleQuit([]string) ([]byte, error) {
+	s.isQuitting = true
 	return []byte(resp.OK), nil
 }
 
-func (c *connection) handleSelect(arguments []string) ([]byte, error) {
+func handleSelect(_ *session, arguments []string) ([]byte, error) {
 	if index := arguments[0]; index != "0" {
 		return nil, fmt.Errorf("DB index %.64q is out of range; only database 0 exists, so use a name prefix", index)
 	}
 	return []byte(resp.OK), nil
 }
 
-func (c *connection) handleHello(arguments []string) ([]byte, error) {
-	version := c.version
+func (s *session) handleHello(arguments []string) ([]byte, error) {
+	version := s.version
 	if len(arguments) > 0 {
 		requested := arguments[0]
 		if requested != "2" && requested != "3" {
@@ -101,28 +110,28 @@ func (c *connection) handleHello(arguments []string) ([]byte, error) {
 				fmt.Sprintf("NOPROTO unsupported protocol version %.64q, expected 2 or 3", requested))
 		}
 		version = resp.Version(requested[0] - '0')
-		if err := c.applyHelloOptions(arguments[1:]); err != nil {
+		if err := s.applyHelloOptions(arguments[1:]); err != nil {
 			return nil, err
 		}
 	}
-	if !c.isAuthenticated {
+	if !s.isAuthenticated {
 		return nil, errNotAuthenticated
 	}
-	c.setVersion(version)
+	s.setVersion(version)
 	reply := resp.AppendBulks(version.AppendMapHeader(nil, 7), "server", "quoreg", "version", compatibleRedisVersion)
 	reply = resp.AppendInteger(resp.AppendBulk(reply, "proto"), int(version))
-	reply = resp.AppendInteger(resp.AppendBulk(reply, "id"), int(c.id))
+	reply = resp.AppendInteger(resp.AppendBulk(reply, "id"), int(s.id))
 	return resp.AppendArrayHeader(resp.AppendBulks(reply, "mode", "standalone", "role", "master", "modules"), 0), nil
 }
 
-func (c *connection) applyHelloOptions(options []string) (err error) {
+func (s *session) applyHelloOptions(options []string) (err error) {
 	for len(options) > 0 && err == nil {
 		switch {
 		case strings.EqualFold(options[0], "AUTH") && len(options) >= 3:
-			err = c.authenticateUser(options[1], options[2])
+			err = s.authenticateUser(options[1], options[2])
 			options = options[3:]
 		case strings.EqualFold(options[0], "SETNAME") && len(options) >= 2:
-			err = c.setClientAttribute(clientName, options[1])
+			err = s.setClientAttribute(clientName, options[1])
 			options = options[2:]
 		default: // The option is not quoted, because it may be a misplaced password.
 			err = errors.New("syntax error, expected HELLO version [AUTH username password] [SETNAME name]")

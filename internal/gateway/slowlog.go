@@ -47,19 +47,19 @@ type slowLogEntry struct {
 	clientName     string
 }
 
-// logSlowBatch adds one entry for answered, whose commands ran concurrently.
-func (c *connection) logSlowBatch(answered *batch, duration time.Duration) {
+// addBatch adds one entry for answered, whose commands ran concurrently.
+func (l *slowLog) addBatch(answered *batch, duration time.Duration, caller *session) {
 	spec, accesses := answered.findSlowestCommand()
 	if spec == nil {
 		return
 	}
 	entry := slowLogEntry{
 		endTime: time.Now(), duration: duration, trace: answered.trace, spec: spec, nameCount: len(accesses),
-		batchLength: len(answered.commands), clientAddress: c.remoteAddress,
-		clientName: c.getSnapshot().attributes[clientName],
+		batchLength: len(answered.commands), clientAddress: caller.remoteAddress,
+		clientName: caller.getSnapshot().attributes[clientName],
 	}
 	entry.firstNameBytes = copy(entry.firstName[:], accesses[0].name)
-	c.server.slowLog.addEntry(&entry)
+	l.addEntry(&entry)
 }
 
 // findSlowestCommand returns the first data command that failed, or else the first that can have been in the slowest
@@ -103,8 +103,8 @@ func (l *slowLog) removeEntries() {
 	l.entryCount = 0
 }
 
-func (c *connection) handleSlowLog(arguments []string) ([]byte, error) {
-	log := &c.server.slowLog
+func handleSlowLog(caller *session, arguments []string) ([]byte, error) {
+	log := &caller.server.slowLog
 	switch subcommand, hasCount := strings.ToUpper(arguments[0]), len(arguments) > 1; {
 	case subcommand == "GET" && !hasCount:
 		return log.encodeEntries(defaultSlowLogEntries), nil
@@ -118,7 +118,7 @@ func (c *connection) handleSlowLog(arguments []string) ([]byte, error) {
 		return resp.AppendInteger(nil, len(log.listEntries())), nil
 	case subcommand == "RESET" && !hasCount:
 		log.removeEntries()
-		c.server.config.Logger.Info("slow log reset", "address", c.remoteAddress.String(), "user", c.user.Name)
+		caller.server.config.Logger.Info("slow log reset", "address", caller.remoteAddress.String(), "user", caller.user.Name)
 		return []byte(resp.OK), nil
 	default:
 		return nil, newSubcommandError(arguments, "SLOWLOG GET [count], LEN or RESET")

@@ -27,29 +27,29 @@ type clusterNode struct {
 }
 
 // getClusterNode derives the ID from the address, so that all gateways behind one address are one node.
-func (c *connection) getClusterNode() (clusterNode, error) {
+func getClusterNode(caller *session) (clusterNode, error) {
 	const idBytes = 20
-	address := cmp.Or(c.server.config.AdvertisedAddress, c.localAddress.String())
+	address := cmp.Or(caller.server.config.AdvertisedAddress, caller.localAddress.String())
 	host, port, err := hostport.Parse(address)
 	hash := sha256.Sum256([]byte(address))
 	return clusterNode{id: hex.EncodeToString(hash[:idBytes]), host: host, port: port}, err
 }
 
-func (c *connection) handleCluster(arguments []string) ([]byte, error) {
-	node, err := c.getClusterNode()
+func handleCluster(caller *session, arguments []string) ([]byte, error) {
+	node, err := getClusterNode(caller)
 	if err != nil {
 		return nil, err
 	}
 	switch strings.ToUpper(strings.Join(arguments, " ")) {
 	case "SLOTS":
-		return node.encodeSlots(c.version), nil
+		return node.encodeSlots(caller.version), nil
 	case "SHARDS":
-		return node.encodeShards(c.version), nil
+		return node.encodeShards(caller.version), nil
 	case "NODES":
-		return c.version.AppendText(nil, fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected 0-%d\n",
+		return caller.version.AppendText(nil, fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected 0-%d\n",
 			node.id, node.host, node.port, slotCount-1)), nil
 	case "INFO":
-		return c.encodeInfoText(fmt.Sprintf("cluster_state:ok\ncluster_slots_assigned:%d\ncluster_slots_ok:%[1]d\n"+
+		return encodeInfoText(caller.version, fmt.Sprintf("cluster_state:ok\ncluster_slots_assigned:%d\ncluster_slots_ok:%[1]d\n"+
 			"cluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:1\ncluster_size:1\n"+
 			"cluster_current_epoch:1\ncluster_my_epoch:1\n", slotCount)), nil
 	case "MYID":
@@ -79,15 +79,15 @@ func (n clusterNode) encodeShards(version resp.Version) []byte {
 }
 
 // handleReadMode answers READONLY and READWRITE. Reads are linearizable in both modes.
-func (c *connection) handleReadMode([]string) ([]byte, error) { return []byte(resp.OK), nil }
+func handleReadMode(*session, []string) ([]byte, error) { return []byte(resp.OK), nil }
 
-func (c *connection) handleRole([]string) ([]byte, error) {
+func handleRole(*session, []string) ([]byte, error) {
 	reply := resp.AppendBulk(resp.AppendArrayHeader(nil, 3), "master")
 	return resp.AppendArrayHeader(resp.AppendInteger(reply, 0), 0), nil
 }
 
 // handleWait need not wait: its reply follows those of the earlier writes, which are durable when acknowledged.
-func (c *connection) handleWait(arguments []string) ([]byte, error) {
+func handleWait(_ *session, arguments []string) ([]byte, error) {
 	for _, argument := range arguments {
 		if _, err := strconv.ParseUint(argument, 10, 63); err != nil {
 			return nil, fmt.Errorf("invalid argument %.64q, expected a non-negative integer", argument)
@@ -96,7 +96,7 @@ func (c *connection) handleWait(arguments []string) ([]byte, error) {
 	return resp.AppendInteger(nil, acknowledgedReplicaCount), nil
 }
 
-func (c *connection) handleWaitAOF(arguments []string) ([]byte, error) {
-	encodedReplicaCount, err := c.handleWait(arguments)
+func handleWaitAOF(caller *session, arguments []string) ([]byte, error) {
+	encodedReplicaCount, err := handleWait(caller, arguments)
 	return append(resp.AppendInteger(resp.AppendArrayHeader(nil, 2), 1), encodedReplicaCount...), err
 }
