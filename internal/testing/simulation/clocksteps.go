@@ -150,7 +150,7 @@ func (r *run) runStepRound() {
 	runCalls := func(callCount int, interval time.Duration) {
 		for ; callCount > 0 && r.awaitClient(); callCount-- {
 			r.startRandomCall()
-			r.RunFor(r.DrawJitter(2 * interval))
+			r.RunFor(r.DrawJitter(interval))
 		}
 	}
 	r.RunFor(resamplingDelay)
