@@ -3,9 +3,20 @@
 ## Import and export
 
 `import` reported success after a partial copy if its source failed over, was a disconnected replica, or had uncovered
-slots. A `SCAN` cursor is valid only on the process that issued it, so `import` now fails in those cases. It cannot detect
-`FLUSHDB` or eviction, which is why `--verify` compares both directions. That and `export` hold every name in memory.
+slots. A `SCAN` cursor is valid only on the process that issued it, so `import` now fails in those cases. `--verify`
+compares both directions. That and `export` hold every name in memory.
 `export --delete-missing` deletes only after a complete copy, so that an interrupted rollback removes nothing.
+
+At first the docs only warned of a flush, eviction and a replica's lag. Now `import` fails:
+
+| Case | Evidence | Rejected |
+|---|---|---|
+| `FLUSHDB`, `FLUSHALL`, `SWAPDB` | Their call counts in `INFO all`, before each page is stored. Falling totals reveal `CONFIG RESETSTAT`. | One check at the end: values of a swapped database would be stored, and a second import keeps them. `DBSIZE`: live writers change it. |
+| Eviction | `evicted_keys`, unless the policy evicts only keys that are skipped anyway | Failing at any eviction: a server with expiring sessions could never be imported. |
+| A lagging replica | Its offset must reach the one that its primary has at the start. | `master_last_io_seconds_ago`: it measures silence, not lag. Refusing replicas: 0.2.0 accepts them. |
+| A slot that moves away and back | The masters' configuration epochs | |
+
+A server that hides these fields, and a file that is cut at a line end, remain undetected.
 
 ## Yielding
 

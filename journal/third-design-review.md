@@ -6,7 +6,7 @@ found no wrong answer and no data loss. Only R11 got new schedules; the rest is 
 | Finding | Change |
 |---|---|
 | No directed test ran a whole cycle between two chunks of a move. | A schedule does, while random members miss stores. It found no counterexample. |
-| `mover.moveRun` compares thresholds before it cancels a move to a full group, so a cycle should restart that copy. | None. Two schedules failed to fill the destination, so this is unconfirmed. |
+| `mover.moveRun` compares thresholds before it cancels a move to a full group, so a cycle should restart that copy. | Confirmed and fixed. It needs a threshold that rises while no scan has seen the target: the write-backs of a scan copy the records, and the move then has nothing to be refused. |
 | `new-tag-on-retry` did not compile, and `move-reads-only-owner` failed for another reason than its own. `scripts/mutate --check` sees neither. | Both are repaired. |
 | The tests of unused relays and of the latency of blocked writers were deleted with the flush cycles, although both properties remain. | Both are restored. |
 

@@ -50,3 +50,14 @@ func TestSummaryOfAThousandNodesFitsOneScreen(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryListsOnlyNodesWithAProblem(t *testing.T) {
+	var output strings.Builder
+	printStatusSummary(&output, admin.Status{Nodes: []admin.NodeReport{
+		{Address: "healthy:7400", State: wire.StateServing},
+		{Address: "slow:7400", State: wire.StateServing, IsSlow: true},
+	}})
+	if actual := output.String(); strings.Contains(actual, "healthy:7400") || strings.Count(actual, "slow:7400") != 1 {
+		t.Errorf("summary:\n%s\nexpected slow:7400 once, and no healthy:7400", actual)
+	}
+}

@@ -23,9 +23,11 @@ func TestLatencyMeterReportsOnlyRecentExcess(t *testing.T) {
 	} {
 		var meter latencyMeter
 		now := time.Hour
-		for range 1000 {
-			now += usualLatencyWindow / 100
-			meter.record(now-testCase.usual, now)
+		if testCase.usual > toleratedLatency { // Such a latency is an excess until the meter has learned it (F64).
+			for range 1000 {
+				now += usualLatencyWindow / 100
+				meter.record(now-testCase.usual, now)
+			}
 		}
 		for _, latency := range []time.Duration{testCase.usual, testCase.recent} {
 			for range 200 {

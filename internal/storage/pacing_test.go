@@ -64,26 +64,42 @@ func (h *harness) sendRequests(
 	return maxLatency
 }
 
+const sharingStoreCount = 30
+
+// requireLowLatencyUnderOverload runs sharingStoreCount stores. One sync per request would need three times the
+// capacity of a disk with a serviceTime of 100 µs.
+func (d *sharedDisk) requireLowLatencyUnderOverload(t *testing.T) {
+	const requestInterval, duration = time.Millisecond, 400 * time.Millisecond
+	var senders sync.WaitGroup
+	for index := range sharingStoreCount {
+		h := d.startStore(t, uint64(index))
+		senders.Go(func() {
+			time.Sleep(time.Duration(h.random.Int64N(int64(requestInterval))))
+			if latency := h.sendRequests(h.store.Commit, requestInterval, duration); latency > 10*time.Millisecond {
+				t.Errorf("longest latency of store %d = %v, expected at most 10ms", index, latency)
+			}
+		})
+	}
+	senders.Wait()
+}
+
 func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// One sync per request would need three times the capacity of the disk.
-		const storeCount, requestInterval, duration = 30, time.Millisecond, 400 * time.Millisecond
-		disk := sharedDisk{serviceTime: 100 * time.Microsecond, storeCount: storeCount}
-		var senders sync.WaitGroup
-		for index := range storeCount {
-			h := disk.startStore(t, uint64(index))
-			senders.Go(func() {
-				time.Sleep(time.Duration(h.random.Int64N(int64(requestInterval))))
-				if latency := h.sendRequests(h.store.Commit, requestInterval, duration); latency > 10*time.Millisecond {
-					t.Errorf("longest latency of store %d = %v, expected at most 10ms", index, latency)
-				}
-			})
-		}
-		senders.Wait()
+		disk := sharedDisk{serviceTime: 100 * time.Microsecond, storeCount: sharingStoreCount}
+		disk.requireLowLatencyUnderOverload(t)
 		// Without pauses, each sync would wait for those of all other stores.
-		if actual, limit := disk.totalDelay/time.Duration(disk.syncCount), storeCount*disk.serviceTime/3; actual > limit {
+		limit := sharingStoreCount * disk.serviceTime / 3
+		if actual := disk.totalDelay / time.Duration(disk.syncCount); actual > limit {
 			t.Errorf("mean duration of a sync = %v, expected at most %v", actual, limit)
 		}
+	})
+}
+
+// Nodes that no common supervisor has started have no NodesPerDisk.
+func TestStoresThatShareADiskUnknowinglyKeepALowLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := sharedDisk{serviceTime: 100 * time.Microsecond}
+		disk.requireLowLatencyUnderOverload(t)
 	})
 }
 

@@ -106,7 +106,7 @@ func TestAddAndRemoveHostsUnderLoad(t *testing.T) {
 		for flag, expected := range map[string]int{"--summary": 0, "--all": 1, "--timeout=1m": 1} {
 			output := s.expectExit(0, "", "status", flag)
 			if expected == 0 { // On a busy machine, the summary correctly lists the nodes that are slow.
-				output = regexp.MustCompile(`(?m)^.*slow.*$`).ReplaceAllString(output, "")
+				output = regexp.MustCompile(`(?m)^.* serving .* slow to answer$`).ReplaceAllString(output, "")
 			}
 			if actual := strings.Count(output, added[0].nodes[0].Address); actual != expected {
 				t.Errorf("status %s lists a node %d times, expected %d:\n%s", flag, actual, expected, output)

@@ -61,7 +61,7 @@ func TestBlockedCallersDoNotWaitForTheFlushInterval(t *testing.T) {
 
 func TestCallerAfterAnIdlePeriodWaitsForNoOther(t *testing.T) {
 	runAfterClosedLoop(t, func(t *testing.T, n *scriptedNetwork) {
-		time.Sleep(time.Second)
+		time.Sleep(40 * time.Millisecond) // Twice the time for which pacing.ClosedLoopDetector expects other callers.
 		if actual := n.measureCallLatency(1, 2); actual > maxUndelayedLatency {
 			t.Errorf("latency = %v, expected at most %v", actual, maxUndelayedLatency)
 		}
