@@ -58,6 +58,21 @@ func (c *arrivalClock) advanceInvocationTime() uint64 {
 	return c.invocationTime
 }
 
+// inputTiming tells when the input of a connection arrived, and whether a pause delayed it. The receiver updates it, and
+// the batchBuilder applies it to the commands.
+type inputTiming struct {
+	readTime time.Duration // readTime is the start of the last turn that read input, on the monotonic clock.
+	arrivals arrivalClock
+	delayed  delayedInput
+}
+
+// stampBatch sets the times of opened, whose commands come from the input that was read last.
+func (t *inputTiming) stampBatch(opened *batch) {
+	opened.readTime = t.readTime
+	opened.arrival = arrivalBound{earliestTime: t.arrivals.earliestTime, pauseCount: t.delayed.pauseCount}
+	opened.invocationTime = t.arrivals.advanceInvocationTime()
+}
+
 // counterSet holds the counters that the writes of one connection have stored, which R24 does not take for the later
 // write of another client. The writes of a batch usually share one counter.
 //

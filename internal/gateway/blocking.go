@@ -2,45 +2,40 @@ package gateway
 
 import "sync/atomic"
 
-// blockingTask is a command that runs on its own goroutine, because a turn must not block.
+// blockingTask is a command that runs on its own goroutine, because a turn must not block. It runs after all earlier
+// commands of the connection have ended, and before any later one starts.
 type blockingTask struct {
-	run       func() (reply []byte, err error)
 	spec      *commandSpec
+	arguments []string
 	isStarted bool
-	isDone    atomic.Bool
+	isDone    atomic.Bool // isDone is true once reply and err are set.
 	reply     []byte
 	err       error
 }
 
-// runBlocking adds the result of task as the reply of the current command. The task may block. It runs after all
-// earlier commands of the connection have ended and before any later one starts.
-func (c *connection) runBlocking(task func() (reply []byte, err error)) {
-	c.blockingTask = &blockingTask{run: task, spec: c.currentSpec}
-}
+func (e *executor) hasBlockingTask() bool { return e.blockingTask != nil }
 
-func (c *connection) startBlockingTask() {
-	task := c.blockingTask
-	if task == nil || task.isStarted || c.batchCount > 0 || c.phase == phaseClosed {
+// startBlockingTask requires that all earlier commands are answered.
+func (e *executor) startBlockingTask() {
+	task := e.blockingTask
+	if task == nil || task.isStarted {
 		return
 	}
 	task.isStarted = true
 	go func() {
-		task.reply, task.err = task.run()
+		task.reply, task.err = task.spec.handle(e.session, task.arguments)
 		task.isDone.Store(true)
-		c.notify(eventProgress)
+		e.notifier.notify(eventProgress)
 	}()
 }
 
-func (c *connection) finishBlockingTask() {
-	task := c.blockingTask
+// finishBlockingTask submits the reply of the task, if that has ended.
+func (e *executor) finishBlockingTask() {
+	task := e.blockingTask
 	if task == nil || !task.isDone.Load() {
 		return
 	}
-	c.blockingTask, c.currentSpec = nil, task.spec
-	if task.err != nil {
-		c.addError(task.err)
-	} else {
-		c.addReply(task.reply)
-	}
-	c.submitBatch()
+	e.blockingTask = nil
+	e.addResult(task.spec, task.reply, task.err)
+	e.submitCommands()
 }

@@ -22,7 +22,7 @@ type call struct {
 
 // callOptions holds the fields of a call that are set anew for each use.
 type callOptions struct {
-	connection     *connection
+	owner          *callSet
 	isWrite        bool
 	wasAbandoned   bool // checkAbandoned has refused one of the writes.
 	isRetry        bool
@@ -44,7 +44,7 @@ func newCall(options callOptions, expectedRunCount int) *call {
 	c.runs, c.Operations = reserveCapacity(c.runs, expectedRunCount), reserveCapacity(c.Operations, expectedRunCount)
 	c.prefetchForOperations(expectedRunCount)
 	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
-		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyConnection, c.checkAbandoned, c.reserveResult
+		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyOwner, c.checkAbandoned, c.reserveResult
 	}
 	c.callOptions, c.Deadline = options, options.fullDeadline
 	return c
@@ -55,7 +55,7 @@ func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, ti
 	index := len(c.runs)
 	if kind == coordinator.KindGet {
 		// The last batch of the run is released last, so all accesses can share its buffer.
-		value = planned.last.batch.allocateResult(c.connection.smallResultBytes)
+		value = planned.last.batch.allocateResult(c.owner.results.smallResultBytes)
 	}
 	c.runs = append(c.runs, planned)
 	c.hasSuccessor = c.hasSuccessor || planned.last.next != nil
@@ -75,19 +75,19 @@ func (c *call) hasTimedOutOperation() bool {
 	return false
 }
 
-// notifyConnection is the coordinator.Call.Done of c.
-func (c *call) notifyConnection() {
-	owner := c.connection
-	if c.isExpectedSoon {
-		owner.server.dispatcher.readCallCount.Add(-1)
+// notifyOwner is the coordinator.Call.Done of c.
+func (c *call) notifyOwner() { c.owner.addEndedCall(c) }
+
+// reserveResult is the coordinator.Call.ReserveResult of c. It runs on a goroutine of the coordinator.
+func (c *call) reserveResult(valueBytes int) bool {
+	if c.hasReservation {
+		return true
 	}
-	for {
-		c.nextEnded = owner.endedCalls.Load()
-		if owner.endedCalls.CompareAndSwap(c.nextEnded, c) {
-			owner.notify(eventProgress)
-			return
-		}
+	if !c.owner.results.tryReserveEarly(valueBytes) {
+		return false
 	}
+	c.reservedBytes.Add(int64(valueBytes))
+	return true
 }
 
 // release returns c to the pool, and returns the next ended call.
@@ -98,7 +98,7 @@ func (c *call) release() *call {
 	}
 	next := c.nextEnded
 	clear(c.runs)
-	c.Operations, c.runs, c.connection, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil
+	c.Operations, c.runs, c.owner, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil
 	callPool[c.sizeClass].put(c)
 	return next
 }

@@ -24,7 +24,7 @@ type commandSpec struct {
 	allowsUnauthenticated              bool
 	// handle answers a command without names. If it is nil, kind and reply describe the command.
 	handle commandHandler
-	// isBlocking lets handle wait, but not change the session. See runBlocking.
+	// isBlocking lets handle wait, but not change the session. See blockingTask.
 	isBlocking bool
 	kind       coordinator.Kind
 	reply      replyKind

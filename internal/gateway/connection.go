@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rawsocket"
@@ -23,45 +20,42 @@ const (
 	phaseClosed
 )
 
-// connection is the state of one client. It has no goroutine: the dispatcher gives it a turn for its events, in which
-// it does all work that is possible without blocking.
+// connection owns the socket and the phase of one client, and runs its other parts in order. It has no goroutine: the
+// dispatcher gives it a turn for its events, in which it does all work that is possible without blocking.
+//
+// The parts are values, so that a connection is one allocation. Each has pointers to the parts that it uses, and none
+// calls the connection. Only the current turn uses them, apart from the members that are documented otherwise.
 type connection struct {
-	server       *Server
-	accepted     *net.TCPConn // It is open only until the handshake ends.
-	descriptor   int
-	events       atomic.Uint32
-	isPeerClosed atomic.Bool // A FIN or a reset has arrived, or the phase is phaseClosed.
-	lastPollTime atomic.Int64
-	// polledEmptyTime precedes the input that the dispatcher has seen since the last turn. It is 0 without such input.
-	polledEmptyTime atomic.Uint64
-
-	// Only the current turn uses the remaining fields, apart from their atomic members.
-	stream        *rawsocket.Stream
+	server        *Server
+	accepted      *net.TCPConn // accepted is open only until the handshake ends.
 	phase         connectionPhase
-	now           time.Duration // The start of the turn.
-	retryTimer    *time.Timer
-	retryTime     time.Duration
 	lingerEndTime time.Duration
-	delayed       delayedInput
-	throttle      throttle
-	receiver
-	scheduler
-	responder
-	session session
+
+	// A command passes through these parts in order.
+	receiver  receiver
+	executor  executor
+	scheduler scheduler
+	responder responder
+
+	// Several of those use each of these parts.
+	notifier notifier
+	clock    turnClock
+	socket   clientSocket
+	throttle throttle
+	batches  batchQueue
+	results  resultMeter
+	session  session
 }
 
 // newConnection takes the earliest moment at which the client may have connected.
 func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arrivalBound) *connection {
-	socket := handshakeSocket{Conn: accepted, pauses: &server.pauses}
-	c := &connection{
-		server:   server,
-		accepted: accepted,
-		stream:   rawsocket.NewStream(socket, server.config.MaxOutputBytes+2*chunkBytes),
-		delayed:  delayedInput{pauseCount: arrival.pauseCount},
+	c := &connection{server: server, accepted: accepted}
+	c.linkParts()
+	c.socket.stream = rawsocket.NewStream(handshakeSocket{Conn: accepted, pauses: &server.pauses},
+		server.config.MaxOutputBytes+2*chunkBytes)
+	c.receiver.timing = inputTiming{
+		arrivals: arrivalClock{emptyTime: arrival.earliestTime}, delayed: delayedInput{pauseCount: arrival.pauseCount},
 	}
-	c.arrivals.recordEmptySocket(arrival.earliestTime)
-	c.throttle.bucket, c.throttle.wakeup = &server.throttledTokens, c
-	c.events.Store(eventScheduled)
 	c.session = session{
 		server: server, id: id, remoteAddress: accepted.RemoteAddr(), localAddress: accepted.LocalAddr(),
 		abortConnection: c.abort,
@@ -70,129 +64,78 @@ func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arr
 	return c
 }
 
-// start runs the TLS handshake, which blocks, and passes the connection to the dispatcher. Without TLS, socket is nil.
-func (c *connection) start(socket *limitedSocket) {
-	err := c.runHandshake(socket)
-	if err != nil {
-		c.server.authenticationFailureCount.Add(1)
-		c.server.logWarning("TLS handshake failed", c.session.remoteAddress, err)
-		c.closeAccepted()
-		return
+// linkParts gives each part its dependencies. It sets eventScheduled, so no event causes a turn before the first one.
+func (c *connection) linkParts() {
+	server, budgets := c.server, c.server.budgets
+	c.notifier = notifier{dispatcher: server.dispatcher, owner: c}
+	c.notifier.addEvents(eventScheduled)
+	c.clock = turnClock{notifier: &c.notifier, timeout: server.config.Timeout}
+	c.throttle = throttle{bucket: &server.throttledTokens, notifier: &c.notifier}
+	c.results = resultMeter{budget: &budgets.results}
+	c.receiver = receiver{
+		budget: &budgets.input, notifier: &c.notifier, clock: &c.clock, socket: &c.socket, executor: &c.executor,
 	}
-	c.descriptor, err = rawsocket.Detach(c.accepted)
-	if err != nil {
-		if !errors.Is(err, net.ErrClosed) {
-			c.server.logWarning("accept failed", c.session.remoteAddress, err)
-		}
-		c.closeAccepted()
-		return
+	c.executor = executor{server: server, notifier: &c.notifier, session: &c.session, builder: batchBuilder{
+		budget: &budgets.commands, clock: &c.clock, timing: &c.receiver.timing, throttle: &c.throttle,
+		batches: &c.batches, scheduler: &c.scheduler,
+	}}
+	c.scheduler = scheduler{
+		clock: &c.clock, throttle: &c.throttle, batches: &c.batches, results: &c.results,
+		calls: callSet{
+			server: server, notifier: &c.notifier, socket: &c.socket, throttle: &c.throttle, results: &c.results,
+		},
 	}
-	c.stream.SetDescriptor(uintptr(c.descriptor))
-	c.stream.RecordArrivalTimes()
-	if c.session.isAuthenticated {
-		c.session.handshakeTimer.Stop()
+	c.responder = responder{
+		server: server, notifier: &c.notifier, clock: &c.clock, socket: &c.socket, session: &c.session,
+		throttle: &c.throttle, batches: &c.batches, results: &c.results, scheduler: &c.scheduler,
 	}
-	c.server.dispatcher.addConnection(c)
-}
-
-func (c *connection) runHandshake(socket *limitedSocket) error {
-	if socket == nil {
-		return c.session.startSession(tls.ConnectionState{})
-	}
-	defer socket.releaseSlot()
-	if socket.isClosed() {
-		_ = c.accepted.Close() // This saves the separate FIN of closeAccepted, which nobody would read.
-		return errHandshakeAbandoned
-	}
-	wrapTLS := func(inner net.Conn) *tls.Conn {
-		socket.Conn = inner
-		return tls.Server(socket, c.server.config.TLS)
-	}
-	state, err := c.stream.Handshake(context.Background(), wrapTLS)
-	if err != nil {
-		return err
-	}
-	return c.session.startSession(state)
 }
 
 // abort closes the connection and discards its pending replies. Any goroutine may call it.
 func (c *connection) abort() {
 	_ = c.accepted.Close() // This ends a handshake. Afterwards it has no effect.
-	c.notify(eventAbort)
+	c.notifier.notify(eventAbort)
 }
 
 // stopReceiving closes the connection once the commands that have started are answered. Any goroutine may call it.
 func (c *connection) stopReceiving() {
 	_ = c.accepted.Close()
-	c.notify(eventStop)
-}
-
-// notify makes sure that a later turn receives events. Any goroutine may call it.
-func (c *connection) notify(events eventSet) {
-	if c.addEvents(events) {
-		c.server.dispatcher.enqueueConnection(c)
-	}
-}
-
-func (c *connection) addPolledEvents(events eventSet, emptyTime uint64) (needsTurn bool) {
-	if events&(eventReadable|eventPeerClosed) != 0 {
-		c.polledEmptyTime.CompareAndSwap(0, emptyTime)
-	}
-	return c.addEvents(events)
-}
-
-func (c *connection) addEvents(events eventSet) (needsTurn bool) {
-	return c.events.Or(events|eventScheduled)&eventScheduled == 0
+	c.notifier.notify(eventStop)
 }
 
 // runTurn handles the current events. Later ones wait for the next iteration, so that no connection delays the others.
 func (c *connection) runTurn() {
-	c.applyEvents(c.events.Swap(eventScheduled))
-	c.applyResults()
-	c.sendReplies()
-	if c.receiveCommands() {
+	events, emptyTime := c.notifier.beginTurn()
+	if c.phase != phaseClosed {
+		c.applyEvents(events, emptyTime)
+	}
+	if c.phase != phaseClosed {
+		c.scheduler.applyResults()
+		c.sendReplies()
+	}
+	if c.phase != phaseClosed && c.receiveCommands() {
 		c.sendReplies()
 	}
 	c.advanceClosing()
 	c.checkTimeouts()
-	if c.phase == phaseClosed && c.callCount == 0 {
+	if c.phase == phaseClosed && c.scheduler.discardResults() {
 		c.releaseMemory()
 	}
-	if !c.events.CompareAndSwap(eventScheduled, 0) {
-		c.server.dispatcher.enqueueConnection(c)
-	}
+	c.notifier.endTurn()
 }
 
-func (c *connection) applyEvents(events eventSet) {
-	if c.phase == phaseClosed {
-		return
-	}
+func (c *connection) applyEvents(events eventSet, emptyTime uint64) {
 	var pauseCount uint64
-	c.now, pauseCount = c.server.pauses.observeTime()
-	if pauseCount != c.delayed.pauseCount {
-		// A client cannot send the commands that it has queued until its handshake ends.
-		wasInHandshake := c.phase == phaseNew && c.server.config.TLS != nil
-		mayHaveBlocked := c.delayed.mayHaveBlocked || wasInHandshake
-		c.delayed = delayedInput{pauseCount: pauseCount, isActive: true, mayHaveBlocked: mayHaveBlocked}
-	}
-	if events&eventUrgentData != 0 {
-		c.stream.MarkUrgentData()
-	}
-	if events&eventPeerClosed != 0 {
-		c.isPeerClosed.Store(true)
-	}
-	if emptyTime := c.polledEmptyTime.Swap(0); emptyTime != 0 && !c.isReadable {
-		c.arrivals.recordEmptySocket(emptyTime)
+	c.clock.now, pauseCount = c.server.pauses.observeTime()
+	c.receiver.recordPauseCount(pauseCount, c.phase == phaseNew && c.server.config.TLS != nil)
+	if c.phase == phaseNew {
+		// The TLS handshake may have read the first commands, for which the socket then raises no event.
 		events |= eventReadable
 	}
-	// The TLS handshake may have read the first commands, for which the socket then raises no event.
-	if events&(eventReadable|eventPeerClosed) != 0 || c.delayed.isActive || c.phase == phaseNew {
-		c.isReadable = true
-		c.stream.MarkReadable(c.isPeerClosed.Load())
-	}
+	c.receiver.applyEvents(events, emptyTime)
 	if c.phase == phaseNew {
 		c.phase = phaseOpen
-		if err := c.server.dispatcher.poller.addSocket(c.descriptor); err != nil {
+		if err := c.server.dispatcher.poller.addSocket(c.socket.descriptor); err != nil {
 			c.closeWithWarning(err)
 		}
 	}
@@ -204,25 +147,27 @@ func (c *connection) applyEvents(events eventSet) {
 	}
 }
 
-// scheduleRetry gives the connection another turn within retryInterval.
-func (c *connection) scheduleRetry() {
-	if c.now < c.retryTime {
-		return
+// receiveCommands submits the commands of at most one read, and reports whether it has added a batch.
+func (c *connection) receiveCommands() bool {
+	previousBatchCount := c.batches.count
+	c.executor.finishBlockingTask()
+	if c.phase == phaseOpen && (c.receiver.receiveCommands() || c.session.isQuitting) {
+		c.phase = phaseAnswering
 	}
-	c.retryTime = c.now + retryInterval
-	if c.retryTimer == nil {
-		c.retryTimer = time.AfterFunc(retryInterval, func() { c.notify(eventProgress) })
-	} else {
-		c.retryTimer.Reset(retryInterval)
+	if c.batches.count == 0 {
+		c.executor.startBlockingTask()
 	}
+	return c.batches.count > previousBatchCount
 }
 
-// waitForMemory follows a failed reservation, and reports whether the connection repeats it in a later turn.
-// waitStartTime is the time of the first failure, which the caller resets to 0 after a success.
-func (c *connection) waitForMemory(waitStartTime *time.Duration) bool {
-	if *waitStartTime == 0 {
-		*waitStartTime = c.now
+func (c *connection) sendReplies() {
+	previousBatchCount := c.batches.count
+	switch err := c.responder.sendReplies(); {
+	case errors.Is(err, errReplyTruncated):
+		c.closeWithWarning(err)
+	case err != nil:
+		c.close()
+	case c.batches.count < previousBatchCount && (c.receiver.hasPendingInput() || c.executor.hasBlockingTask()):
+		c.notifier.notify(eventProgress) // The next command may have waited for the answered batches.
 	}
-	c.scheduleRetry()
-	return c.now-*waitStartTime < c.server.config.Timeout
 }

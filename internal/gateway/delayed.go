@@ -23,40 +23,48 @@ type delayedInput struct {
 }
 
 // recordRead accounts for a read of byteCount bytes.
-func (h *delayedInput) recordRead(byteCount int, isDrained bool, now time.Duration) {
-	h.byteCount += byteCount
-	h.mayHaveBlocked = h.mayHaveBlocked || h.byteCount >= minReceiveWindowBytes
-	if h.waitStartTime != 0 {
-		waitTime := now - h.waitStartTime
+func (d *delayedInput) recordRead(byteCount int, isDrained bool, now time.Duration) {
+	d.byteCount += byteCount
+	d.mayHaveBlocked = d.mayHaveBlocked || d.byteCount >= minReceiveWindowBytes
+	if d.waitStartTime != 0 {
+		waitTime := now - d.waitStartTime
 		if !isDrained || byteCount >= minReceiveWindowBytes {
 			waitTime = min(waitTime, maxBusyWaitTime)
 		}
-		h.totalWaitTime += waitTime
+		d.totalWaitTime += waitTime
 	}
-	h.waitStartTime = 0
+	d.waitStartTime = 0
 	if isDrained {
-		h.waitStartTime = now
+		d.waitStartTime = now
 	}
 }
 
 // hasCaughtUp reports whether all input from before the end of the pause has been read. It adds up the waits and does
 // not require one long wait, which a client that sends continuously would never allow.
-func (h *delayedInput) hasCaughtUp(roundTrip time.Duration) bool {
-	isSenderEmpty := !h.mayHaveBlocked || h.totalWaitTime >= catchUpTime+catchUpRoundTripCount*roundTrip
-	return (h.waitStartTime != 0 && isSenderEmpty) || h.byteCount > maxDelayedBytes
+func (d *delayedInput) hasCaughtUp(roundTrip time.Duration) bool {
+	isSenderEmpty := !d.mayHaveBlocked || d.totalWaitTime >= catchUpTime+catchUpRoundTripCount*roundTrip
+	return (d.waitStartTime != 0 && isSenderEmpty) || d.byteCount > maxDelayedBytes
 }
 
-// updateDelayedInput follows each read, and the parsing of its commands, while delayed is active.
-func (c *connection) updateDelayedInput(byteCount int, isDrained bool) {
-	c.delayed.recordRead(byteCount, isDrained, c.now)
-	if !c.hasUnparsedCommands && c.delayed.hasCaughtUp(getRoundTrip(c.descriptor)) {
-		c.delayed = delayedInput{pauseCount: c.delayed.pauseCount, includesNextCommand: c.input != nil}
+// recordPauseCount starts a new period of delayed input if pauseCount has increased. A client cannot send the commands
+// that it has queued until its handshake ends, so isAfterHandshake implies that it may have blocked.
+func (d *delayedInput) recordPauseCount(pauseCount uint64, isAfterHandshake bool) {
+	if pauseCount != d.pauseCount {
+		*d = delayedInput{pauseCount: pauseCount, isActive: true, mayHaveBlocked: d.mayHaveBlocked || isAfterHandshake}
 	}
 }
 
+// deactivate follows a true result of hasCaughtUp.
+func (d *delayedInput) deactivate(hasIncompleteCommand bool) {
+	*d = delayedInput{pauseCount: d.pauseCount, includesNextCommand: hasIncompleteCommand}
+}
+
 // refuseDelayedWrites fails the accesses of the command that was just parsed, if it is a delayed SET, DEL or CREATE.
-func (c *connection) refuseDelayedWrites(accesses []access) {
-	c.delayed.includesNextCommand = false
+func (d *delayedInput) refuseDelayedWrites(accesses []access) {
+	if !d.isActive && !d.includesNextCommand {
+		return
+	}
+	d.includesNextCommand = false
 	for index := range accesses {
 		if current := &accesses[index]; current.kind.IsPlainWrite() {
 			current.isDone, current.err = true, errDelayed
@@ -66,22 +74,9 @@ func (c *connection) refuseDelayedWrites(accesses []access) {
 
 // checkAbandoned is the coordinator.Call.IsAbandoned of c. It runs on a goroutine of the coordinator.
 func (c *call) checkAbandoned(hasLaterWrite bool) bool {
-	now, pauseCount := c.connection.server.pauses.observeTime()
+	now, pauseCount := c.owner.server.pauses.observeTime()
 	isAbandoned := pauseCount != c.arrival.pauseCount ||
-		((hasLaterWrite || now-c.readTime > maxWriteDelay) && c.connection.checkDisconnected(now))
+		((hasLaterWrite || now-c.readTime > maxWriteDelay) && c.owner.socket.checkDisconnected(now))
 	c.wasAbandoned = c.wasAbandoned || isAbandoned
 	return isAbandoned
-}
-
-// checkDisconnected reports whether the connection shows a FIN or a reset. It asks the kernel, because the dispatcher
-// may not have polled since. Any goroutine may call it.
-func (c *connection) checkDisconnected(now time.Duration) bool {
-	if !c.isPeerClosed.Load() && now-time.Duration(c.lastPollTime.Load()) > disconnectionPollInterval {
-		// If the descriptor is closed concurrently, isPeerClosed is true whatever this poll reports.
-		if hasPollEvent(c.descriptor, pollPeerClosed) {
-			c.isPeerClosed.Store(true)
-		}
-		c.lastPollTime.Store(int64(now))
-	}
-	return c.isPeerClosed.Load()
 }

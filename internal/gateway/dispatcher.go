@@ -80,7 +80,7 @@ func (d *dispatcher) addConnection(added *connection) {
 func (d *dispatcher) removeConnection(removed *connection) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delete(d.connections, removed.descriptor)
+	delete(d.connections, removed.socket.descriptor)
 }
 
 // enqueueConnection gives a turn to ready, whose eventScheduled the caller has set.
@@ -158,12 +158,13 @@ func (d *dispatcher) takeReadyConnections(eventCount int, spare []*connection) [
 		if descriptor == d.acceptQueue.descriptor {
 			d.acceptQueue.wakeAcceptLoop(d.poller.emptyTime)
 		}
-		if polled := d.connections[descriptor]; polled != nil && polled.addPolledEvents(events, d.poller.emptyTime) {
+		polled := d.connections[descriptor]
+		if polled != nil && polled.notifier.addPolledEvents(events, d.poller.emptyTime) {
 			ready = append(ready, polled)
 		}
 	}
 	for _, added := range d.added {
-		d.connections[added.descriptor] = added
+		d.connections[added.socket.descriptor] = added
 	}
 	d.added = nil
 	return ready

@@ -32,7 +32,7 @@ func (s *Server) acceptConnections() {
 func (s *Server) handlePause() {
 	s.acceptQueue.wakeAcceptLoop(0)
 	for _, connection := range s.listConnections() {
-		connection.notify(eventProgress)
+		connection.notifier.notify(eventProgress)
 	}
 	// A blocked log must not stop the heartbeat, whose absence would count as another pause.
 	go s.config.Logger.Warn("the process was paused; the writes without a timestamp that this delayed fail",

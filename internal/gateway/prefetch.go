@@ -34,19 +34,19 @@ func (c *call) prefetchForOperations(count int) {
 	prefetchCapacity(c.Operations, count)
 }
 
-// prefetchCall loads what finishCall and the encoding of the replies read.
-func (c *connection) prefetchCall(ended *call) {
-	prefetch.Value(ended)
-	prefetch.Value(c.firstBatch)
-	prefetchStart(ended.runs)
-	prefetchStart(ended.Operations)
-	if c.batchCount == 1 {
-		prefetchStart(c.firstBatch.accesses[c.accessIndex:])
-		prefetchStart(c.firstBatch.commands[c.commandIndex:])
+// prefetchResults loads what finishCall and the encoding of the replies read.
+func (c *call) prefetchResults(batches *batchQueue) {
+	prefetch.Value(c)
+	prefetch.Value(batches.first)
+	prefetchStart(c.runs)
+	prefetchStart(c.Operations)
+	if batches.count == 1 {
+		prefetchStart(batches.first.accesses[batches.accessIndex:])
+		prefetchStart(batches.first.commands[batches.commandIndex:])
 	}
 }
 
-// prefetchLaterRun continues prefetchCall for a long call, whose runs skip over the accesses of repeated names.
+// prefetchLaterRun continues prefetchResults for a long call, whose runs skip over the accesses of repeated names.
 func (c *call) prefetchLaterRun(index int) {
 	if later := index + maxPrefetchLength/4; later >= maxPrefetchLength && later < len(c.runs) {
 		prefetch.Value(c.runs[later].first)

@@ -1,21 +1,31 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
-// responder is the part of a connection that writes the replies in command order.
+var errReplyTruncated = errors.New("a read failed after a part of its MGET's reply was sent")
+
+// responder encodes and writes the replies of one connection in command order.
 type responder struct {
-	firstBatch, lastBatch *batch // The unanswered batches, linked by next.
-	batchCount            int
-	// commandIndex and accessIndex locate the first unanswered command in firstBatch.
-	commandIndex, accessIndex int
-	due                       replyProgress
-	backlogBytes              int           // The usage of the output budget.
-	lastOutputTime            time.Duration // The last time at which the backlog was empty or became shorter.
+	server    *Server
+	notifier  *notifier
+	clock     *turnClock
+	socket    *clientSocket
+	session   *session // session identifies the client in the slow log.
+	throttle  *throttle
+	batches   *batchQueue
+	results   *resultMeter
+	scheduler *scheduler
+
+	due            replyProgress
+	backlogBytes   int           // backlogBytes is the usage of the output budget.
+	lastOutputTime time.Duration // lastOutputTime is the last time at which the backlog was empty or became shorter.
+	waitStartTime  time.Duration // waitStartTime is the state of turnClock.waitForMemory for the result budget.
 }
 
 // replyProgress is the state of the first unanswered command. A large reply is encoded over several turns.
@@ -28,116 +38,110 @@ type replyProgress struct {
 	offset       int   // The encoded bytes of the current large value.
 }
 
-func (c *connection) queueBatch(added *batch) {
-	if c.firstBatch == nil {
-		c.firstBatch = added
-	} else {
-		c.lastBatch.next = added
+// sendReplies writes the backlog and at most one chunk of new replies. After an error, which is errReplyTruncated or
+// that of a write, the caller must close the connection.
+func (r *responder) sendReplies() error {
+	if r.hasBacklog() {
+		if err := r.finishWrite(r.socket.stream.Flush()); err != nil {
+			return err
+		}
 	}
-	c.lastBatch = added
-	c.batchCount++
-}
-
-// sendReplies writes the backlog and at most one chunk of new replies.
-func (c *connection) sendReplies() {
-	if c.backlogBytes > 0 && c.phase != phaseClosed {
-		c.finishWrite(c.stream.Flush())
-	}
-	if c.firstBatch == nil || c.phase == phaseClosed || c.isAboveOutputLimit() {
-		return
+	if r.batches.count == 0 || r.isAboveOutputLimit() {
+		return nil
 	}
 	chunk := chunkPool.get()
 	defer chunkPool.put(chunk)
-	output := c.appendReplies(chunk[:0])
+	output := r.appendReplies(chunk[:0])
+	var err error
 	if len(output) > 0 {
-		c.finishWrite(c.stream.Write(output))
+		err = r.finishWrite(r.socket.stream.Write(output))
 	}
-	if c.due.isStarted && c.due.err != nil {
-		c.closeWithWarning(fmt.Errorf("a read failed after a part of its MGET's reply was sent: %w", c.due.err))
-	} else if len(output) >= flushBytes {
-		c.notify(eventProgress)
+	if r.due.isStarted && r.due.err != nil {
+		return fmt.Errorf("%w: %w", errReplyTruncated, r.due.err)
 	}
+	if len(output) >= flushBytes {
+		r.notifier.notify(eventProgress)
+	}
+	return err
 }
 
-// finishWrite follows each write to the stream.
-func (c *connection) finishWrite(err error) {
-	backlogBytes := c.stream.BacklogBytes()
-	if c.backlogBytes == 0 || backlogBytes < c.backlogBytes {
-		c.lastOutputTime = c.now
+// endOutput follows the last reply. After an error, the caller must close the connection.
+func (r *responder) endOutput() error {
+	r.lastOutputTime = r.clock.now
+	return r.finishWrite(errors.Join(r.socket.stream.EndOutput(), r.socket.stream.Flush()))
+}
+
+func (r *responder) hasBacklog() bool { return r.backlogBytes > 0 }
+
+// getStallTime returns the time for which the client has read none of the backlog.
+func (r *responder) getStallTime() time.Duration { return r.clock.now - r.lastOutputTime }
+
+// finishWrite follows each write to the stream, and returns err.
+func (r *responder) finishWrite(err error) error {
+	backlogBytes := r.socket.stream.BacklogBytes()
+	if r.backlogBytes == 0 || backlogBytes < r.backlogBytes {
+		r.lastOutputTime = r.clock.now
 	}
-	c.server.budgets.output.addUsage(backlogBytes - c.backlogBytes)
-	c.backlogBytes = backlogBytes
-	if err != nil {
-		c.close()
-	}
+	r.server.budgets.output.addUsage(backlogBytes - r.backlogBytes)
+	r.backlogBytes = backlogBytes
+	return err
 }
 
 // getOutputLimit returns the backlog above which the connection encodes no reply. A backlog lets a client send a long
 // pipeline before it reads any reply.
-func (c *connection) getOutputLimit() int {
-	if c.server.budgets.output.isExhausted() {
+func (r *responder) getOutputLimit() int {
+	if r.server.budgets.output.isExhausted() {
 		return chunkBytes
 	}
-	return c.server.config.MaxOutputBytes
+	return r.server.config.MaxOutputBytes
 }
 
-func (c *connection) isAboveOutputLimit() bool {
-	return c.backlogBytes > 0 && c.backlogBytes > c.getOutputLimit()
+func (r *responder) isAboveOutputLimit() bool {
+	return r.backlogBytes > 0 && r.backlogBytes > r.getOutputLimit()
 }
 
 // appendReplies encodes replies until one is not ready or output has flushBytes.
-func (c *connection) appendReplies(output []byte) []byte {
-	for c.firstBatch != nil && len(output) < flushBytes {
-		current := &c.firstBatch.commands[c.commandIndex]
-		accesses := c.firstBatch.accesses[c.accessIndex:][:current.accessCount]
+func (r *responder) appendReplies(output []byte) []byte {
+	for r.batches.count > 0 && len(output) < flushBytes {
+		current, unanswered := r.batches.getFirstCommand()
+		accesses := unanswered[:current.accessCount]
 		var isComplete bool
-		output, isComplete = c.appendReply(output, current, accesses)
+		output, isComplete = r.appendReply(output, current, accesses)
 		if !isComplete {
 			break
 		}
-		if c.due.resultBytes > 0 {
+		if r.due.resultBytes > 0 {
 			for index := range accesses {
-				c.releaseResult(&accesses[index])
+				r.results.releaseResult(&accesses[index])
 			}
 		}
-		c.due = replyProgress{}
-		c.accessIndex += len(accesses)
-		c.commandIndex++
-		if c.commandIndex == len(c.firstBatch.commands) {
-			c.finishFirstBatch()
+		r.due = replyProgress{}
+		if answered := r.batches.removeFirstCommand(); answered != nil {
+			r.finishBatch(answered)
 		}
 	}
 	return output
 }
 
-func (c *connection) finishFirstBatch() {
-	answered := c.firstBatch
-	c.firstBatch, c.commandIndex, c.accessIndex = answered.next, 0, 0
-	if c.firstBatch == nil {
-		c.lastBatch = nil
-	}
-	c.batchCount--
-	c.server.recordBatch(answered, c.now, &c.session)
-	c.throttle.recordAnsweredBatch(answered)
-	c.server.budgets.commands.addUsage(-answered.reservedBytes)
+func (r *responder) finishBatch(answered *batch) {
+	r.server.recordBatch(answered, r.clock.now, r.session)
+	r.throttle.recordAnsweredBatch(answered)
+	r.server.budgets.commands.addUsage(-answered.reservedBytes)
 	answered.release()
-	if c.isReadable || c.hasUnparsedCommands || c.blockingTask != nil {
-		c.notify(eventProgress) // The receiver may have waited for this batch.
-	}
 }
 
 // appendReply encodes as much of the reply to current as is ready and fits.
-func (c *connection) appendReply(output []byte, current *command, accesses []access) (_ []byte, isComplete bool) {
-	due := &c.due
+func (r *responder) appendReply(output []byte, current *command, accesses []access) (_ []byte, isComplete bool) {
+	due := &r.due
 	due.addDoneAccesses(accesses)
-	if due.doneCount < len(accesses) && !c.prepareIncompleteReply(current, accesses) {
+	if due.doneCount < len(accesses) && !r.prepareIncompleteReply() {
 		return output, false
 	}
 	switch {
 	case due.err != nil && due.isStarted:
 		return output, false
 	case due.err != nil:
-		return c.server.appendError(output, due.err, mayHaveWritten(accesses)), true
+		return r.server.appendError(output, due.err, mayHaveWritten(accesses)), true
 	case current.reply == replyValueArray && !due.isStarted:
 		output = resp.AppendArrayHeader(output, len(accesses))
 	case current.reply == replyValueArray || current.reply == replyValue:
@@ -147,7 +151,7 @@ func (c *connection) appendReply(output []byte, current *command, accesses []acc
 		return appendResult(output, current, accesses), true
 	}
 	due.isStarted = true
-	output = c.appendValues(output, current.version, accesses[:due.doneCount])
+	output = r.appendValues(output, current.version, accesses[:due.doneCount])
 	return output, due.encodedCount == len(accesses)
 }
 
@@ -165,31 +169,39 @@ func (p *replyProgress) addDoneAccesses(accesses []access) {
 
 // prepareIncompleteReply resumes the read that the reply waits for, if that is postponed. It reports whether the done
 // accesses are to be encoded already, which is the case for an MGET that is too large to be held in memory.
-func (c *connection) prepareIncompleteReply(current *command, accesses []access) (shouldEncode bool) {
-	due := &c.due
-	awaited := &accesses[due.doneCount]
+func (r *responder) prepareIncompleteReply() (shouldEncode bool) {
+	due := &r.due
+	current, unanswered := r.batches.getFirstCommand()
+	awaited := &unanswered[due.doneCount]
 	if !awaited.isRunnable {
 		return due.isStarted
 	}
 	if due.err != nil {
-		c.failRead(awaited, due.err)
+		r.failRead(awaited, due.err)
 		return false
 	}
 	holdsResults := current.reply == replyValueArray && due.resultBytes > 0 && due.encodedCount < due.doneCount
 	isTooLarge := holdsResults && (due.isStarted || due.resultBytes >= maxResultBytes)
 	switch {
-	case !isTooLarge && c.resumeReads(c.firstBatch.accesses[c.accessIndex+due.doneCount:]):
+	case !isTooLarge && r.scheduler.resumeReads(unanswered[due.doneCount:]):
+		r.waitStartTime = 0
 	case holdsResults:
-		c.notify(eventProgress) // The read is resumed when the earlier results have been released.
+		r.notifier.notify(eventProgress) // The read is resumed when the earlier results have been released.
 		return true
-	case !c.waitForMemory(&c.resultWaitStartTime):
-		c.failRead(awaited, c.server.budgets.results.newError())
+	case !r.clock.waitForMemory(&r.waitStartTime):
+		r.failRead(awaited, r.server.budgets.results.newError())
 	}
 	return due.isStarted
 }
 
-func (c *connection) appendValues(output []byte, version resp.Version, accesses []access) []byte {
-	due := &c.due
+// failRead ends a postponed read with err, and requests the turn that continues its reply.
+func (r *responder) failRead(postponed *access, err error) {
+	r.scheduler.failRead(postponed, err)
+	r.notifier.notify(eventProgress)
+}
+
+func (r *responder) appendValues(output []byte, version resp.Version, accesses []access) []byte {
+	due := &r.due
 	for ; due.encodedCount < len(accesses) && len(output) < flushBytes; due.encodedCount++ {
 		switch current := &accesses[due.encodedCount]; {
 		case !current.isFound:
@@ -206,7 +218,7 @@ func (c *connection) appendValues(output []byte, version resp.Version, accesses 
 				return output
 			}
 			output = append(output, '\r', '\n')
-			c.releaseResult(current)
+			r.results.releaseResult(current)
 		}
 	}
 	return output
@@ -221,4 +233,11 @@ func (p *replyProgress) appendPart(output, data []byte) (_ []byte, isComplete bo
 		p.offset = 0
 	}
 	return output, end == len(data)
+}
+
+// releaseMemory discards the backlog and the unanswered batches.
+func (r *responder) releaseMemory() {
+	r.server.budgets.commands.addUsage(-r.batches.removeAll())
+	r.server.budgets.output.addUsage(-r.backlogBytes)
+	r.backlogBytes = 0
 }

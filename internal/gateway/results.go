@@ -1,89 +1,66 @@
 package gateway
 
-import (
-	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/protocol/register"
-)
+import "sync/atomic"
 
+// resultMeter counts the results above maxSmallValueBytes that one connection holds.
+//
 // A read learns the size of its value from the query. If the value is large and the memory for it cannot be reserved,
 // the read is postponed, and runs again when its reply is due.
+type resultMeter struct {
+	budget           *budget      // budget is the result budget.
+	usedBytes        atomic.Int64 // usedBytes is the usage of budget.
+	smallResultBytes int          // smallResultBytes is the size of the largest small result so far.
+	lastResultBytes  int          // lastResultBytes is the size of the last large result, which predicts the next ones.
+}
 
-// reserveResult is the coordinator.Call.ReserveResult of c. It runs on a goroutine of the coordinator.
-func (c *call) reserveResult(valueBytes int) bool {
-	if c.hasReservation {
-		return true
-	}
-	owner := c.connection
-	heldBytes := owner.resultBytes.Load() + int64(valueBytes)
+// tryReserveEarly reserves valueBytes for a result whose reply may not be due. Any goroutine may call it.
+func (m *resultMeter) tryReserveEarly(valueBytes int) bool {
+	heldBytes := m.usedBytes.Load() + int64(valueBytes)
 	level := priorityLow
 	if heldBytes <= smallRequestBytes {
 		level = priorityHigh
 	}
-	if heldBytes > maxResultBytes || !owner.server.budgets.results.tryReserve(valueBytes, level) {
+	return heldBytes <= maxResultBytes && m.tryReserve(valueBytes, level)
+}
+
+func (m *resultMeter) tryReserve(byteCount int, level priority) bool {
+	if !m.budget.tryReserve(byteCount, level) {
 		return false
 	}
-	c.recordReservation(valueBytes)
+	m.usedBytes.Add(int64(byteCount))
 	return true
 }
 
-func (c *call) recordReservation(byteCount int) {
-	c.reservedBytes.Add(int64(byteCount))
-	c.connection.resultBytes.Add(int64(byteCount))
+func (m *resultMeter) isFull() bool { return m.usedBytes.Load() >= maxResultBytes }
+
+// estimateFittingCount returns the number of further results that are likely to fit into maxResultBytes.
+func (m *resultMeter) estimateFittingCount() int {
+	return (maxResultBytes - int(m.usedBytes.Load())) / max(m.lastResultBytes, maxSmallValueBytes)
 }
 
-// resumeReads starts the postponed read accesses[0], whose reply is due, or returns false if memory is short. It also
-// starts as many later ones as are likely to fit into maxResultBytes.
-func (c *connection) resumeReads(accesses []access) bool {
-	if !c.server.budgets.results.tryReserve(register.MaxValueBytes, priorityNormal) {
-		return false
+// recordResult counts the result of a Get. owner is the last access that shares it.
+func (m *resultMeter) recordResult(owner *access) {
+	if valueBytes := len(owner.value); valueBytes > maxSmallValueBytes {
+		owner.ownsResult, m.lastResultBytes = true, valueBytes
+		m.addUsage(valueBytes)
+	} else {
+		m.smallResultBytes = max(m.smallResultBytes, valueBytes)
 	}
-	c.resultWaitStartTime = 0
-	// The read runs alone, because a later access that shared its result would keep the memory beyond maxResultBytes.
-	first := &accesses[0]
-	first.isRunnable = false
-	due := c.getOpenCall(first, c.computeDeadline())
-	due.addOperation(run{first: first, last: first}, coordinator.KindGet, nil, 0)
-	due.hasReservation = true
-	due.recordReservation(register.MaxValueBytes)
-	c.submitCalls()
-
-	remainingCount := (maxResultBytes - int(c.resultBytes.Load())) / max(c.lastResultBytes, maxSmallValueBytes)
-	for index := 1; index < len(accesses) && remainingCount > 0; index++ {
-		if accesses[index].isRunnable {
-			c.startRun(&accesses[index], c.computeDeadline())
-			remainingCount--
-		}
-	}
-	c.submitCalls()
-	return true
-}
-
-// failRead ends a postponed read without running it.
-func (c *connection) failRead(postponed *access, err error) {
-	postponed.isRunnable = false
-	c.finishRun(run{first: postponed, last: postponed}, &coordinator.Operation{Err: err})
-	c.submitCalls()
-	c.notify(eventProgress)
-}
-
-// retainResult counts the large result of owner, which is the last access that shares it.
-func (c *connection) retainResult(owner *access) {
-	owner.ownsResult = true
-	c.lastResultBytes = len(owner.value)
-	c.addResultBytes(len(owner.value))
 }
 
 // releaseResult drops the value of an access whose reply is encoded.
-func (c *connection) releaseResult(encoded *access) {
+func (m *resultMeter) releaseResult(encoded *access) {
 	if encoded.ownsResult {
-		c.addResultBytes(-len(encoded.value))
+		m.addUsage(-len(encoded.value))
 	}
 	encoded.ownsResult, encoded.value = false, nil
 }
 
-func (c *connection) addResultBytes(deltaBytes int) {
+func (m *resultMeter) addUsage(deltaBytes int) {
 	if deltaBytes != 0 {
-		c.resultBytes.Add(int64(deltaBytes))
-		c.server.budgets.results.addUsage(deltaBytes)
+		m.usedBytes.Add(int64(deltaBytes))
+		m.budget.addUsage(deltaBytes)
 	}
 }
+
+func (m *resultMeter) releaseMemory() { m.addUsage(-int(m.usedBytes.Load())) }

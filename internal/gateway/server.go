@@ -1,9 +1,9 @@
 // Package gateway serves the registers to Redis clients over RESP.
 //
 // A connection has no goroutine of its own. The dispatcher polls all sockets together and gives a turn to each
-// connection that has an event. In a turn, the receiver parses the bytes of one read into a batch of commands, the
-// scheduler submits their operations in order per name, and the responder writes the replies that are ready. Buffers
-// come from pools, and an idle connection holds none.
+// connection that has an event. In a turn, the receiver parses the bytes of one read, the executor turns the commands
+// into a batch, the scheduler submits its operations in order per name, and the responder writes the replies that are
+// ready. Buffers come from pools, and an idle connection holds none.
 package gateway
 
 import (

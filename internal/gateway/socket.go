@@ -1,6 +1,40 @@
 package gateway
 
-import "golang.org/x/sys/unix"
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/network/rawsocket"
+)
+
+// clientSocket is the nonblocking socket of a connection.
+type clientSocket struct {
+	descriptor int
+	stream     *rawsocket.Stream // Only the current turn uses stream. It is nil once the connection's memory is released.
+	// isPeerClosed is true once a FIN or a reset has arrived, or descriptor is closed.
+	isPeerClosed atomic.Bool
+	lastPollTime atomic.Int64 // lastPollTime is the time at which checkDisconnected last asked the kernel.
+}
+
+// checkDisconnected reports whether the connection shows a FIN or a reset. It asks the kernel, because the dispatcher
+// may not have polled since. Any goroutine may call it.
+func (s *clientSocket) checkDisconnected(now time.Duration) bool {
+	if !s.isPeerClosed.Load() && now-time.Duration(s.lastPollTime.Load()) > disconnectionPollInterval {
+		// If the descriptor is closed concurrently, isPeerClosed is true whatever this poll reports.
+		if hasPollEvent(s.descriptor, pollPeerClosed) {
+			s.isPeerClosed.Store(true)
+		}
+		s.lastPollTime.Store(int64(now))
+	}
+	return s.isPeerClosed.Load()
+}
+
+func (s *clientSocket) close() {
+	s.isPeerClosed.Store(true)
+	_ = unix.Close(s.descriptor) // No caller can act on a failure to close.
+}
 
 // hasPollEvent reports, without waiting, whether descriptor has one of events or an error.
 func hasPollEvent(descriptor int, events int16) bool {

@@ -28,7 +28,7 @@ type tokenBucket struct {
 // after the latest timeout is answered.
 type throttle struct {
 	bucket       *tokenBucket
-	wakeup       *connection
+	notifier     *notifier
 	isActive     bool
 	timeoutCount uint32
 	tokenCount   atomic.Int64 // tokenCount is granted and not yet spent.
@@ -132,5 +132,5 @@ func (b *tokenBucket) removeRequest(waiter *throttle) {
 	b.waiters.Remove(waiter.request)
 	waiter.request = nil
 	waiter.isWaiting.Store(false)
-	waiter.wakeup.notify(eventProgress)
+	waiter.notifier.notify(eventProgress)
 }

@@ -32,7 +32,7 @@ func findTimestampedQueueEnd(first *access) *access {
 }
 
 // finishTimestampedRun handles the result of either operation.
-func (c *connection) finishTimestampedRun(ended run, operation *coordinator.Operation) {
+func (s *scheduler) finishTimestampedRun(ended run, operation *coordinator.Operation) {
 	err := operation.Err
 	isFirstOperation := ended.queueEnd != nil
 	isSuperseded := errors.Is(err, register.ErrSuperseded)
@@ -40,7 +40,7 @@ func (c *connection) finishTimestampedRun(ended run, operation *coordinator.Oper
 	case isFirstOperation && err == nil:
 		// A write below the fence runs alone, because it has expired and is not merely superseded.
 		isCurrent := func(next *access) bool { return next.kind.IsRead() || next.timestamp >= operation.Fence() }
-		c.continueTimestampedQueue(ended.first, run{first: ended.first, last: ended.queueEnd}.takeWhile(isCurrent).last)
+		s.continueTimestampedQueue(ended.first, run{first: ended.first, last: ended.queueEnd}.takeWhile(isCurrent).last)
 		return
 	case isFirstOperation && isSuperseded:
 		ended.first.isDone = true
@@ -49,15 +49,15 @@ func (c *connection) finishTimestampedRun(ended run, operation *coordinator.Oper
 	case isFirstOperation || errors.Is(err, register.ErrUnknownOutcome) || errors.Is(err, register.ErrUnavailable):
 		ended.setResults(&coordinator.Operation{Err: err})
 	default: // Nothing was stored, and the error, such as a timestamp in the future, may concern only one PutAt.
-		c.startRun(ended.first, c.computeDeadline())
+		s.startRun(ended.first, s.clock.computeDeadline())
 		return
 	}
-	c.startSuccessor(ended.last)
+	s.startSuccessor(ended.last)
 }
 
 // continueTimestampedQueue answers the accesses from stored up to the next higher version, and starts the second
 // operation for the remainder.
-func (c *connection) continueTimestampedQueue(stored, queueEnd *access) {
+func (s *scheduler) continueTimestampedQueue(stored, queueEnd *access) {
 	lastAnswered, newest := stored, stored
 	for current := stored; current != queueEnd; {
 		current = current.next
@@ -70,11 +70,11 @@ func (c *connection) continueTimestampedQueue(stored, queueEnd *access) {
 	}
 	run{first: stored, last: lastAnswered}.setTimestampedResults()
 	if newest == stored {
-		c.startSuccessor(queueEnd)
+		s.startSuccessor(queueEnd)
 		return
 	}
 	remainder := run{first: lastAnswered.next, last: queueEnd}
-	open := c.getOpenCall(remainder.first, c.computeDeadline())
+	open := s.calls.getOpenCall(remainder.first, s.clock.computeDeadline())
 	open.addOperation(remainder, newest.kind, newest.value, newest.timestamp)
 }
 

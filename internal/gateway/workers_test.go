@@ -15,9 +15,9 @@ func TestF65WorkersServeEveryReadyConnection(t *testing.T) {
 	ready := make([]*connection, connectionCount)
 	for index := range ready {
 		ready[index] = &connection{server: server, phase: phaseClosed}
-		ready[index].events.Store(eventScheduled)
+		ready[index].linkParts()
 	}
-	isUnserved := func(current *connection) bool { return current.events.Load() != 0 }
+	isUnserved := func(current *connection) bool { return current.notifier.events.Load() != 0 }
 
 	alone := workQueue{connections: ready[:connectionCount/2]}
 	alone.serveConnections()

@@ -1,0 +1,120 @@
+package gateway
+
+import "time"
+
+// batchBuilder admits the commands of one connection within the command budget, and collects them into batches.
+type batchBuilder struct {
+	budget    *budget // budget is the command budget.
+	clock     *turnClock
+	timing    *inputTiming
+	throttle  *throttle
+	batches   *batchQueue
+	scheduler *scheduler
+
+	openBatch *batch
+	// reservedBytes is the reservation in budget that the open batch will own, and spareBytes is its part that no
+	// command uses yet.
+	reservedBytes, spareBytes int
+	waitStartTime             time.Duration // waitStartTime is the state of turnClock.waitForMemory.
+}
+
+func (b *batchBuilder) hasCapacity() bool {
+	return b.batches.count < maxQueuedBatchCount && !b.throttle.isWaiting.Load()
+}
+
+// reserveCommand reserves the memory for the next command, which takes the first encodedBytes of unparsedBytes of
+// input. If mustWait is true, the caller repeats the call in a later turn. If err is not nil, the wait has timed out,
+// and err is the reply to the command.
+func (b *batchBuilder) reserveCommand(argumentCount, encodedBytes, unparsedBytes int) (mustWait bool, err error) {
+	commandBytes := encodedBytes + max(argumentCount, 1)*argumentOverheadBytes
+	switch {
+	case b.throttle.isActive && !b.throttle.hasTokens(commandBytes, commandBytes*(unparsedBytes/encodedBytes)):
+		return true, nil
+	case commandBytes <= b.spareBytes || b.extendReservation(commandBytes):
+		b.spareBytes -= commandBytes
+		b.throttle.spendTokens(commandBytes)
+		return false, nil
+	case b.batches.count > 0 || b.openBatch != nil || b.clock.waitForMemory(&b.waitStartTime):
+		return true, nil
+	default:
+		return false, b.budget.newError()
+	}
+}
+
+// extendReservation at least doubles the reservation of the open batch, so that few commands access the shared budget.
+func (b *batchBuilder) extendReservation(minBytes int) bool {
+	addedBytes := max(minBytes, b.reservedBytes)
+	level := priorityLow
+	switch {
+	case b.batches.count > 0:
+	case b.reservedBytes+addedBytes <= smallRequestBytes:
+		level = priorityHigh
+	case b.openBatch == nil:
+		level = priorityNormal
+	}
+	if !b.budget.tryReserve(addedBytes, level) {
+		return false
+	}
+	b.reservedBytes += addedBytes
+	b.spareBytes += addedBytes
+	b.waitStartTime = 0
+	return true
+}
+
+// getOpenBatch returns the batch that receives the next command, which has accessCount accesses.
+func (b *batchBuilder) getOpenBatch(accessCount int) *batch {
+	if b.openBatch == nil {
+		b.openNewBatch(computeSizeClass(accessCount))
+	}
+	return b.openBatch
+}
+
+func (b *batchBuilder) openNewBatch(class sizeClass) {
+	opened := batchPool[class].get()
+	opened.sizeClass = class
+	opened.prefetchForCommands()
+	opened.deadline, opened.timeoutCount = b.clock.computeDeadline(), b.throttle.timeoutCount
+	b.timing.stampBatch(opened)
+	b.openBatch = opened
+}
+
+// addCommand appends a command whose accesses are already in the open batch.
+func (b *batchBuilder) addCommand(added command) {
+	open := b.openBatch
+	b.timing.delayed.refuseDelayedWrites(open.accesses[len(open.accesses)-added.accessCount:])
+	open.commands = append(reserveCapacity(open.commands, 1), added)
+	if max(len(open.commands), len(open.accesses)) >= maxBatchLength {
+		b.submitBatch()
+	}
+}
+
+// addReply adds a command that has no access. A large reply ends its batch, so a connection holds few of them. spec is
+// nil for a rejected command.
+func (b *batchBuilder) addReply(spec *commandSpec, encoded []byte) {
+	isLarge := len(encoded) > maxSmallValueBytes
+	if isLarge {
+		b.budget.addUsage(len(encoded))
+		b.reservedBytes += len(encoded)
+	}
+	b.addCommand(command{spec: spec, reply: replyEncoded, encodedReply: b.getOpenBatch(0).retainValue(encoded)})
+	if isLarge {
+		b.submitBatch()
+	}
+}
+
+// submitBatch passes the open batch to the batchQueue and the scheduler.
+func (b *batchBuilder) submitBatch() {
+	submitted := b.openBatch
+	if submitted == nil {
+		return
+	}
+	submitted.reservedBytes = b.reservedBytes
+	b.openBatch, b.reservedBytes, b.spareBytes = nil, 0, 0
+	b.batches.addBatch(submitted)
+	b.scheduler.scheduleBatch(submitted)
+}
+
+func (b *batchBuilder) releaseMemory() {
+	b.budget.addUsage(-b.reservedBytes)
+	b.openBatch, b.reservedBytes, b.spareBytes = nil, 0, 0
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// callSet groups the operations of one connection into calls, submits them, and collects the calls that have ended.
+type callSet struct {
+	server   *Server
+	notifier *notifier
+	socket   *clientSocket
+	throttle *throttle
+	results  *resultMeter
+
+	openCalls        []*call              // openCalls holds the calls that are not yet submitted.
+	submittedCount   int                  // submittedCount is the number of calls that are submitted and not yet released.
+	expectedRunCount int                  // expectedRunCount is the capacity of a new call, until the next submitCalls.
+	endedCalls       atomic.Pointer[call] // endedCalls is a stack that is linked by call.nextEnded.
+}
+
+// getOpenCall keeps reads and writes in separate calls, so that the successor of a read does not wait for a sync.
+func (s *callSet) getOpenCall(first *access, deadline time.Duration) *call {
+	return s.getCallWithArrival(first, deadline, first.batch.arrival)
+}
+
+func (s *callSet) getCallWithArrival(first *access, deadline time.Duration, arrival arrivalBound) *call {
+	isWrite := isWriteKind(first.kind)
+	for _, open := range s.openCalls {
+		hasMatchingAge := !isWrite || (open.readTime == first.batch.readTime && open.arrival == arrival)
+		if open.isWrite == isWrite && open.fullDeadline == deadline && hasMatchingAge {
+			return open
+		}
+	}
+	open := newCall(callOptions{
+		owner: s, isWrite: isWrite, fullDeadline: deadline,
+		readTime: first.batch.readTime, arrival: arrival,
+	}, s.expectedRunCount)
+	s.openCalls = append(s.openCalls, open)
+	return open
+}
+
+// submitCalls first gives reads with successors only a part of the timeout, and the scheduler retries those that
+// fail. Otherwise one unavailable name would hold the call until the writes that wait for its other names had timed out.
+func (s *callSet) submitCalls() {
+	for index, open := range s.openCalls {
+		if open.hasSuccessor && !open.isWrite && !open.isRetry && len(open.runs) > 1 {
+			open.Deadline -= s.server.config.Timeout / 4 * 3
+		}
+		s.openCalls[index] = nil
+		s.submittedCount++
+		open.isExpectedSoon = !open.isWrite && !s.throttle.isActive
+		if open.isExpectedSoon {
+			s.server.dispatcher.readCallCount.Add(1)
+		}
+		s.server.config.Backend.Submit(&open.Call)
+	}
+	s.openCalls, s.expectedRunCount = s.openCalls[:0], 0
+}
+
+// addEndedCall may be called by any goroutine.
+func (s *callSet) addEndedCall(ended *call) {
+	if ended.isExpectedSoon {
+		s.server.dispatcher.readCallCount.Add(-1)
+	}
+	for {
+		ended.nextEnded = s.endedCalls.Load()
+		if s.endedCalls.CompareAndSwap(ended.nextEnded, ended) {
+			s.notifier.notify(eventProgress)
+			return
+		}
+	}
+}
+
+// takeEndedCalls returns the first of the calls that have ended, or nil. The caller must pass each to releaseCall.
+func (s *callSet) takeEndedCalls() *call {
+	if s.endedCalls.Load() == nil {
+		return nil
+	}
+	return s.endedCalls.Swap(nil)
+}
+
+// releaseCall releases ended and its reservation, and returns the next call that was taken with it, or nil.
+func (s *callSet) releaseCall(ended *call) *call {
+	s.submittedCount--
+	s.results.addUsage(-int(ended.reservedBytes.Swap(0)))
+	return ended.release()
+}

@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// executor turns each parsed command of one connection into exactly one command of a batch: a reply that it computes
+// itself, or accesses for the scheduler.
+type executor struct {
+	server       *Server
+	notifier     *notifier
+	session      *session
+	builder      batchBuilder
+	blockingTask *blockingTask
+}
+
+func (e *executor) canAcceptCommand() bool {
+	return !e.session.isQuitting && e.blockingTask == nil && e.builder.hasCapacity()
+}
+
+// getParserLimits returns the limits on the next command.
+func (e *executor) getParserLimits() *resp.Limits {
+	if e.session.isAuthenticated {
+		return &authenticatedLimits
+	}
+	return &unauthenticatedLimits
+}
+
+// executeCommand handles a command, or returns false if the command has to wait for memory or tokens. unparsedBytes is
+// the size of the input from the start of the command on, and includes encodedBytes.
+func (e *executor) executeCommand(arguments [][]byte, encodedBytes, unparsedBytes int) bool {
+	mustWait, err := e.builder.reserveCommand(len(arguments)-1, encodedBytes, unparsedBytes)
+	if err != nil {
+		e.addResult(nil, nil, err)
+	} else if !mustWait {
+		e.handleCommand(arguments[0], arguments[1:])
+	}
+	return !mustWait
+}
+
+func (e *executor) handleParseError(err error) {
+	isMalformed := errors.Is(err, resp.ErrProtocol)
+	if isMalformed {
+		e.server.protocolErrorCount.Add(1)
+		e.server.logWarning("closing connection", e.session.remoteAddress, err)
+	} else if !e.session.isAuthenticated {
+		err = errNotAuthenticated
+	}
+	e.rejectInput(err, !isMalformed)
+}
+
+// rejectInput makes err the reply to input that was not parsed. Unless canContinue is true, that is the last reply.
+func (e *executor) rejectInput(err error, canContinue bool) {
+	e.session.isQuitting = !canContinue
+	e.addResult(nil, nil, err)
+}
+
+// submitCommands starts the commands that were executed since its last call.
+func (e *executor) submitCommands() { e.builder.submitBatch() }
+
+// addResult adds a command whose reply is err, or reply if err is nil. spec is nil for a rejected command, which does
+// not count as a call.
+func (e *executor) addResult(spec *commandSpec, reply []byte, err error) {
+	if err != nil {
+		reply = e.server.appendError(nil, err, false)
+	}
+	e.builder.addReply(spec, reply)
+}
+
+func (e *executor) releaseMemory() {
+	e.builder.releaseMemory()
+	e.blockingTask = nil
+}
+
+// handleCommand adds exactly one command to the open batch.
+func (e *executor) handleCommand(name []byte, arguments [][]byte) {
+	if users := e.server.users.Load(); users != e.session.users {
+		e.session.refreshUser(users)
+	}
+	spec := findCommandSpec(name)
+	if err := e.startCommand(spec, name, arguments); err != nil {
+		if spec != nil {
+			e.server.commandCounters[spec.index].rejectedCount.Add(1)
+		}
+		e.addResult(nil, nil, err)
+	}
+}
+
+// startCommand returns an error if the command is rejected before it runs.
+func (e *executor) startCommand(spec *commandSpec, name []byte, arguments [][]byte) error {
+	switch {
+	case !e.session.isAuthenticated && (spec == nil || !spec.allowsUnauthenticated):
+		e.server.logWarning("command refused", e.session.remoteAddress, errNotAuthenticated)
+		return errNotAuthenticated
+	case spec == nil || (e.session.isInTransaction && spec.name != "quit" && spec.name != "reset"):
+		return e.session.refuseCommand(name)
+	case len(arguments) < spec.minArgumentCount || len(arguments) > spec.maxArgumentCount:
+		return newArgumentCountError(spec)
+	case !spec.allowsUnauthenticated && !e.session.user.CanRun(spec.aclCommand.ResolveSubcommand(arguments)):
+		return e.session.refusePermission(spec.aclCommand.ResolveSubcommand(arguments))
+	case spec.handle == nil:
+		return e.addDataCommand(spec, arguments)
+	}
+	e.runHandler(spec, arguments)
+	return nil
+}
+
+func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) (err error) {
+	names, value, timestamp := arguments, []byte(nil), uint64(0)
+	switch spec.kind {
+	case coordinator.KindPut:
+		if len(arguments) > 2 {
+			return refuseExtraArguments(spec, arguments[2:])
+		}
+		names, value = arguments[:1], arguments[1]
+	case coordinator.KindPutAt:
+		names, value = arguments[:1], arguments[2]
+	case coordinator.KindDeleteAt:
+		names = arguments[:1]
+	}
+	if spec.kind.IsTimestamped() {
+		timestamp, err = parseTimestamp(arguments[1])
+		if err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		if err := register.ValidateNameLength(len(name)); err != nil {
+			return err
+		}
+		if !e.session.canAccess(spec.aclCommand, name) {
+			return e.session.refuseName(spec.name, name)
+		}
+	}
+	open := e.builder.getOpenBatch(len(names))
+	open.accesses = reserveCapacity(open.accesses, len(names))
+	prefetchCapacity(open.accesses, len(names)+prefetchedCommandCount)
+	for _, name := range names {
+		open.addAccess(spec.kind, name, value).timestamp = timestamp
+	}
+	e.builder.addCommand(command{spec: spec, reply: spec.reply, version: e.session.version, accessCount: len(names)})
+	return nil
+}
+
+// parseTimestamp leaves the upper bound to the coordinator, which knows the clocks of the members.
+func parseTimestamp(text []byte) (uint64, error) {
+	timestamp, err := strconv.ParseUint(string(text), 10, 63)
+	if err != nil || timestamp < abd.MinTimestamp {
+		return 0, fmt.Errorf("%w: timestamp %.64q, expected a time since 2001 as an integer of Unix microseconds",
+			register.ErrInvalidArgument, text)
+	}
+	return timestamp, nil
+}
+
+func (e *executor) runHandler(spec *commandSpec, arguments [][]byte) {
+	texts := make([]string, len(arguments))
+	for index, argument := range arguments {
+		texts[index] = string(argument)
+	}
+	if spec.isBlocking || isClientList(spec, texts) {
+		e.blockingTask = &blockingTask{spec: spec, arguments: texts}
+		return
+	}
+	reply, err := spec.handle(e.session, texts)
+	e.addResult(spec, reply, err)
+}
+
+func newArgumentCountError(spec *commandSpec) error {
+	return fmt.Errorf("wrong number of arguments for '%s' command", spec.name)
+}
+
+func newSubcommandError(arguments []string, usage string) error {
+	return fmt.Errorf("unknown subcommand %.64q with %d arguments, expected %s", arguments[0], len(arguments)-1, usage)
+}

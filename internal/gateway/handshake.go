@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rawsocket"
+)
+
+// start runs the TLS handshake, which blocks, and passes the connection to the dispatcher. limited is nil without TLS.
+func (c *connection) start(limited *limitedSocket) {
+	err := c.runHandshake(limited)
+	if err != nil {
+		c.server.authenticationFailureCount.Add(1)
+		c.server.logWarning("TLS handshake failed", c.session.remoteAddress, err)
+		c.closeAccepted()
+		return
+	}
+	c.socket.descriptor, err = rawsocket.Detach(c.accepted)
+	if err != nil {
+		if !errors.Is(err, net.ErrClosed) {
+			c.server.logWarning("accept failed", c.session.remoteAddress, err)
+		}
+		c.closeAccepted()
+		return
+	}
+	c.socket.stream.SetDescriptor(uintptr(c.socket.descriptor))
+	c.socket.stream.RecordArrivalTimes()
+	if c.session.isAuthenticated {
+		c.session.handshakeTimer.Stop()
+	}
+	c.server.dispatcher.addConnection(c)
+}
+
+func (c *connection) runHandshake(limited *limitedSocket) error {
+	if limited == nil {
+		return c.session.startSession(tls.ConnectionState{})
+	}
+	defer limited.releaseSlot()
+	if limited.isClosed() {
+		_ = c.accepted.Close() // This saves the separate FIN of closeAccepted, which nobody would read.
+		return errHandshakeAbandoned
+	}
+	wrapTLS := func(inner net.Conn) *tls.Conn {
+		limited.Conn = inner
+		return tls.Server(limited, c.server.config.TLS)
+	}
+	state, err := c.socket.stream.Handshake(context.Background(), wrapTLS)
+	if err != nil {
+		return err
+	}
+	return c.session.startSession(state)
+}
+
+// closeAccepted closes a connection that the dispatcher has not received. It lingers so that a TLS alert is delivered.
+func (c *connection) closeAccepted() {
+	// An error in these steps means that the client is gone, and only ends the wait early.
+	_ = c.accepted.CloseWrite()
+	_ = c.accepted.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, c.accepted)
+	_ = c.accepted.Close()
+	c.server.removeConnection(c)
+}
