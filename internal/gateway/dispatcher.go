@@ -31,14 +31,14 @@ const (
 	waitingForCalls
 )
 
-// dispatcher gives turns to the connections that have events. It works in iterations: it polls all sockets with one system
-// call and serves every ready connection, so that a moderate load wakes one thread for many requests.
+// dispatcher gives turns to the connections that have events. It works in iterations: it polls all sockets with one
+// system call and serves every ready connection, so that a moderate load wakes one thread for many requests.
 type dispatcher struct {
 	poller        *poller
 	acceptQueue   *acceptQueue
 	signal        platform.Signal
 	readCallCount atomic.Int64
-	workers       workerPolicy
+	runner        iterationRunner
 
 	mutex sync.Mutex
 	queue []*connection
@@ -63,7 +63,7 @@ func newDispatcher(acceptQueue *acceptQueue) (*dispatcher, error) {
 		acceptQueue: acceptQueue,
 		poller:      poller,
 		signal:      platform.System{}.NewSignal(),
-		workers:     workerPolicy{workerTime: maxWorkerTime},
+		runner:      iterationRunner{neededWorkerCount: 1},
 		connections: make(map[int]*connection),
 	}, nil
 }
@@ -128,7 +128,7 @@ func (d *dispatcher) run() {
 			d.signal.Wait(maxPollDelay)
 		}
 		ready = d.takeReadyConnections(d.poller.pollEvents(state == waitingForSockets), ready[:0])
-		d.workers.serveReadyConnections(ready)
+		d.runner.serveReadyConnections(ready)
 		clear(ready)
 	}
 }

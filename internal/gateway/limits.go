@@ -93,11 +93,10 @@ const (
 	busyCallCount = 8
 	// maxPollDelay bounds the time for which such a request waits.
 	maxPollDelay = time.Millisecond
-	// An iteration gets one goroutine for each minWorkerTime to maxWorkerTime of work, depending on the dispatcher's busy
-	// time in each utilizationWindow. Waking a thread costs about 20 us.
-	minWorkerTime     = 20 * time.Microsecond
-	maxWorkerTime     = 500 * time.Microsecond
-	utilizationWindow = 20 * time.Millisecond
+	// An iteration gets at least one goroutine for each maxWorkerTime of work, and at most one for each minWorkerTime.
+	// Waking a thread costs about 20 us.
+	minWorkerTime = 20 * time.Microsecond
+	maxWorkerTime = 500 * time.Microsecond
 	// maxEventCount is the number of sockets that one poll reports.
 	maxEventCount = 1024
 )

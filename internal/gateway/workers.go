@@ -10,20 +10,23 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-// workerPolicy runs the iterations of the dispatcher, and decides how many goroutines share each one. While the dispatcher
-// has idle time, it shares only long iterations, which saves wakeups. While it has none, it shares ever shorter ones.
-type workerPolicy struct {
-	meanTurnTime    pacing.MovingAverage
-	workerTime      time.Duration // The work for which an iteration gets one more goroutine.
-	windowStartTime time.Duration
-	windowBusyTime  time.Duration
+// iterationRunner runs the turns of each iteration, and shares them among goroutines. It always shares a long
+// iteration. It shares a short one only if the dispatcher is nearly saturated, because each goroutine costs a wakeup.
+type iterationRunner struct {
+	meanTurnTime pacing.MovingAverage
+	concurrency  pacing.ConcurrencyPolicy
+	// neededWorkerCount is the number of goroutines that concurrency has chosen for the dispatcher's utilization.
+	neededWorkerCount int
+	windowStartTime   time.Duration
+	windowBusyTime    time.Duration
 }
 
-// serveReadyConnections returns when every connection of ready has begun its turn. It does not wait for the other workers.
-func (p *workerPolicy) serveReadyConnections(ready []*connection) {
+// serveReadyConnections returns when every connection of ready has begun its turn. It does not wait for the other
+// workers.
+func (r *iterationRunner) serveReadyConnections(ready []*connection) {
 	startTime := platform.System{}.Now()
 	turnCount := len(ready)
-	if workerCount := p.countWorkers(len(ready)); workerCount > 1 {
+	if workerCount := r.countWorkers(len(ready)); workerCount > 1 {
 		shared := &workQueue{connections: slices.Clone(ready)}
 		for range workerCount - 1 {
 			go shared.serveConnections()
@@ -34,33 +37,29 @@ func (p *workerPolicy) serveReadyConnections(ready []*connection) {
 			current.runTurn()
 		}
 	}
-	p.recordIteration(turnCount, startTime, platform.System{}.Now())
+	r.recordIteration(turnCount, startTime, platform.System{}.Now())
 }
 
-func (p *workerPolicy) countWorkers(turnCount int) int {
-	if usefulCount := int(time.Duration(turnCount) * p.meanTurnTime.Mean() / p.workerTime); usefulCount > 1 {
-		return min(usefulCount, turnCount, runtime.GOMAXPROCS(0))
+func (r *iterationRunner) countWorkers(turnCount int) int {
+	workTime := time.Duration(turnCount) * r.meanTurnTime.Mean()
+	if count := max(int(workTime/maxWorkerTime), min(int(workTime/minWorkerTime), r.neededWorkerCount)); count > 1 {
+		return min(count, turnCount, runtime.GOMAXPROCS(0))
 	}
 	return 1
 }
 
 // recordIteration takes the number of turns that the dispatcher ran itself.
-func (p *workerPolicy) recordIteration(turnCount int, startTime, endTime time.Duration) {
+func (r *iterationRunner) recordIteration(turnCount int, startTime, endTime time.Duration) {
 	if turnCount > 0 {
 		turnTime := min((endTime-startTime)/time.Duration(turnCount), maxWorkerTime)
-		p.meanTurnTime.AddSample(turnTime)
+		r.meanTurnTime.AddSample(turnTime)
 	}
-	p.windowBusyTime += endTime - startTime
-	windowTime := endTime - p.windowStartTime
-	switch {
-	case windowTime < utilizationWindow:
-		return
-	case p.windowBusyTime > windowTime*2/3:
-		p.workerTime = max(p.workerTime/2, minWorkerTime)
-	case p.windowBusyTime < windowTime/2:
-		p.workerTime = min(p.workerTime*2, maxWorkerTime)
+	r.windowBusyTime += endTime - startTime
+	if windowTime := endTime - r.windowStartTime; windowTime >= pacing.UtilizationWindow {
+		utilization := float64(r.windowBusyTime) / float64(windowTime)
+		r.neededWorkerCount = r.concurrency.ChooseCount(r.neededWorkerCount, runtime.GOMAXPROCS(0), utilization)
+		r.windowStartTime, r.windowBusyTime = endTime, 0
 	}
-	p.windowStartTime, p.windowBusyTime = endTime, 0
 }
 
 // workQueue divides the turns of an iteration among goroutines.
@@ -69,12 +68,12 @@ type workQueue struct {
 	takenCount  atomic.Int64
 }
 
-func (r *workQueue) serveConnections() (turnCount int) {
+func (q *workQueue) serveConnections() (turnCount int) {
 	for ; ; turnCount++ {
-		index := int(r.takenCount.Add(1)) - 1
-		if index >= len(r.connections) {
+		index := int(q.takenCount.Add(1)) - 1
+		if index >= len(q.connections) {
 			return turnCount
 		}
-		r.connections[index].runTurn()
+		q.connections[index].runTurn()
 	}
 }

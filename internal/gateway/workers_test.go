@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
 )
@@ -25,11 +26,30 @@ func TestF65WorkersServeEveryReadyConnection(t *testing.T) {
 		t.Fatalf("connection %d had no turn, expected one for each", index)
 	}
 
-	policy := workerPolicy{meanTurnTime: pacing.MovingAverage(maxWorkerTime), workerTime: minWorkerTime}
+	runner := iterationRunner{meanTurnTime: pacing.MovingAverage(maxWorkerTime)}
 	shared := ready[connectionCount/2:]
-	if actual := policy.countWorkers(len(shared)); actual != workerCount {
+	if actual := runner.countWorkers(len(shared)); actual != workerCount {
 		t.Fatalf("countWorkers(%d) = %d, expected %d", len(shared), actual, workerCount)
 	}
-	policy.serveReadyConnections(shared)
+	runner.serveReadyConnections(shared)
 	waitUntil(t, "every connection has had a turn", func() bool { return !slices.ContainsFunc(shared, isUnserved) })
+}
+
+func TestShortIterationsAreSharedOnlyWhileDispatcherIsSaturated(t *testing.T) {
+	const turnCount, iterationTime, processorCount = 20, 200 * time.Microsecond, 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+	runner := iterationRunner{neededWorkerCount: 1}
+	var now time.Duration
+	for _, testCase := range []struct {
+		idleTime time.Duration
+		expected int
+	}{{9 * iterationTime, 1}, {0, processorCount}, {9 * iterationTime, 1}} {
+		for endTime := now + 3*time.Second; now < endTime; now += iterationTime + testCase.idleTime {
+			runner.recordIteration(turnCount, now, now+iterationTime)
+		}
+		if actual := runner.countWorkers(turnCount); actual != testCase.expected {
+			t.Errorf("countWorkers(%d) with idleTime=%v = %d, expected %d",
+				turnCount, testCase.idleTime, actual, testCase.expected)
+		}
+	}
 }
