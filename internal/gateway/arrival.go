@@ -58,8 +58,8 @@ func (c *arrivalClock) advanceInvocationTime() uint64 {
 	return c.invocationTime
 }
 
-// inputTiming tells when the input of a connection arrived, and whether a pause delayed it. The receiver updates it, and
-// the batchBuilder applies it to the commands.
+// inputTiming tells when the input of a connection arrived, and whether a pause delayed it. The receiver updates it,
+// and the batchBuilder applies it to the commands.
 type inputTiming struct {
 	readTime time.Duration // readTime is the start of the last turn that read input, on the monotonic clock.
 	arrivals arrivalClock

@@ -38,7 +38,7 @@ type ClusterBackend struct {
 	task      sync.WaitGroup
 	connected atomic.Pointer[coordinator.Coordinator]
 
-	probeMutex      sync.Mutex // It guards the remaining fields.
+	probeMutex      sync.Mutex // probeMutex guards the remaining fields.
 	probeEndTime    time.Time
 	probeErr        error
 	responsiveGroup directory.GroupID

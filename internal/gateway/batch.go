@@ -11,7 +11,7 @@ import (
 
 // command is a request that awaits its reply.
 type command struct {
-	spec         *commandSpec // Nil for a command that is unknown or was not parsed.
+	spec         *commandSpec // spec is nil for a command that was rejected or not parsed.
 	reply        replyKind
 	version      resp.Version
 	accessCount  int
@@ -22,17 +22,17 @@ type command struct {
 type access struct {
 	kind       coordinator.Kind
 	isDone     bool
-	isFound    bool // The name existed. For a PutAt, the name took its version.
-	isRunnable bool // The access is first in its name's queue and is not submitted.
-	ownsResult bool // value is counted in the result budget.
+	isFound    bool // isFound is true if the name existed or, for a PutAt, took its version.
+	isRunnable bool // isRunnable is true if the access is first in its name's queue and is not submitted.
+	ownsResult bool // ownsResult is true if value is counted in the result budget.
 	nameHash   uint32
 	name       string
-	value      []byte // The argument of a Put, the result of a Get, or the JSON result of a Lookup.
-	timestamp  uint64 // The version of a PutAt, in Unix microseconds.
+	value      []byte // value is the argument of a Put, the result of a Get, or the JSON result of a Lookup.
+	timestamp  uint64 // timestamp is the version of a PutAt, in Unix microseconds.
 	err        error
 	batch      *batch
-	next       *access // The connection's next access to name.
-	bucketNext *access // The next entry in the same bucket of the nameTable.
+	next       *access // next is the connection's next access to name.
+	bucketNext *access // bucketNext is the next entry in the same bucket of the nameTable.
 }
 
 // batch holds consecutive commands of one connection. Its accesses are in command order, and do not move once the
@@ -40,17 +40,17 @@ type access struct {
 type batch struct {
 	commands       []command
 	accesses       []access
-	arena          []byte // Names, small values and encoded replies. Growth leaves earlier slices valid.
-	results        []byte // The buffers for small results.
+	arena          []byte // arena holds names, small values and encoded replies. Growth leaves earlier slices valid.
+	results        []byte // results holds the buffers for small results.
 	readTime       time.Duration
 	deadline       time.Duration
 	arrival        arrivalBound
-	invocationTime uint64 // The wall clock of R2, in Unix microseconds.
-	reservedBytes  int    // The usage of the command budget.
+	invocationTime uint64 // invocationTime is the wall clock of R2, in Unix microseconds.
+	reservedBytes  int    // reservedBytes is the usage of the command budget.
 	timeoutCount   uint32 // timeoutCount is throttle.timeoutCount when the batch was opened.
 	next           *batch
 	sizeClass      sizeClass
-	observation
+	slowestCall
 }
 
 // batchPool is indexed by the sizeClass of the first command.

@@ -15,7 +15,7 @@ type call struct {
 	coordinator.Call
 	callOptions
 	runs          []run
-	reservedBytes atomic.Int64 // The usage of the result budget.
+	reservedBytes atomic.Int64 // reservedBytes is the usage of the result budget.
 	nextEnded     *call
 	sizeClass     sizeClass
 }
@@ -24,12 +24,12 @@ type call struct {
 type callOptions struct {
 	owner          *callSet
 	isWrite        bool
-	wasAbandoned   bool // checkAbandoned has refused one of the writes.
+	wasAbandoned   bool // wasAbandoned is true if checkAbandoned has refused one of the writes.
 	isRetry        bool
 	isExpectedSoon bool          // isExpectedSoon is true if the call counts in dispatcher.readCallCount.
-	hasSuccessor   bool          // Some run had a later access waiting for it when the call was submitted.
-	hasReservation bool          // The memory for the result was reserved before the call was submitted.
-	fullDeadline   time.Duration // Call.Deadline may be earlier; see submitCalls.
+	hasSuccessor   bool          // hasSuccessor is true if a later access waited for one of the runs at submission.
+	hasReservation bool          // hasReservation is true if the result's memory was reserved before submission.
+	fullDeadline   time.Duration // fullDeadline may be later than Call.Deadline. See callSet.submitCalls.
 	// The first accesses of the runs of a write call were all read at readTime, and have the same arrival.
 	readTime time.Duration
 	arrival  arrivalBound

@@ -14,7 +14,7 @@ type callSet struct {
 	results  *resultMeter
 
 	openCalls        []*call              // openCalls holds the calls that are not yet submitted.
-	submittedCount   int                  // submittedCount is the number of calls that are submitted and not yet released.
+	submittedCount   int                  // submittedCount counts the calls that are submitted and not yet released.
 	expectedRunCount int                  // expectedRunCount is the capacity of a new call, until the next submitCalls.
 	endedCalls       atomic.Pointer[call] // endedCalls is a stack that is linked by call.nextEnded.
 }
@@ -41,7 +41,8 @@ func (s *callSet) getCallWithArrival(first *access, deadline time.Duration, arri
 }
 
 // submitCalls first gives reads with successors only a part of the timeout, and the scheduler retries those that
-// fail. Otherwise one unavailable name would hold the call until the writes that wait for its other names had timed out.
+// fail. Otherwise one unavailable name would hold the call until the writes that wait for its other names had
+// timed out.
 func (s *callSet) submitCalls() {
 	for index, open := range s.openCalls {
 		if open.hasSuccessor && !open.isWrite && !open.isRetry && len(open.runs) > 1 {

@@ -27,8 +27,8 @@ var clientAttributeNames = [...]string{"name", "lib-name", "lib-ver"}
 
 // clientIdentity is the part of a session that other connections read. session.identityMutex guards it.
 type clientIdentity struct {
-	username    string    // It is empty while the connection is unauthenticated.
-	connectTime time.Time // It is zero before startSession.
+	username    string    // username is empty while the connection is unauthenticated.
+	connectTime time.Time // connectTime is zero before startSession.
 	version     resp.Version
 	attributes  [len(clientAttributeNames)]string
 }

@@ -18,7 +18,7 @@ type commandHandler func(caller *session, arguments []string) (reply []byte, err
 // commandSpec describes a supported command. Argument counts exclude the command name.
 type commandSpec struct {
 	name                               string
-	index                              int // The position in commandSpecs.
+	index                              int // index is the index of the spec in commandSpecs.
 	minArgumentCount, maxArgumentCount int
 	aclCommand                         *acl.Command
 	allowsUnauthenticated              bool

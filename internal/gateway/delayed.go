@@ -13,13 +13,14 @@ var errDelayed = fmt.Errorf("%w: the write was not applied, because a pause of t
 // delayedInput tracks which input of a connection a pause of the gateway may have delayed (R24). That is all input
 // until the socket is empty. If the socket had filled, it also includes what waited in the client's send buffer.
 type delayedInput struct {
-	pauseCount          uint64 // The pauses that the other fields account for.
+	pauseCount          uint64 // pauseCount is the number of pauses that the other fields account for.
 	isActive            bool
-	includesNextCommand bool // The next command began while isActive was true.
-	mayHaveBlocked      bool // The client may have been unable to send during the pause.
+	includesNextCommand bool // includesNextCommand is true if the next command began while isActive was true.
+	mayHaveBlocked      bool // mayHaveBlocked is true if the client may have been unable to send during the pause.
 	byteCount           int
-	waitStartTime       time.Duration // The time of the last read if that emptied the socket, and otherwise 0.
-	totalWaitTime       time.Duration
+	// waitStartTime is the time of the last read if that emptied the socket, and otherwise 0.
+	waitStartTime time.Duration
+	totalWaitTime time.Duration
 }
 
 // recordRead accounts for a read of byteCount bytes.

@@ -115,7 +115,7 @@ func (d *dispatcher) unlockAndWake() {
 	}
 }
 
-func (d *dispatcher) run() {
+func (d *dispatcher) runIterations() {
 	defer d.poller.close()
 	var ready []*connection
 	for {

@@ -22,14 +22,15 @@ type nameCounter struct {
 	backend Backend
 
 	mutex     sync.Mutex
-	latest    *countRequest // This is the request that was requested last, or nil.
+	latest    *countRequest // latest is the result of the last scheduleCount, or nil.
 	lastEnded *countRequest
 }
 
 // countRequest is one call of Backend.CountNames.
 type countRequest struct {
-	startTime time.Time     // It is zero while the request waits for its predecessor. nameCounter.mutex guards it.
-	done      chan struct{} // It is closed when nameCount and err are set.
+	// startTime is zero while the request waits for its predecessor. nameCounter.mutex guards it.
+	startTime time.Time
+	done      chan struct{} // done is closed when nameCount and err are set.
 	nameCount int64
 	err       error
 }

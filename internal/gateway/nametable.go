@@ -20,11 +20,11 @@ var (
 // nameTable maps a name to the last unfinished access to it. It is an intrusive chained hash table: unlike a Go map,
 // it hashes each name once for the lookup, the insertion and the removal.
 type nameTable struct {
-	buckets    []*access // The length is 0 or a power of 2.
+	buckets    []*access // buckets has a length of 0 or a power of 2.
 	entryCount int
 }
 
-// prepareInsertion must precede swapLast for any of accesses. It hashes their names and makes room for them.
+// prepareInsertion must precede swapLast for any of accesses. It hashes their names and reserves their buckets.
 func (t *nameTable) prepareInsertion(accesses []access) {
 	for len(t.buckets) <= bucketsPerEntry*(t.entryCount+len(accesses)) {
 		t.growBuckets()

@@ -2,8 +2,8 @@ package gateway
 
 import "sync/atomic"
 
-// notifier collects the events of one connection, and asks the dispatcher for a turn that handles them. Any goroutine may
-// add events.
+// notifier collects the events of one connection, and asks the dispatcher for a turn that handles them. Any goroutine
+// may add events.
 type notifier struct {
 	dispatcher *dispatcher
 	owner      *connection

@@ -12,8 +12,8 @@ import (
 // commandCounters holds the figures of INFO commandstats for one commandSpec.
 type commandCounters struct{ callCount, microseconds, rejectedCount, failedCount atomic.Uint64 }
 
-// observation describes the slowest call of a batch.
-type observation struct {
+// slowestCall describes the slowest call of a batch.
+type slowestCall struct {
 	trace       coordinator.Trace
 	isReadTrace bool
 }
@@ -23,9 +23,9 @@ func sumPhases(trace *coordinator.Trace) time.Duration {
 }
 
 // recordCall is called when a call with accesses of the batch has ended.
-func (o *observation) recordCall(ended *coordinator.Call) {
-	if sumPhases(&ended.Trace) >= sumPhases(&o.trace) {
-		*o = observation{trace: ended.Trace, isReadTrace: ended.Operations[0].Kind.IsRead()}
+func (s *slowestCall) recordCall(ended *coordinator.Call) {
+	if sumPhases(&ended.Trace) >= sumPhases(&s.trace) {
+		*s = slowestCall{trace: ended.Trace, isReadTrace: ended.Operations[0].Kind.IsRead()}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // pauseDetector counts the periods of over maxWriteDelay in which the process did not run (R24). It uses only the
 // monotonic clock, so a step of the wall clock is not a pause.
 type pauseDetector struct {
-	mutex       sync.Mutex // It serializes the updates of the other fields.
+	mutex       sync.Mutex // mutex serializes the updates of the other fields.
 	lastRunTime atomic.Int64
 	pauseCount  atomic.Uint64
 }

@@ -62,7 +62,7 @@ func (r *receiver) isInputDelayed() bool { return r.timing.delayed.isActive }
 
 func (r *receiver) hasPendingInput() bool { return r.isReadable || r.hasUnparsedCommands }
 
-// isAwaitingLargeCommand reports whether over minInputBytes are buffered for a command that only the client can complete.
+// isAwaitingLargeCommand reports whether r holds over minInputBytes, and waits only for the client to send more.
 func (r *receiver) isAwaitingLargeCommand() bool {
 	return r.inputBytes > minInputBytes && r.executor.canAcceptCommand() && !r.hasUnparsedCommands
 }

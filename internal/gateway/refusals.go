@@ -11,7 +11,7 @@ import (
 
 // refusal explains why registers cannot support some commands and SET options, and what to use instead.
 type refusal struct {
-	commands    []string // These are glob patterns.
+	commands    []string // commands holds glob patterns.
 	setOptions  []string
 	explanation string
 }

@@ -30,12 +30,12 @@ type responder struct {
 
 // replyProgress is the state of the first unanswered command. A large reply is encoded over several turns.
 type replyProgress struct {
-	doneCount    int   // The number of leading accesses that are done.
-	err          error // The first error among those.
-	resultBytes  int   // The size of the large results among those.
-	isStarted    bool  // A part of the reply is encoded, so it can no longer become an error.
-	encodedCount int   // The number of leading accesses that are encoded.
-	offset       int   // The encoded bytes of the current large value.
+	doneCount    int   // doneCount is the number of leading accesses that are done.
+	err          error // err is the first error among the first doneCount accesses.
+	resultBytes  int   // resultBytes is the size of the large results among the first doneCount accesses.
+	isStarted    bool  // isStarted is true once a part of the reply is encoded, so it cannot become an error.
+	encodedCount int   // encodedCount is the number of leading accesses that are encoded.
+	offset       int   // offset is the number of encoded bytes of the current large value.
 }
 
 // sendReplies writes the backlog and at most one chunk of new replies. After an error, which is errReplyTruncated or

@@ -8,7 +8,7 @@ import (
 )
 
 // run is a sequence of accesses to one name, consecutive on their connection, that one operation answers. Without
-// runs, a pipeline with a hot name would need one round for each command on that name.
+// runs, a pipeline with a hot name would need one operation for each command on that name.
 //
 // Invariant: every access of a run was received before the operation was submitted, and is answered after it ended
 // (R7). The whole run therefore takes effect, in order, at the operation's linearization point.
@@ -18,7 +18,7 @@ import (
 // accesses of one kind.
 type run struct {
 	first, last *access
-	queueEnd    *access // For a PutAt that runs alone, this is the last access for which its query is valid.
+	queueEnd    *access // queueEnd is the last access for which the query of a PutAt that runs alone is valid.
 }
 
 // registerState is the state of a register between two accesses of a run.

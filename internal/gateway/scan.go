@@ -33,7 +33,7 @@ type scanOptions struct {
 	cursor          uint64
 	pattern         string
 	count           int
-	includesStrings bool // Every value has the Redis type string.
+	includesStrings bool // includesStrings is false if TYPE excludes strings, and therefore every value.
 }
 
 func handleScan(caller *session, arguments []string) ([]byte, error) {

@@ -128,7 +128,8 @@ func (s *scheduler) finishCall(ended *call) {
 			endedRun.first.isRunnable = true
 		case errors.Is(operation.Err, register.ErrUnknownOutcome):
 			s.finishRun(endedRun, operation)
-		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) && s.clock.now < ended.fullDeadline:
+		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
+			s.clock.now < ended.fullDeadline:
 			s.finishAbandonedRun(endedRun, operation, ended.callOptions)
 		case errors.Is(operation.Err, register.ErrNoSpace) && operation.Kind == coordinator.KindPut:
 			s.finishRunWithoutSpace(endedRun, operation, ended.callOptions)
@@ -144,7 +145,8 @@ func (s *scheduler) finishAbandonedRun(ended run, operation *coordinator.Operati
 	counter := operation.HighestCounter()
 	if counter > options.arrival.earliestTime && s.ownCounters.containsCounter(counter) {
 		options.arrival.earliestTime = counter
-		s.calls.getCallWithArrival(ended.first, options.fullDeadline, options.arrival).addOperation(planRun(ended.first))
+		open := s.calls.getCallWithArrival(ended.first, options.fullDeadline, options.arrival)
+		open.addOperation(planRun(ended.first))
 		return
 	}
 	isRefused := func(next *access) bool { return next.kind.IsOverwrite() && next.batch == ended.first.batch }
@@ -158,8 +160,8 @@ func (s *scheduler) finishRunWithoutSpace(ended run, operation *coordinator.Oper
 		return next.kind == coordinator.KindPut && len(next.value) >= len(operation.Value)
 	}
 	if first := ended.first; !isRefused(first) {
-		alone := run{first: first, last: first}
-		s.calls.getOpenCall(first, options.fullDeadline).addOperation(alone, first.kind, first.value, first.batch.invocationTime)
+		open := s.calls.getOpenCall(first, options.fullDeadline)
+		open.addOperation(run{first: first, last: first}, first.kind, first.value, first.batch.invocationTime)
 		return
 	}
 	s.finishRun(ended.takeWhile(isRefused), operation)

@@ -60,13 +60,13 @@ type Config struct {
 type Stats struct {
 	ConnectionCount            uint64
 	AcceptedConnectionCount    uint64
-	RefusedConnectionCount     uint64 // Refused at Config.MaxConnectionCount.
+	RefusedConnectionCount     uint64 // RefusedConnectionCount counts the refusals at Config.MaxConnectionCount.
 	CommandCount               uint64
 	ErrorReplyCount            uint64
 	ProtocolErrorCount         uint64
-	AuthenticationFailureCount uint64 // Wrong passwords and failed TLS handshakes.
-	PermissionRefusalCount     uint64 // Commands refused with NOPERM.
-	OutputLimitCount           uint64 // Connections closed at Config.MaxOutputBytes.
+	AuthenticationFailureCount uint64 // AuthenticationFailureCount counts wrong passwords and failed TLS handshakes.
+	PermissionRefusalCount     uint64 // PermissionRefusalCount counts the commands refused with NOPERM.
+	OutputLimitCount           uint64 // OutputLimitCount counts the connections closed at Config.MaxOutputBytes.
 }
 
 // Server accepts RESP connections.
@@ -124,8 +124,10 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		connections:     make(map[*connection]struct{}),
 	}
 	server.configureCommands(&config)
-	server.backgroundTasks.Go(dispatcher.run)
-	server.backgroundTasks.Go(func() { server.pauses.runHeartbeat(heartbeatCtx, dispatcher.requestPoll, server.handlePause) })
+	server.backgroundTasks.Go(dispatcher.runIterations)
+	server.backgroundTasks.Go(func() {
+		server.pauses.runHeartbeat(heartbeatCtx, dispatcher.requestPoll, server.handlePause)
+	})
 	server.acceptTask.Go(server.acceptConnections)
 	return server, nil
 }

@@ -29,12 +29,12 @@ type session struct {
 
 	version         resp.Version
 	isAuthenticated bool
-	isInTransaction bool // The connection is between a refused MULTI and its EXEC or DISCARD.
+	isInTransaction bool // isInTransaction is true between a refused MULTI and its EXEC or DISCARD.
 	isQuitting      bool
-	user            *acl.User  // It is nil unless isAuthenticated is true.
-	users           *acl.Users // This is the set to which user belongs.
+	user            *acl.User  // user is nil unless isAuthenticated is true.
+	users           *acl.Users // users is the set to which user belongs.
 
-	needsPassword              bool // See admitUser.
+	needsPassword              bool // needsPassword is true if admitUser refuses users without a password.
 	certificateUsername        string
 	authenticationFailureCount int
 

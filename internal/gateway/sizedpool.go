@@ -18,8 +18,8 @@ func computeSizeClass(elementCount int) sizeClass {
 	return sizeClass(max(bits.Len(uint(elementCount-1)), minMultipleClass))
 }
 
-// reserveCapacity returns items with room for count more elements. Unlike slices.Grow, it rounds the capacity up to a
-// power of 2, so that an array is not copied again within its size class.
+// reserveCapacity returns items with capacity for count more elements. Unlike slices.Grow, it rounds the capacity up to
+// a power of 2, so that an array is not copied again within its size class.
 func reserveCapacity[Item any](items []Item, count int) []Item {
 	if len(items)+count <= cap(items) {
 		return items

@@ -27,7 +27,7 @@ type slowLog struct {
 	threshold time.Duration
 
 	mutex      sync.Mutex
-	entries    [maxSlowLogEntries]slowLogEntry // The index of an entry is its ID modulo the length.
+	entries    [maxSlowLogEntries]slowLogEntry // entries is indexed by slowLogEntry.id modulo its length.
 	nextID     int
 	entryCount int
 }
@@ -118,7 +118,8 @@ func handleSlowLog(caller *session, arguments []string) ([]byte, error) {
 		return resp.AppendInteger(nil, len(log.listEntries())), nil
 	case subcommand == "RESET" && !hasCount:
 		log.removeEntries()
-		caller.server.config.Logger.Info("slow log reset", "address", caller.remoteAddress.String(), "user", caller.user.Name)
+		caller.server.config.Logger.Info("slow log reset",
+			"address", caller.remoteAddress.String(), "user", caller.user.Name)
 		return []byte(resp.OK), nil
 	default:
 		return nil, newSubcommandError(arguments, "SLOWLOG GET [count], LEN or RESET")

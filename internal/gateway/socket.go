@@ -12,7 +12,7 @@ import (
 // clientSocket is the nonblocking socket of a connection.
 type clientSocket struct {
 	descriptor int
-	stream     *rawsocket.Stream // Only the current turn uses stream. It is nil once the connection's memory is released.
+	stream     *rawsocket.Stream // stream is used only by the current turn. It is nil after connection.releaseMemory.
 	// isPeerClosed is true once a FIN or a reset has arrived, or descriptor is closed.
 	isPeerClosed atomic.Bool
 	lastPollTime atomic.Int64 // lastPollTime is the time at which checkDisconnected last asked the kernel.

@@ -20,7 +20,7 @@ type tokenBucket struct {
 	period     time.Duration // period is the time in which the bucket gains throttledBytesPerTimeout.
 	tokenCount float64       // tokenCount is negative after a grant that exceeded the balance.
 	refillTime time.Duration
-	waiters    list.List // Each element is a *throttle.
+	waiters    list.List // waiters holds a *throttle for each pending request.
 	timer      *time.Timer
 }
 

@@ -110,7 +110,8 @@ func TestF68ConnectionsWithTimeoutsDoNotDelayOthers(t *testing.T) {
 	healthyClient.SendBytes(encodeMaxMGET("healthy/"))
 	healthyClient.ExpectReplies(maxMGETReplyPrefix)
 	if actual := backend.countHeldOperations(); actual != register.MaxNamesPerRequest {
-		t.Errorf("operations of throttled connections = %d, expected one MGET of %d", actual, register.MaxNamesPerRequest)
+		t.Errorf("operations of throttled connections = %d, expected one MGET of %d",
+			actual, register.MaxNamesPerRequest)
 	}
 	if actual := server.dispatcher.readCallCount.Load(); actual != 0 {
 		t.Errorf("readCallCount = %d, expected 0, so that a new request wakes the dispatcher", actual)

@@ -49,9 +49,10 @@ func handleCluster(caller *session, arguments []string) ([]byte, error) {
 		return caller.version.AppendText(nil, fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected 0-%d\n",
 			node.id, node.host, node.port, slotCount-1)), nil
 	case "INFO":
-		return encodeInfoText(caller.version, fmt.Sprintf("cluster_state:ok\ncluster_slots_assigned:%d\ncluster_slots_ok:%[1]d\n"+
-			"cluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:1\ncluster_size:1\n"+
-			"cluster_current_epoch:1\ncluster_my_epoch:1\n", slotCount)), nil
+		return encodeInfoText(caller.version, fmt.Sprintf(
+			"cluster_state:ok\ncluster_slots_assigned:%d\ncluster_slots_ok:%[1]d\n"+
+				"cluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:1\ncluster_size:1\n"+
+				"cluster_current_epoch:1\ncluster_my_epoch:1\n", slotCount)), nil
 	case "MYID":
 		return resp.AppendBulk(nil, node.id), nil
 	}

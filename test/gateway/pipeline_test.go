@@ -55,7 +55,8 @@ func TestUnavailableGroupFailsOnlyItsNames(t *testing.T) {
 			stoppedCount++
 		}
 	}
-	client.SendBytes(fmt.Sprintf("GET %[1]s\nGET %[2]s\nMGET %[2]s %[1]s\nEXISTS %[2]s\nSET %[1]s 2\nSET %[2]s 2\nGET %[2]s\n",
+	client.SendBytes(fmt.Sprintf(
+		"GET %[1]s\nGET %[2]s\nMGET %[2]s %[1]s\nEXISTS %[2]s\nSET %[1]s 2\nSET %[2]s 2\nGET %[2]s\n",
 		unavailableName, availableName))
 	client.ExpectReplies("-UNAVAILABLE ", "$1\r\n1\r\n", "-UNAVAILABLE ", ":1\r\n", "-UNAVAILABLE ", resp.OK,
 		"$1\r\n2\r\n")

@@ -56,7 +56,8 @@ func restartWithQuarterCore(b *testing.B, server *localcluster.Server) {
 		testkit.RequireNoError(b, killErr)
 	})
 	testkit.RequireNoError(b, os.WriteFile(filepath.Join(cgroup, "cpu.cfs_quota_us"), []byte("25000"), 0o600))
-	server.Arguments = append([]string{"sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, cgroup}, server.Arguments...)
+	commandPrefix := []string{"sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, cgroup}
+	server.Arguments = append(commandPrefix, server.Arguments...)
 	testkit.RequireNoError(b, server.Restart(b.Context()))
 }
 

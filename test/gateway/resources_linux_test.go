@@ -56,7 +56,8 @@ func TestMisbehavingClientsCostBoundedMemoryAndRunNoCommand(t *testing.T) {
 	observer := resptest.Dial(t, gateway.Address)
 	var reads strings.Builder
 	for index := range valueCount {
-		observer.SendBytes(resptest.EncodeCommand("SET", fmt.Sprint(index), strings.Repeat("v", register.MaxValueBytes)))
+		observer.SendBytes(
+			resptest.EncodeCommand("SET", fmt.Sprint(index), strings.Repeat("v", register.MaxValueBytes)))
 		observer.ExpectReplies(resp.OK)
 		fmt.Fprintln(&reads, "GET", index)
 	}

@@ -26,7 +26,8 @@ func issueClientTLS(
 	t.Helper()
 	name := "test-" + role.String() + validity.String()
 	testkit.RequireNoError(t,
-		certificates.Generate(directory, certificates.Request{Name: name, Role: role, NotAfter: time.Now().Add(validity)}))
+		certificates.Generate(directory,
+			certificates.Request{Name: name, Role: role, NotAfter: time.Now().Add(validity)}))
 	files := certificates.GetFiles(directory, name)
 	files.CA = cluster.GetTLSFiles("client").CA
 	credentials, err := security.Load(files)

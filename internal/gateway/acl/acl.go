@@ -25,7 +25,7 @@ type User struct {
 	isEnabled      bool
 	needsPassword  bool
 	passwordHashes []passwordHash
-	selectors      []selector // The first one holds the rules outside parentheses.
+	selectors      []selector // selectors[0] holds the rules outside parentheses.
 }
 
 func newUser(name string) *User {

@@ -35,7 +35,8 @@ func TestCanAccessAgreesWithGlobMatching(t *testing.T) {
 	for _, pattern := range strings.Fields(`* a a* *a a*a ab*ba a*b* a?* a\* [ab]*a 1234567* 12345678* 123456789*9`) {
 		users, err := ParseUsers("user a on +get ~" + pattern)
 		testkit.RequireNoError(t, err)
-		for _, name := range strings.Fields("a b aa ab ba a* aba abba 1234567 12345678 123456789 1234567899 1234567809") {
+		const names = "a b aa ab ba a* aba abba 1234567 12345678 123456789 1234567899 1234567809"
+		for _, name := range strings.Fields(names) {
 			actual := users.Find("a").CanAccess(MustFindCommand("get"), name)
 			if expected := glob.Match(pattern, name); actual != expected {
 				t.Errorf("CanAccess(%q) with ~%s = %t, expected %t", name, pattern, actual, expected)

@@ -12,9 +12,9 @@ var commandList string
 
 // Command is a command or a subcommand of Valkey. Rules may also name those that the gateway does not support.
 type Command struct {
-	Name string // A subcommand has the form "client|list".
+	Name string // Name has the form "client|list" for a subcommand.
 
-	index          int // The position in the permitted commands of a selector.
+	index          int // index is the index of the command in selector.isPermitted.
 	categories     []string
 	hasSubcommands bool
 	isRead         bool

@@ -8,7 +8,7 @@ import (
 
 // patternSet is the set of names that match one of several glob patterns.
 type patternSet struct {
-	hasAllNames   bool // matchName does not consider this field.
+	hasAllNames   bool // hasAllNames is not considered by matchName.
 	affixPatterns []affixPattern
 	globPatterns  []string
 }

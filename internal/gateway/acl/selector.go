@@ -21,9 +21,9 @@ var ruleSynonyms = map[string]string{"allkeys": "~*", "allcommands": "+@all", "n
 
 // selector permits a set of commands on a set of names.
 type selector struct {
-	isPermitted        []bool // The index is that of a Command.
+	isPermitted        []bool // isPermitted is indexed by Command.index.
 	readable, writable patternSet
-	lacksDatabase      bool // The rules exclude database 0, which holds every name.
+	lacksDatabase      bool // lacksDatabase is true if the rules exclude database 0, which holds every name.
 }
 
 func newSelector() selector { return selector{isPermitted: make([]bool, len(commandsByName))} }

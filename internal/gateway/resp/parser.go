@@ -28,13 +28,14 @@ type Limits struct {
 // Parser splits a byte stream into commands. It keeps its position inside an incomplete command, so the cost is
 // linear however the stream is fragmented. The zero value is ready for use.
 type Parser struct {
-	remainingArgumentCount int    // Arguments of the current command that are not yet parsed.
-	offset                 int    // Bytes of the current command that are parsed but not consumed.
-	spans                  []span // Parsed arguments, relative to the start of the command.
-	isSkipping             bool   // The current command was refused with ErrTooLarge.
-	remainingSkipBytes     int
-	arguments              [][]byte
-	unquoted               []byte // Backing array of the arguments of an inline command.
+	remainingArgumentCount int // remainingArgumentCount is the number of unparsed arguments of the current command.
+	// offset is the number of bytes of the current command that are parsed but not consumed.
+	offset             int
+	spans              []span // spans locates the parsed arguments, relative to the start of the command.
+	isSkipping         bool   // isSkipping is true if the current command was refused with ErrTooLarge.
+	remainingSkipBytes int
+	arguments          [][]byte
+	unquoted           []byte // unquoted is the backing array of the arguments of an inline command.
 }
 
 type span struct{ start, end int }

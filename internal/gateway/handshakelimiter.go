@@ -19,7 +19,7 @@ var errHandshakeAbandoned = errors.New("the connection was closed while it waite
 type handshakeLimiter struct {
 	mutex       sync.Mutex
 	activeCount int
-	waiters     []handshakeWaiter // The oldest is first.
+	waiters     []handshakeWaiter // waiters is in order of arrival.
 }
 
 type handshakeWaiter struct {
@@ -62,7 +62,7 @@ func (l *handshakeLimiter) releaseSlot() {
 // A write, or a read that may block, releases the slot, so an idle or slow client holds none.
 type limitedSocket struct {
 	net.Conn
-	accepted            *net.TCPConn // Conn reads and writes this socket.
+	accepted            *net.TCPConn // accepted is the socket that Conn reads and writes.
 	limiter             *handshakeLimiter
 	hasSlot, hasWritten bool
 }
