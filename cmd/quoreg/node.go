@@ -139,7 +139,9 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			NodesPerDisk:        c.NodesPerDisk,
 			CommitInterval:      c.CommitInterval,
 		},
-		Relay: node.RelayConfig{Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort},
+		Relay: node.RelayConfig{
+			Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort, Memory: platform.NewSharedMemory(),
+		},
 
 		Address:             address,
 		Seeds:               c.Seeds,

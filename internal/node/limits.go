@@ -7,6 +7,10 @@ import "time"
 // lookupBatchLength is the number of names looked up under one acquisition of the table's lock.
 const lookupBatchLength = 256
 
+// mirrorReservationBytes is the growth of the table that the relay may grant without the node. If the lengths of values
+// vary by 100 bytes, it lasts for hundreds of requests.
+const mirrorReservationBytes = 32 << 10
+
 // The latency of stores, by which transfers are paced.
 const (
 	// usualLatencyWindow is the time constant of the usual mean. It is several times as long as a recovery.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/recovery"
@@ -48,6 +49,8 @@ type Node struct {
 	replica *replica.Replica
 	pool    *rpc.Pool
 	link    *relay.Link
+	// mirror is nil without a relay.
+	mirror *mirror.Writer
 
 	// joins carries requests to the lifecycle task, and also wakes it when the state changes.
 	joins            *platform.Inbox[pendingJoin]
@@ -90,14 +93,17 @@ func Open(config Config) (*Node, error) {
 	}
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout = peerIdleTimeout
+	n.openMirror()
 	n.link = n.newRelayLink()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.handleStateChange,
 		Member: directory.Member{Address: config.Address, Zone: config.Zone, Host: config.Host},
+		Mirror: n.mirror,
 	})
 	if err != nil {
+		n.closeMirror()
 		return nil, err
 	}
 	n.hotNames.countdown.Store(meanSampleGap)
@@ -118,6 +124,7 @@ func (n *Node) handleStateChange() {
 // Drain makes the node refuse further queries and stores, and waits for the accepted ones to be answered.
 func (n *Node) Drain() {
 	n.isDraining.Store(true)
+	n.closeMirror()
 	n.replica.Store.StopRetries()
 	// These empty commits follow the bulk and the other requests. If they fail, nothing is left to answer.
 	_ = n.replica.CommitFromPeer(nil)
@@ -130,6 +137,7 @@ func (n *Node) Close() error {
 		return nil
 	}
 	n.isDraining.Store(true)
+	n.closeMirror()
 	n.replica.Store.StopRetries()
 	n.closeSignal.Notify()
 	n.joins.Wake()

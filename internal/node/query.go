@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
+	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage/table"
@@ -16,18 +18,24 @@ type queryScratch struct {
 	answers []byte
 	// replacedBytes is the size of the records of the entries that need no value, as those of writes do not.
 	replacedBytes int
+	// mirror is nil unless it receives the answers. mirrorGeneration precedes the state under which they are given.
+	mirror           *mirror.Writer
+	mirrorGeneration uint64
 }
 
 var queryScratchPool = sync.Pool{New: func() any { return new(queryScratch) }}
 
 func (n *Node) handleQuery(r request, body []byte) error {
+	scratch, _ := queryScratchPool.Get().(*queryScratch)
+	defer queryScratchPool.Put(scratch)
+	scratch.answers, scratch.replacedBytes, scratch.mirror = scratch.answers[:0], 0, nil
+	if n.mirror != nil && relay.IsRelayed(r.conn) {
+		scratch.mirror, scratch.mirrorGeneration = n.mirror, n.mirror.Generation()
+	}
 	snapshot := n.Snapshot()
 	if err := n.checkServing(snapshot); err != nil {
 		return err
 	}
-	scratch, _ := queryScratchPool.Get().(*queryScratch)
-	defer queryScratchPool.Put(scratch)
-	scratch.answers, scratch.replacedBytes = scratch.answers[:0], 0
 	entryCount, hasher := 0, snapshot.Directory.Manifest.Hasher
 	for len(body) > 0 {
 		count := 0
@@ -42,12 +50,16 @@ func (n *Node) handleQuery(r request, body []byte) error {
 			scratch.keys[count] = table.Key{Hash: hasher.HashName(query.Name()), Name: query.Name()}
 		}
 		n.answerQueries(scratch, count, r.header.Flags)
-		n.hotNames.sample(scratch.queries[:count], snapshot.Directory, n.config.Runtime)
+		n.hotNames.sample(scratch.queries[:count], 1, snapshot.Directory, n.config.Runtime)
 	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))
 	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
 		r.lacksSpace = !n.replica.Store.ReserveGrowth(int64(growthBytes))
+		if scratch.mirror != nil && !r.lacksSpace && scratch.mirror.NeedsReservation() &&
+			n.replica.Store.ReserveGrowth(mirrorReservationBytes) {
+			scratch.mirror.SetReservation(mirrorReservationBytes)
+		}
 	}
 	r.reply(snapshot, wire.StatusOK, scratch.answers)
 	return nil
@@ -63,7 +75,7 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 	defer reader.Close()
 	answers, needsValues := scratch.answers, flags&wire.FlagValues != 0
 	reader.VisitBatch(scratch.keys[:count], needsValues, func(index int, record register.Record) {
-		query, answerFlags := scratch.queries[index], wire.AnswerExists
+		query, valueFlag := scratch.queries[index], wire.AnswerFlags(0)
 		if !query.NeedsValue() {
 			scratch.replacedBytes += len(record)
 		}
@@ -72,18 +84,16 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		case n.replica.Directory().GetFingerprint(scratch.keys[index].Hash) != query.Fingerprint():
 			answers = wire.AppendAnswer(answers, register.Version{}, wire.AnswerMismatch, nil)
 			return
-		case record == nil:
-			answers = wire.AppendAnswer(answers, register.Version{}, 0, nil)
-			return
-		case record.IsTombstone():
-			answerFlags = 0
-		case !needsValues || !query.NeedsValue():
+		case record == nil || !needsValues || !query.NeedsValue():
 		case len(record.Value()) > maxValueBytes || len(answers)+len(record.Value()) > wire.MaxReplyValueBytes:
-			answerFlags |= wire.AnswerTooLarge
+			valueFlag = wire.AnswerTooLarge
 		default:
-			answerFlags |= wire.AnswerHasValue
+			valueFlag = wire.AnswerHasValue
 		}
-		answers = wire.AppendAnswer(answers, record.Version(), answerFlags, record.Value())
+		answers = wire.AppendRecordAnswer(answers, record, valueFlag)
+		if scratch.mirror != nil {
+			scratch.mirror.Insert(scratch.mirrorGeneration, query, record)
+		}
 	})
 	scratch.answers = answers
 }

@@ -34,6 +34,7 @@ func (n *Node) Status() wire.NodeStatus { return n.buildStatus(n.Snapshot()) }
 func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 	store := n.replica.Store
 	stats := store.Stats()
+	queryFrameCount, queryCount := n.countQueries()
 	status := wire.NodeStatus{
 		Member: n.replica.Member, Target: current.Target, NodeID: current.Metadata.NodeID,
 		State: n.getReportedState(current), Supervisor: n.config.Supervisor,
@@ -49,7 +50,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		FreeMemoryBytes: stats.FreeMemoryBytes, FreeDiskBytes: stats.FreeDiskBytes,
 		SyncP99: stats.SyncP99, SyncTotal: stats.SyncTotal,
 		CommitCount: stats.CommitCount, CommittedRecordCount: stats.CommittedRecordCount,
-		QueryFrameCount: n.queryFrameCount.Load(), QueryCount: n.queryCount.Load(),
+		QueryFrameCount: queryFrameCount, QueryCount: queryCount,
 		StoreFrameCount: n.storeFrameCount.Load(), StoreCount: n.storeCount.Load(),
 		RefusalCount: n.refusalCount.Load(), QueueDropCount: n.queueDropCount.Load(),
 		RepairedRecordCount:     n.repairedRecordCount.Load(),

@@ -59,7 +59,7 @@ type memoryHost struct {
 }
 
 func newMemoryHost(t testing.TB, writeDuration time.Duration) *memoryHost {
-	h := &memoryHost{Relay: New(bubbleRuntime{origin: time.Now().Add(-time.Hour)}), t: t}
+	h := &memoryHost{Relay: New(bubbleRuntime{origin: time.Now().Add(-time.Hour)}, nil, discardLogger), t: t}
 	t.Cleanup(h.Close)
 	body := make([]byte, bodyBytes)
 	for index := range h.nodes {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -13,17 +14,24 @@ import (
 type envelopeKind uint8
 
 const (
-	// kindFrame is followed by a request of the sender, or by a reply to it. It is the only kind that a node receives.
+	// kindFrame is followed by a request of the sender, or by a reply to it.
 	kindFrame envelopeKind = iota + 1
 	// kindClose asks the relay to close the connection of a sender whose frame was malformed.
 	kindClose
 	// kindIdentity is followed by the Identity of the node. It has no sender.
 	kindIdentity
+	// kindMirror is followed by the address of the node's mirror. Its sender is noSender.
+	kindMirror
+	// kindSample is followed by the body of a query that the relay has answered. It has no sender, and gets no reply.
+	kindSample
 )
 
 // senderID identifies one connection to the relay. The relay reuses the index of a closed connection with the next
 // generation, so the tables of senders stay dense and a node needs no notice of a close.
 type senderID struct{ index, generation uint32 }
+
+// noSender makes a relay of release 0.2.0 ignore a frame.
+var noSender = senderID{index: maxSenderCount}
 
 // envelope precedes every frame between the relay and a node:
 //
@@ -70,4 +78,18 @@ func parseIdentity(encoded []byte) (Identity, error) {
 			wire.ErrMalformed, len(tag), register.TagBytes)
 	}
 	return Identity{Target: header.Target, Incarnation: register.DecodeTag(tag)}, nil
+}
+
+// encodeMirrorAddress returns: layout version (1) | ID (8) | region name.
+func encodeMirrorAddress(address mirror.Address) []byte {
+	return append(binary.LittleEndian.AppendUint64([]byte{mirror.LayoutVersion}, address.ID), address.RegionName...)
+}
+
+func parseMirrorAddress(encoded []byte) (mirror.Address, error) {
+	const nameOffset = 9
+	if len(encoded) < nameOffset || encoded[0] != mirror.LayoutVersion {
+		return mirror.Address{}, fmt.Errorf("%w: mirror address %q does not have layout version %d",
+			wire.ErrMalformed, encoded, mirror.LayoutVersion)
+	}
+	return mirror.Address{ID: binary.LittleEndian.Uint64(encoded[1:]), RegionName: string(encoded[nameOffset:])}, nil
 }

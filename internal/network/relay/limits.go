@@ -14,6 +14,14 @@ const (
 	// maxSenderCount bounds the table of senders of each node to 8 MiB. Descriptor limits are usually lower.
 	maxSenderCount = 1 << 20
 
+	// SampleWeight is the number of answered queries per copy that a node receives for its statistics of names.
+	SampleWeight = 32
+	// maxRetainedAnswerBytes bounds the reply buffer that each sender keeps.
+	maxRetainedAnswerBytes = 64 << 10
+	// maxNodeSilence is the time without a reply to a forwarded request after which a node's mirror is not used. A
+	// commit usually takes less.
+	maxNodeSilence = 10 * time.Millisecond
+
 	// redialDelay is the time between two attempts of a node to reach its relay. It adds a tenth to the default delay
 	// of a restart.
 	redialDelay = 100 * time.Millisecond

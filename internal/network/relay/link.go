@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -20,7 +21,11 @@ type LinkConfig struct {
 	Handler platform.Handler
 	// GetIdentity returns the current identity of the node.
 	GetIdentity func() Identity
-	Logger      *slog.Logger
+	// Mirror, unless it is zero, lets the relay answer queries. HandleSample then receives the bodies of one in
+	// SampleWeight of them.
+	Mirror       mirror.Address
+	HandleSample func(body []byte)
+	Logger       *slog.Logger
 }
 
 // Link is a node's end of its connection to the relay.
@@ -54,6 +59,9 @@ func (l *Link) dial() bool {
 	defer l.mutex.Unlock()
 	if !l.isClosed {
 		l.conn = l.config.Network.Dial(l.config.Address, &demultiplexer{link: l})
+		if l.config.Mirror != (mirror.Address{}) {
+			l.conn.Send(envelope{kind: kindMirror, sender: noSender}.encode(), encodeMirrorAddress(l.config.Mirror))
+		}
 	}
 	return !l.isClosed
 }
@@ -91,6 +99,10 @@ func (d *demultiplexer) HandleFrame(conn platform.Conn, frame []byte) error {
 	header, request, err := parseEnvelope(frame)
 	if err != nil {
 		return err
+	}
+	if header.kind == kindSample {
+		d.link.config.HandleSample(request)
+		return nil
 	}
 	index := int(header.sender.index)
 	if index >= len(d.senders) || d.senders[index] == nil || d.senders[index].envelope != header {
@@ -143,6 +155,12 @@ type relayedConn struct {
 	mutex sync.Mutex
 	// header holds the encoded envelope, followed by the header of the last frame.
 	header []byte
+}
+
+// IsRelayed reports whether a Link has passed conn to its handler.
+func IsRelayed(conn platform.Conn) bool {
+	_, isRelayed := conn.(*relayedConn)
+	return isRelayed
 }
 
 func (c *relayedConn) Send(header, body []byte) bool {

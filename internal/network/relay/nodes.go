@@ -2,7 +2,10 @@ package relay
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -14,6 +17,28 @@ type nodeConn struct {
 	identity Identity
 	// batchFrameCount is the number of replies in the current read.
 	batchFrameCount int
+	// mirror is nil unless the node has announced one.
+	mirror atomic.Pointer[mirror.Reader]
+	// silenceStartTime is the time of the first request since the node's last reply, or 0.
+	silenceStartTime atomic.Int64
+}
+
+func (n *nodeConn) recordRequest(runtime platform.Runtime) {
+	if n.silenceStartTime.Load() == 0 {
+		n.silenceStartTime.Store(int64(runtime.Now()))
+	}
+}
+
+func (n *nodeConn) isSilent(now time.Duration) bool {
+	startTime := time.Duration(n.silenceStartTime.Load())
+	return startTime != 0 && now-startTime > maxNodeSilence
+}
+
+// setMirror closes the previous mirror. reader may be nil.
+func (n *nodeConn) setMirror(reader *mirror.Reader) {
+	if previous := n.mirror.Swap(reader); previous != nil {
+		previous.Close()
+	}
 }
 
 // nodeHandler forwards replies and maintains the routes.
@@ -29,11 +54,14 @@ func (r nodeHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		node = &nodeConn{output: output{conn: conn}}
 		r.nodes.add(conn, node)
 	}
+	node.silenceStartTime.Store(0)
 	switch sender := r.findSender(header.sender); {
 	case header.kind == kindIdentity:
 		identity, err := parseIdentity(content)
 		r.setIdentity(node, identity)
 		return err
+	case header.kind == kindMirror:
+		node.setMirror(r.openMirror(content))
 	case sender == nil: // The sender has disconnected.
 	case header.kind == kindClose:
 		sender.conn.Close()
@@ -42,6 +70,18 @@ func (r nodeHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		node.batchFrameCount++
 	}
 	return nil
+}
+
+// openMirror returns nil if the mirror cannot be used. The node then answers all its queries.
+func (r nodeHandler) openMirror(encodedAddress []byte) (reader *mirror.Reader) {
+	address, err := parseMirrorAddress(encodedAddress)
+	if err == nil {
+		reader, err = mirror.OpenReader(r.memory, address)
+	}
+	if err != nil {
+		r.logger.Warn("the relay cannot answer queries for a node", "error", err)
+	}
+	return reader
 }
 
 // findSender returns nil if the connection with id has closed.
@@ -64,6 +104,7 @@ func (r nodeHandler) HandleBatchEnd(conn platform.Conn) {
 func (r nodeHandler) HandleClose(conn platform.Conn, _ error) {
 	if node := r.nodes.remove(conn); node != nil {
 		r.setIdentity(node, Identity{})
+		node.setMirror(nil)
 	}
 }
 

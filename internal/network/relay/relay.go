@@ -2,11 +2,12 @@
 //
 //	coordinators ==(TCP, TLS)==> Relay <==(one Unix socket per node)== Link --> the node's handler
 //
-// The relay keeps no register state and takes no part in the protocol: it may only lose or delay frames, as a network
-// does. Nodes still check the target (R14) and the sender's role.
+// The relay keeps no register state. It may lose or delay frames, as a network does, and it answers a query if the
+// node's mirror has all the answers (R31). For other frames, nodes check the target (R14) and the sender's role.
 package relay
 
 import (
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -16,8 +17,11 @@ import (
 
 // Relay routes requests to nodes by their wire.Target, and returns the replies unchanged.
 type Relay struct {
-	flusher      *flusher
-	noRouteCount atomic.Uint64
+	runtime                   platform.Runtime
+	memory                    platform.SharedMemory
+	logger                    *slog.Logger
+	flusher                   *flusher
+	noRouteCount, answerCount atomic.Uint64
 
 	// The data path reads these two tables without a lock. They change under mutex.
 	routes         atomic.Pointer[map[wire.Target]*nodeConn]
@@ -33,8 +37,9 @@ type Relay struct {
 }
 
 // New returns a Relay without connections. The caller accepts them for SenderHandler and NodeHandler.
-func New(runtime platform.Runtime) *Relay {
-	r := &Relay{flusher: startFlusher(runtime)}
+// memory holds the mirrors that nodes announce.
+func New(runtime platform.Runtime, memory platform.SharedMemory, logger *slog.Logger) *Relay {
+	r := &Relay{runtime: runtime, memory: memory, logger: logger, flusher: startFlusher(runtime)}
 	r.routes.Store(new(map[wire.Target]*nodeConn))
 	r.sendersByIndex.Store(new([]atomic.Pointer[senderConn]))
 	return r
@@ -54,6 +59,8 @@ type Stats struct {
 	Requests, Replies DirectionStats
 	// NoRouteCount is the number of requests that were answered with wire.StatusNoRoute.
 	NoRouteCount uint64
+	// AnswerCount is the number of queries that were answered from a mirror. Requests and Replies omit them.
+	AnswerCount uint64
 	// NodeCount is the number of members to which the relay has a route.
 	NodeCount int
 }
@@ -66,6 +73,6 @@ type DirectionStats struct{ FrameCount, DropCount, WriteCount uint64 }
 func (r *Relay) Stats() Stats {
 	return Stats{
 		Requests: r.flusher.requests.getStats(), Replies: r.flusher.replies.getStats(),
-		NoRouteCount: r.noRouteCount.Load(), NodeCount: len(*r.routes.Load()),
+		NoRouteCount: r.noRouteCount.Load(), AnswerCount: r.answerCount.Load(), NodeCount: len(*r.routes.Load()),
 	}
 }

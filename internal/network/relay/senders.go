@@ -16,15 +16,21 @@ type senderConn struct {
 	envelope []byte
 	// batchFrameCount is the number of frames of the current read that had a route.
 	batchFrameCount int
-	// refusal is the header of the last reply with wire.StatusNoRoute to the current read, or empty.
-	refusal []byte
+	// replyHeader is that of the relay's own last reply to the current read, or empty. answers is reusable memory.
+	replyHeader, answers []byte
+}
+
+// sendReply queues a reply of the relay itself, which the end of the read flushes.
+func (s *senderConn) sendReply(header *wire.ReplyHeader, body []byte) {
+	s.replyHeader = header.Append(s.replyHeader[:0])
+	s.conn.Send(s.replyHeader, body)
 }
 
 // senderHandler forwards requests.
 type senderHandler struct{ *Relay }
 
 func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
-	header, _, err := wire.ParseRequest(frame)
+	header, body, err := wire.ParseRequest(frame)
 	if err != nil {
 		return err
 	}
@@ -45,6 +51,10 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		r.refuseRequest(sender, header)
 		return nil
 	}
+	if r.answerFromMirror(sender, node, &header, body) {
+		return nil
+	}
+	node.recordRequest(r.runtime)
 	r.flusher.send(&r.flusher.requests, &node.output, sender.envelope, frame)
 	sender.batchFrameCount++
 	return nil
@@ -52,9 +62,7 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 
 func (r senderHandler) refuseRequest(sender *senderConn, request wire.RequestHeader) {
 	r.noRouteCount.Add(1)
-	reply := wire.ReplyHeader{Kind: request.Kind, Status: wire.StatusNoRoute, ID: request.ID}
-	sender.refusal = reply.Append(sender.refusal[:0])
-	sender.conn.Send(sender.refusal, noRouteMessage)
+	sender.sendReply(&wire.ReplyHeader{Kind: request.Kind, Status: wire.StatusNoRoute, ID: request.ID}, noRouteMessage)
 }
 
 var noRouteMessage = []byte("the member is not connected to this relay")
@@ -64,13 +72,13 @@ func (r senderHandler) HandleBatchEnd(conn platform.Conn) {
 	if sender == nil {
 		return
 	}
+	if len(sender.replyHeader) > 0 {
+		conn.Flush()
+	}
 	if sender.batchFrameCount > 0 {
 		r.flusher.requestFlush(&r.flusher.requests, sender.batchFrameCount)
 	}
-	if len(sender.refusal) > 0 {
-		conn.Flush()
-	}
-	sender.batchFrameCount, sender.refusal = 0, sender.refusal[:0]
+	sender.batchFrameCount, sender.replyHeader = 0, sender.replyHeader[:0]
 }
 
 func (r senderHandler) addSender(conn platform.Conn) (*senderConn, error) {

@@ -26,7 +26,7 @@ func Serve(listener net.Listener, tlsConfig *tls.Config, socketPath string, logg
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	relay := New(runtime)
+	relay := New(runtime, platform.NewSharedMemory(), logger)
 	return &Server{
 		Relay:   relay,
 		senders: transport.Serve(listener, tlsConfig, relay.SenderHandler(), logger),

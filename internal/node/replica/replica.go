@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/storage"
@@ -24,6 +25,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnStateChange is called after each change of Snapshot.State. It must not block.
 	OnStateChange func()
+	// Mirror, unless nil, follows the table and the snapshot (R31). It requires Storage.AfterCallbacks.
+	Mirror *mirror.Writer
 }
 
 // Replica is safe for concurrent use, except that calls of UpdateMetadata must not overlap.
@@ -45,13 +48,23 @@ type Replica struct {
 // Open replays the data directory and persists the untrusted mark if it shows evidence of damage (R18).
 func Open(config Config) (*Replica, error) {
 	startTime := config.Runtime.Now()
+	r := &Replica{Config: config}
+	if config.Mirror != nil {
+		config.Storage.AfterCallbacks = func() {
+			r.Storage.AfterCallbacks()
+			r.limitMirror()
+		}
+	}
 	store, err := storage.Open(config.Runtime, config.Storage)
 	if err != nil {
 		return nil, err
 	}
 	config.Logger.Info("replay finished", "duration", (config.Runtime.Now() - startTime).Round(time.Millisecond),
 		"record_count", store.Table().Stats().RecordCount)
-	r := &Replica{Config: config, Store: store}
+	r.Store = store
+	if config.Mirror != nil {
+		store.Table().SetObserver(config.Mirror.Update)
+	}
 	r.snapshot.Store(&Snapshot{})
 	r.dataSequence.Store(store.CommitSequence())
 	if err := r.load(); err != nil {
@@ -114,7 +127,7 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 	if previous.Directory == nil && next.Directory != nil {
 		r.Store.Table().SetHasher(next.Directory.Manifest.Hasher)
 	}
-	r.storeSnapshot(previous, next)
+	r.publishSnapshot(previous, next)
 	r.mutex.Unlock()
 	if next.State != previous.State {
 		r.Logger.Info("node is "+string(next.State), "group", next.Target.Group,

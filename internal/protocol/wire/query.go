@@ -16,9 +16,11 @@ const (
 	// MaxReplyValueBytes bounds the sum of the values in one query reply.
 	MaxReplyValueBytes = 2 << 20
 
-	queryHeaderBytes  = 12
-	answerHeaderBytes = register.TagBytes + 4
-	needsValueBit     = 1 << 15
+	// AnswerHeaderBytes is the size of the shortest Answer.
+	AnswerHeaderBytes = register.TagBytes + 4
+
+	queryHeaderBytes = 12
+	needsValueBit    = 1 << 15
 )
 
 // Query is one entry of a query request:
@@ -97,13 +99,34 @@ func AppendAnswer(body []byte, version register.Version, flags AnswerFlags, valu
 	return body
 }
 
+// AppendRecordAnswer appends the Answer for record, which is nil for an absent name. valueFlag is AnswerHasValue,
+// AnswerTooLarge or 0, and applies if the record has a value.
+func AppendRecordAnswer(body []byte, record register.Record, valueFlag AnswerFlags) []byte {
+	switch {
+	case record == nil:
+		return AppendAnswer(body, register.Version{}, 0, nil)
+	case record.IsTombstone():
+		return AppendAnswer(body, record.Version(), 0, nil)
+	}
+	return AppendAnswer(body, record.Version(), AnswerExists|valueFlag, record.Value())
+}
+
+// AppendAnswerWithoutValue appends a copy of answer that omits the value. answer may be any bytes, of at least
+// AnswerHeaderBytes.
+func AppendAnswerWithoutValue(body []byte, answer Answer) []byte {
+	flagsOffset := len(body) + AnswerHeaderBytes - 1
+	body = append(body, answer[:min(answer.getValueOffset(), len(answer))]...)
+	body[flagsOffset] &^= byte(AnswerHasValue)
+	return body
+}
+
 // Tag returns the durable tag of the register.
 func (a Answer) Tag() register.Tag { return register.DecodeTag(a) }
 
 // Mark returns the durable mark of the register (R25).
 func (a Answer) Mark() uint64 {
 	if a.Has(answerHasMark) {
-		return binary.LittleEndian.Uint64(a[answerHeaderBytes:])
+		return binary.LittleEndian.Uint64(a[AnswerHeaderBytes:])
 	}
 	return binary.LittleEndian.Uint64(a)
 }
@@ -113,7 +136,7 @@ func (a Answer) Version() register.Version { return register.Version{Tag: a.Tag(
 
 // HaveSameVersion reports whether three answers count (R9) and have the same tag and mark.
 func HaveSameVersion(first, second, third Answer) bool {
-	flags := AnswerFlags(first[answerHeaderBytes-1] | second[answerHeaderBytes-1] | third[answerHeaderBytes-1])
+	flags := AnswerFlags(first[AnswerHeaderBytes-1] | second[AnswerHeaderBytes-1] | third[AnswerHeaderBytes-1])
 	isWordEqual := func(offset int) bool {
 		word := binary.LittleEndian.Uint64(first[offset : offset+8])
 		return word == binary.LittleEndian.Uint64(second[offset:offset+8]) &&
@@ -124,7 +147,7 @@ func HaveSameVersion(first, second, third Answer) bool {
 }
 
 // Has reports whether one of flags is set.
-func (a Answer) Has(flags AnswerFlags) bool { return AnswerFlags(a[answerHeaderBytes-1])&flags != 0 }
+func (a Answer) Has(flags AnswerFlags) bool { return AnswerFlags(a[AnswerHeaderBytes-1])&flags != 0 }
 
 // ValueLength returns the length of the register's value, whether or not the answer carries it.
 func (a Answer) ValueLength() int {
@@ -136,9 +159,9 @@ func (a Answer) Value() []byte { return a[a.getValueOffset():] }
 
 func (a Answer) getValueOffset() int {
 	if a.Has(answerHasMark) {
-		return answerHeaderBytes + register.MarkBytes
+		return AnswerHeaderBytes + register.MarkBytes
 	}
-	return answerHeaderBytes
+	return AnswerHeaderBytes
 }
 
 func getAnswerSize(body Answer) int {
@@ -152,7 +175,7 @@ func getAnswerSize(body Answer) int {
 // consists of exactly entryCount answers.
 func AppendAnswerOffsets(offsets []uint32, body []byte, entryCount int) ([]uint32, error) {
 	offset, answerCount := 0, 0
-	for ; answerCount < entryCount && offset+answerHeaderBytes <= len(body); answerCount++ {
+	for ; answerCount < entryCount && offset+AnswerHeaderBytes <= len(body); answerCount++ {
 		offsets = append(offsets, uint32(offset))
 		offset += getAnswerSize(body[offset:])
 	}

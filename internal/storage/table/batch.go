@@ -163,5 +163,6 @@ func (t *Table) tryOverwrite(target *lookup, record register.Record, generation 
 	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
 	t.generations.setGeneration(target.found, len(stored), generation)
 	copy(stored, record)
+	t.notifyObserver(record)
 	return true
 }

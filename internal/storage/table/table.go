@@ -63,6 +63,9 @@ type Table struct {
 	sweeps       Sweeps
 	highestSweep uint64
 
+	// observer is nil until SetObserver.
+	observer func(register.Record)
+
 	// The remaining fields belong to the task that replays or writes the log.
 
 	// highestRaisedMark is the highest mark of the records with register.FlagMarked in the log.
@@ -191,6 +194,17 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	t.generations.setGeneration(found, len(cell), generation)
 	copy(cell, record)
 	t.countRecord(owner, hash, record, 1)
+	t.notifyObserver(record)
+}
+
+// SetObserver makes Merge pass each user record that it stores to observer, before any Reader can see that record.
+// The caller has not started concurrent use of the table.
+func (t *Table) SetObserver(observer func(register.Record)) { t.observer = observer }
+
+func (t *Table) notifyObserver(record register.Record) {
+	if t.observer != nil && !record.IsSystem() {
+		t.observer(record)
+	}
 }
 
 // selectReplacement returns the record that replaces stored when received is merged, or nil if stored remains.

@@ -46,6 +46,8 @@ type cluster struct {
 	// sockets connects the relays to their nodes. Like a Unix socket, it has no faults.
 	sockets *network.Network
 	relays  []*relayProcess
+	// regions holds the shared memory that processes have created.
+	regions []*sharedRegion
 	// seeds are given to clients and commands. They may include machines that do not exist yet.
 	seeds        []string
 	processCount int

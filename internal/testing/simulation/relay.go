@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	socketLatency = 10 * time.Microsecond
 
 	relayedFrameCountName = "outcome: reply through a relay"
+	mirrorAnswerCountName = "outcome: reply from a mirror"
 )
 
 // relayFaults apply to the runs that have relays.
@@ -57,7 +59,7 @@ func (c *cluster) formatMachineAddress(index int) string {
 func (p *relayProcess) start() {
 	p.cluster.tracef("%s: start", p.address)
 	p.host = p.cluster.network.NewHost(p.address, platform.RoleNode)
-	p.relay = relay.New(p.host)
+	p.relay = relay.New(p.host, sharedMemory{p.cluster, p.host}, slog.New(slog.DiscardHandler))
 	p.host.Listen(p.relay.SenderHandler())
 	p.host.JoinNetwork(p.cluster.sockets).Listen(p.relay.NodeHandler())
 }
@@ -71,7 +73,9 @@ func (m *machine) newRelayConfig() node.RelayConfig {
 		return node.RelayConfig{}
 	}
 	own := c.relays[slices.Index(c.machines, m)%len(c.relays)]
-	return node.RelayConfig{Network: m.host.JoinNetwork(c.sockets), Address: own.address, Port: relayPort}
+	return node.RelayConfig{
+		Network: m.host.JoinNetwork(c.sockets), Address: own.address, Port: relayPort, Memory: sharedMemory{c, m.host},
+	}
 }
 
 // findReceiver returns the machine that packet is for, directly or through a relay, or nil.

@@ -10,7 +10,7 @@ import (
 
 func (c *cluster) countRelayedRequests() (frameCount uint64) {
 	for _, counted := range c.relays {
-		frameCount += counted.relay.Stats().Requests.FrameCount
+		frameCount += counted.relay.Stats().Requests.FrameCount + counted.relay.Stats().AnswerCount
 	}
 	return frameCount
 }

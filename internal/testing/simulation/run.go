@@ -197,9 +197,10 @@ func (r *run) countOutcomes() {
 	frames := r.network.Stats
 	r.counts["fault: lost frame"], r.counts["fault: duplicated frame"] = frames.LossCount, frames.DuplicationCount
 	r.counts["fault: delayed frame"], r.counts["fault: reordered frame"] = frames.DelayCount, frames.ReorderCount
-	r.counts[relayedFrameCountName] = 0
+	r.counts[relayedFrameCountName], r.counts[mirrorAnswerCountName] = 0, 0
 	for _, counted := range r.relays {
 		r.counts[relayedFrameCountName] += int(counted.relay.Stats().Replies.FrameCount)
+		r.counts[mirrorAnswerCountName] += int(counted.relay.Stats().AnswerCount)
 	}
 	for _, counted := range r.recorder.operations {
 		switch {
