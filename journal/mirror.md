@@ -1,0 +1,8 @@
+# The relay answers queries from shared memory
+
+## First question for a fleet
+
+Written before the run. With 100 nodes on one 32-core machine, the mirror took the median read from 11 to 4.5 ms. That
+machine has no network and one disk. On the fleet, the packets were the queue (`pacing.md`), and an answer that leaves
+at once no longer shares a packet with the acknowledgements of stores. Does the gain survive there, and which flush
+rules suit it with 10 gateways, with 100, and with regions? Twenty machines are the fewest that carry those bytes.
