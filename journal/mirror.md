@@ -6,3 +6,9 @@ Written before the run. With 100 nodes on one 32-core machine, the mirror took t
 machine has no network and one disk. On the fleet, the packets were the queue (`pacing.md`), and an answer that leaves
 at once no longer shares a packet with the acknowledgements of stores. Does the gain survive there, and which flush
 rules suit it with 10 gateways, with 100, and with regions? Twenty machines are the fewest that carry those bytes.
+
+## Second question for a fleet
+
+Written before the run. On the first fleet, fewer packets with acknowledgements helped wherever the network had a queue.
+If they wait for the answers to the coordinator's next flush, a connection needs two packets per flush. Does that
+shorten the queue by more than the wait? One machine has no such queue.
