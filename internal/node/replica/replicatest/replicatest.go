@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -25,6 +26,19 @@ func Open(t testing.TB, disk *vfstest.MemoryDisk) *replica.Replica {
 // OpenWithHasher is Open for a cluster that hashes names with hasher.
 func OpenWithHasher(t testing.TB, disk *vfstest.MemoryDisk, hasher register.Hasher) *replica.Replica {
 	t.Helper()
+	return openReplica(t, disk, hasher, nil)
+}
+
+// OpenWithMirror is Open for a node that has a relay.
+func OpenWithMirror(t testing.TB, disk *vfstest.MemoryDisk, writer *mirror.Writer) *replica.Replica {
+	t.Helper()
+	return openReplica(t, disk, register.Hasher{}, writer)
+}
+
+func openReplica(
+	t testing.TB, disk *vfstest.MemoryDisk, hasher register.Hasher, writer *mirror.Writer,
+) *replica.Replica {
+	t.Helper()
 	var group directory.GroupManifest
 	for index := range group.Founders {
 		member := directory.Member{Address: fmt.Sprintf("member%d:7400", index)}
@@ -33,8 +47,9 @@ func OpenWithHasher(t testing.TB, disk *vfstest.MemoryDisk, hasher register.Hash
 	manifest, err := directory.NewManifest(1, hasher, []directory.GroupManifest{group})
 	testkit.RequireNoError(t, err)
 	opened, err := replica.Open(replica.Config{
-		Runtime: platform.System{}, Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data"},
-		Member: group.Founders[0].Member, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
+		Runtime: platform.System{}, Mirror: writer,
+		Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data", AfterCallbacks: func() {}},
+		Member:  group.Founders[0].Member, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
 	})
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { testkit.RequireNoError(t, opened.Store.Close()) })

@@ -1,0 +1,87 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/korimo/quoreg/internal/network/mirror"
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/node/replica/replicatest"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// mirroredReplica is serving, and its mirror holds testRecord.
+type mirroredReplica struct {
+	*replica.Replica
+	t      *testing.T
+	reader *mirror.Reader
+	// request and query are those of a coordinator that has the initial directory.
+	request wire.RequestHeader
+	query   wire.Query
+}
+
+func openMirroredReplica(t *testing.T) *mirroredReplica {
+	writer, err := mirror.NewWriter(platform.NewSharedMemory(), 1)
+	testkit.RequireNoError(t, err)
+	t.Cleanup(writer.Close)
+	reader, err := mirror.OpenReader(platform.NewSharedMemory(), writer.Address())
+	testkit.RequireNoError(t, err)
+	t.Cleanup(reader.Close)
+	opened := replicatest.OpenWithMirror(t, vfstest.NewMemoryDisk(0), writer)
+	testkit.RequireNoError(t, opened.BeginTransfer())
+	testkit.RequireNoError(t, opened.StartServing())
+	testkit.RequireNoError(t, opened.Commit(testRecord, nil))
+	r := &mirroredReplica{
+		Replica: opened, t: t, reader: reader, request: wire.RequestHeader{StampHash: opened.Snapshot().StampHash},
+		query: wire.AppendQuery(nil, "driver/1", opened.Directory().GetFingerprint(0), 1, true),
+	}
+	writer.Insert(writer.Generation(), r.query, testRecord)
+	r.expectCounter(7)
+	return r
+}
+
+// expectCounter takes 0 for no answer.
+func (r *mirroredReplica) expectCounter(expected uint64) {
+	r.t.Helper()
+	var actual uint64
+	if answer, isAnswered := r.reader.Answer(nil, &r.request, r.query); isAnswered {
+		actual = wire.Answer(answer).Tag().Counter
+	}
+	if actual != expected {
+		r.t.Fatalf("counter in the mirror = %d, expected %d", actual, expected)
+	}
+}
+
+func TestMirrorHasEachRecordBeforeItsAcknowledgement(t *testing.T) {
+	r := openMirroredReplica(t)
+	for index, value := range []string{"overwrite", "a value of another length"} {
+		tag := register.Tag{Counter: uint64(8 + index)}
+		testkit.RequireNoError(t, r.Commit(register.AppendRecord(nil, "driver/1", tag, 0, []byte(value)), nil))
+		r.expectCounter(tag.Counter)
+	}
+	testkit.RequireNoError(t, r.Commit(testRecord, nil))
+	r.expectCounter(9)
+}
+
+func TestMirrorGivesNoAnswerUnderAPreviousPlacement(t *testing.T) {
+	r := openMirroredReplica(t)
+	owner := directory.Assignment{Group: 9, Tag: register.Tag{Counter: 2}}
+	testkit.RequireNoError(t, r.MergeDirectory([]directory.Register{directory.NewOwnerRegister(0, owner)}))
+	r.expectCounter(0)
+}
+
+func TestMirrorGivesNoAnswerUnderAPreviousView(t *testing.T) {
+	for memberIndex, expectedCounter := range []uint64{0, 7} { // Member 0 is the replica itself, which stops serving.
+		r := openMirroredReplica(t)
+		member := directory.Member{Address: "other:7400"}
+		successor := directory.NewMemberRegister(r.Snapshot().Target.Group, memberIndex, register.Tag{Counter: 2}, member)
+		testkit.RequireNoError(t, r.MergeDirectory([]directory.Register{successor}))
+		r.expectCounter(0)
+		r.request.StampHash = r.Snapshot().StampHash
+		r.expectCounter(expectedCounter)
+	}
+}
