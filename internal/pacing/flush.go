@@ -21,9 +21,9 @@ const (
 // thus makes every sender collect the same number of operations per write, however many senders share the load.
 type FlushPolicy struct {
 	Parameters
-	lastFlushTime, interval, queueWait time.Duration
-	cost, spacing                      MovingAverage
-	queue                              queueEstimator
+	lastFlushTime, interval time.Duration
+	cost, spacing           MovingAverage
+	queue                   queueEstimator
 }
 
 // Flush describes one flush.
@@ -40,8 +40,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	p.spacing.AddSample(min(spacing, maxSpacing))
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime, maxFlushCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
-	p.queueWait = p.computeQueueWait(&p.queue, gain)
-	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.queueWait
+	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.computeQueueWait(&p.queue, gain)
 	p.lastFlushTime = flush.StartTime
 }
 
@@ -55,7 +54,3 @@ func (p *FlushPolicy) Interval() time.Duration { return p.interval }
 
 // NextFlushTime returns the earliest start of the next flush. It is in the past after an idle period.
 func (p *FlushPolicy) NextFlushTime() time.Duration { return p.lastFlushTime + p.interval }
-
-// ReplyHold returns the time for which a relay may keep replies, in order to send them with its answers to the next
-// flush.
-func (p *FlushPolicy) ReplyHold() time.Duration { return 2 * p.queueWait }

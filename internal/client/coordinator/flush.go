@@ -7,7 +7,6 @@ import (
 	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // flushState is the part of a loop that decides when to send.
@@ -28,8 +27,6 @@ type flushState struct {
 	usesRelays bool
 	// unflushed holds the connections with frames that have not been written.
 	unflushed []*connection
-	// flushEnd is reusable memory.
-	flushEnd []byte
 }
 
 // flushQueues sends what is due, and returns the time of the next flush, or never if nothing waits for one.
@@ -97,24 +94,9 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 	if len(l.unflushed) > 0 {
 		flush := pacing.Flush{StartTime: startTime, ConnectionCount: len(l.unflushed)}
 		flush.OperationCount = int(l.stats.BatchedOperationCount - previousOperationCount)
-		l.requestReplyHolds()
 		l.flushConnections()
 		flush.EndTime = l.config.Runtime.Now()
 		l.policy.RecordFlush(flush)
-	}
-}
-
-// requestReplyHolds lets the relays of this flush combine the replies of nodes with their answers to the next one.
-func (l *loop) requestReplyHolds() {
-	holdDuration := l.policy.ReplyHold()
-	if holdDuration == 0 {
-		return
-	}
-	l.flushEnd = wire.AppendFlushEnd(l.flushEnd[:0], holdDuration)
-	for _, relay := range l.relays {
-		if relay.isUnflushed {
-			relay.peer.Send(wire.RequestHeader{Flags: wire.FlagFlushEnd}, l.flushEnd, l.now)
-		}
 	}
 }
 

@@ -3,7 +3,6 @@ package relay
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -19,8 +18,6 @@ type senderConn struct {
 	batchFrameCount int
 	// replyHeader is that of the relay's own last reply to the current read, or empty. answers is reusable memory.
 	replyHeader, answers []byte
-	// holdDuration is what the current read has asked for, or 0.
-	holdDuration time.Duration
 }
 
 // sendReply queues a reply of the relay itself, which the end of the read flushes.
@@ -47,7 +44,6 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		}
 	}
 	if header.Flags&wire.FlagFlushEnd != 0 {
-		sender.holdDuration = min(wire.ParseFlushEnd(body), maxHoldDuration)
 		return nil
 	}
 	node := (*r.routes.Load())[header.Target]
@@ -77,14 +73,12 @@ func (r senderHandler) HandleBatchEnd(conn platform.Conn) {
 		return
 	}
 	if len(sender.replyHeader) > 0 {
-		// The answers to the sender's next flush will probably carry the replies of the nodes too.
-		sender.holdEndTime.Store(int64(r.runtime.Now() + sender.holdDuration))
 		conn.Flush()
 	}
 	if sender.batchFrameCount > 0 {
 		r.flusher.requestFlush(&r.flusher.requests, sender.batchFrameCount)
 	}
-	sender.batchFrameCount, sender.replyHeader, sender.holdDuration = 0, sender.replyHeader[:0], 0
+	sender.batchFrameCount, sender.replyHeader = 0, sender.replyHeader[:0]
 }
 
 func (r senderHandler) addSender(conn platform.Conn) (*senderConn, error) {
