@@ -21,9 +21,9 @@ const (
 // thus makes every sender collect the same number of operations per write, however many senders share the load.
 type FlushPolicy struct {
 	Parameters
-	lastFlushTime, interval time.Duration
-	cost, spacing           MovingAverage
-	queue                   queueEstimator
+	lastFlushTime, interval, queueWait time.Duration
+	cost, spacing                      MovingAverage
+	queue                              queueEstimator
 }
 
 // Flush describes one flush.
@@ -40,7 +40,8 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	p.spacing.AddSample(min(spacing, maxSpacing))
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime, maxFlushCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
-	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.computeQueueWait(&p.queue, gain)
+	p.queueWait = p.computeQueueWait(&p.queue, gain)
+	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.queueWait
 	p.lastFlushTime = flush.StartTime
 }
 
@@ -54,3 +55,12 @@ func (p *FlushPolicy) Interval() time.Duration { return p.interval }
 
 // NextFlushTime returns the earliest start of the next flush. It is in the past after an idle period.
 func (p *FlushPolicy) NextFlushTime() time.Duration { return p.lastFlushTime + p.interval }
+
+// ReplyHold returns the time for which a relay may keep the replies of nodes, in order to send them with its answers to
+// the next flush. That saves a packet, so it is 0 unless the wait for a queue exceeds the duration of a flush.
+func (p *FlushPolicy) ReplyHold() time.Duration {
+	if p.queueWait <= p.cost.Mean() {
+		return 0
+	}
+	return 2 * p.interval
+}

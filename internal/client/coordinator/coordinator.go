@@ -35,7 +35,7 @@ type Config struct {
 	// MinLoopCount is the number of event loops without load. It is at least 1.
 	MinLoopCount int
 	// MinRelayedGroupCount is the number of groups in one flush from which queries go to all members. Relays are used
-	// if each also has that many of those members on average. The default is 5.
+	// if the cluster has that many groups. The default is 5.
 	MinRelayedGroupCount int
 	// IsBackground sets wire.FlagBulk on every store, so that nodes commit it at a lower priority and leave it out of
 	// wire.TransferReply.StoreDelay.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/abd"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // flushState is the part of a loop that decides when to send.
@@ -23,10 +23,12 @@ type flushState struct {
 	sampledFlushTime time.Duration
 	// hasManyGroups reports that the last flush was for at least Config.MinRelayedGroupCount groups.
 	hasManyGroups bool
-	// usesRelays reports that it also had that many members per relay.
+	// usesRelays reports that the cluster has that many groups, and that members of the last flush can share a host.
 	usesRelays bool
 	// unflushed holds the connections with frames that have not been written.
 	unflushed []*connection
+	// flushEnd is reusable memory.
+	flushEnd []byte
 }
 
 // flushQueues sends what is due, and returns the time of the next flush, or never if nothing waits for one.
@@ -75,8 +77,7 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
 	isQueryDue, previousOperationCount := l.now >= l.nextQueryTime, l.stats.BatchedOperationCount
 	l.hasManyGroups = len(l.readyQueues) >= l.config.MinRelayedGroupCount
-	l.usesRelays = l.hasManyGroups &&
-		len(l.readyQueues)*quorum.MemberCount >= l.config.MinRelayedGroupCount*len(l.relays)
+	l.usesRelays = l.hasManyGroups || (len(l.readyQueues) > 1 && len(l.routes.groups) >= l.config.MinRelayedGroupCount)
 	for _, queue := range l.readyQueues {
 		switch {
 		case isOnlyCall || queue.isUrgent():
@@ -94,9 +95,26 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 	if len(l.unflushed) > 0 {
 		flush := pacing.Flush{StartTime: startTime, ConnectionCount: len(l.unflushed)}
 		flush.OperationCount = int(l.stats.BatchedOperationCount - previousOperationCount)
+		if !isOnlyCall {
+			l.requestReplyHolds()
+		}
 		l.flushConnections()
 		flush.EndTime = l.config.Runtime.Now()
 		l.policy.RecordFlush(flush)
+	}
+}
+
+// requestReplyHolds lets the relays of this flush combine the replies of nodes with their answers to the next one.
+func (l *loop) requestReplyHolds() {
+	holdDuration := l.policy.ReplyHold()
+	if holdDuration == 0 {
+		return
+	}
+	l.flushEnd = wire.AppendFlushEnd(l.flushEnd[:0], holdDuration)
+	for _, relay := range l.relays {
+		if relay.isUnflushed {
+			relay.peer.Send(wire.RequestHeader{Flags: wire.FlagFlushEnd}, l.flushEnd, l.now)
+		}
 	}
 }
 

@@ -146,6 +146,36 @@ func TestBusyRelayCombinesTheFramesOfSeveralReads(t *testing.T) {
 	})
 }
 
+func TestHeldReplyLeavesWithTheNextAnswerOrAtItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holdDuration = 10 * time.Millisecond
+		h := newMemoryHost(t, 0)
+		sender := &h.senders[0]
+		flush := [][]byte{
+			wire.RequestHeader{Target: getTarget(nodeCount)}.Append(nil), // The relay itself answers: it has no route.
+			wire.AppendFlushEnd(wire.RequestHeader{Flags: wire.FlagFlushEnd}.Append(nil), holdDuration),
+		}
+		expectWrites := func(delay time.Duration, frameCount, writeCount int) {
+			t.Helper()
+			time.Sleep(delay)
+			sender.mutex.Lock()
+			defer sender.mutex.Unlock()
+			if sender.writtenCount != frameCount || sender.writeCount != writeCount {
+				t.Fatalf("%d frames in %d writes, expected %d in %d",
+					sender.writtenCount, sender.writeCount, frameCount, writeCount)
+			}
+		}
+		for flushCount := 1; flushCount <= 5; flushCount++ {
+			h.deliverFrames(h.SenderHandler(), sender, flush)
+			h.deliverFrames(h.NodeHandler(), &h.nodes[0], h.replies[:1])
+			expectWrites(holdDuration/2, 2*flushCount-1, flushCount)
+		}
+		expectWrites(holdDuration/2+time.Millisecond, 10, 6)
+		h.deliverFrames(h.NodeHandler(), &h.nodes[0], h.replies[:1])
+		expectWrites(0, 11, 7)
+	})
+}
+
 // Request IDs of two coordinators can be equal, so such a reply would be a wrong answer.
 func TestLateReplyDoesNotReachTheNextSenderWithItsIndex(t *testing.T) {
 	h := newMemoryHost(t, 0)

@@ -1,18 +1,25 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 )
+
+// never is the time of a timer that is not set.
+const never = platform.NoTimeout
 
 // output is a connection to which a flusher sends.
 type output struct {
 	conn platform.Conn
 	// isPending reports that a flush of conn will start later.
 	isPending atomic.Bool
+	// holdEndTime is the time until which frames wait for a write that conn will have anyway.
+	holdEndTime atomic.Int64
 }
 
 // direction holds the outputs for requests, or those for replies.
@@ -42,13 +49,16 @@ type flusher struct {
 	lastDirection *direction
 	spare         []*output
 	isFlushing    bool
-	// isScheduled reports that the task will examine the pending outputs without another notification.
-	isScheduled bool
-	isClosed    bool
+	// held holds the outputs with replies whose hold has not ended. releaseTime is at most the earliest end.
+	held        []*output
+	releaseTime time.Duration
+	// wakeTime is when the task examines the outputs without another notification.
+	wakeTime time.Duration
+	isClosed bool
 }
 
 func startFlusher(runtime platform.Runtime) *flusher {
-	f := &flusher{runtime: runtime, signal: runtime.NewSignal()}
+	f := &flusher{runtime: runtime, signal: runtime.NewSignal(), releaseTime: never, wakeTime: never}
 	f.policy.Parameters = pacing.DefaultParameters
 	runtime.Go(f.run)
 	return f
@@ -65,9 +75,42 @@ func (f *flusher) send(d *direction, destination *output, header, body []byte) {
 	}
 	if !destination.isPending.Load() && !destination.isPending.Swap(true) {
 		f.mutex.Lock()
-		d.pending = append(d.pending, destination)
+		if f.extendHold(destination) {
+			f.held = append(f.held, destination)
+		} else {
+			d.pending = append(d.pending, destination)
+		}
 		f.mutex.Unlock()
 	}
+}
+
+// extendHold reports whether the hold of destination has yet to end, and if so schedules its release.
+func (f *flusher) extendHold(destination *output) (isHeld bool) {
+	endTime := time.Duration(destination.holdEndTime.Load())
+	if isHeld = endTime != 0 && endTime > f.runtime.Now(); isHeld {
+		f.releaseTime = min(f.releaseTime, endTime)
+	}
+	return isHeld
+}
+
+// releaseOutputs makes the held outputs pending whose senders have not renewed their hold.
+func (f *flusher) releaseOutputs() {
+	f.releaseTime = never
+	f.held = slices.DeleteFunc(f.held, func(destination *output) bool {
+		if f.extendHold(destination) {
+			return false
+		}
+		f.replies.pending = append(f.replies.pending, destination)
+		return true
+	})
+}
+
+// computeWakeTime returns the time of the next flush or release. The caller holds f.mutex.
+func (f *flusher) computeWakeTime() time.Duration {
+	if f.selectDirection() == nil {
+		return f.releaseTime
+	}
+	return min(f.releaseTime, f.policy.NextFlushTime())
 }
 
 // requestFlush ends a read that queued frameCount frames in direction d.
@@ -76,8 +119,8 @@ func (f *flusher) requestFlush(d *direction, frameCount int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.flushIfDue()
-	if f.selectDirection() != nil && !f.isScheduled {
-		f.isScheduled = true
+	if wakeTime := f.computeWakeTime(); wakeTime < f.wakeTime {
+		f.wakeTime = wakeTime
 		f.signal.Notify()
 	}
 }
@@ -122,11 +165,13 @@ func (f *flusher) flushIfDue() {
 func (f *flusher) run() {
 	f.mutex.Lock()
 	for !f.isClosed {
+		if f.runtime.Now() >= f.releaseTime {
+			f.releaseOutputs()
+		}
 		f.flushIfDue()
 		timeout := platform.NoTimeout
-		f.isScheduled = f.selectDirection() != nil
-		if f.isScheduled {
-			timeout = max(f.policy.NextFlushTime()-f.runtime.Now(), 0)
+		if f.wakeTime = f.computeWakeTime(); f.wakeTime != never {
+			timeout = max(f.wakeTime-f.runtime.Now(), 0)
 		}
 		f.mutex.Unlock()
 		f.signal.Wait(timeout)

@@ -22,6 +22,9 @@ const (
 	// commit usually takes less.
 	maxNodeSilence = 10 * time.Millisecond
 
+	// maxHoldDuration bounds the time for which a sender can delay its own replies.
+	maxHoldDuration = 50 * time.Millisecond
+
 	// redialDelay is the time between two attempts of a node to reach its relay. It adds a tenth to the default delay
 	// of a restart.
 	redialDelay = 100 * time.Millisecond

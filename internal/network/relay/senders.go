@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -18,6 +19,8 @@ type senderConn struct {
 	batchFrameCount int
 	// replyHeader is that of the relay's own last reply to the current read, or empty. answers is reusable memory.
 	replyHeader, answers []byte
+	// holdDuration is what the current read has asked for, or 0.
+	holdDuration time.Duration
 }
 
 // sendReply queues a reply of the relay itself, which the end of the read flushes.
@@ -44,6 +47,7 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		}
 	}
 	if header.Flags&wire.FlagFlushEnd != 0 {
+		sender.holdDuration = min(wire.ParseFlushEnd(body), maxHoldDuration)
 		return nil
 	}
 	node := (*r.routes.Load())[header.Target]
@@ -72,13 +76,18 @@ func (r senderHandler) HandleBatchEnd(conn platform.Conn) {
 	if sender == nil {
 		return
 	}
-	if len(sender.replyHeader) > 0 {
+	// After a read that the relay has answered, the answers to the next one will probably carry the nodes' replies.
+	var holdEndTime time.Duration
+	if len(sender.replyHeader) > 0 && sender.holdDuration > 0 {
+		holdEndTime = r.runtime.Now() + sender.holdDuration
+	}
+	if sender.holdEndTime.Swap(int64(holdEndTime)) != 0 || len(sender.replyHeader) > 0 {
 		conn.Flush()
 	}
 	if sender.batchFrameCount > 0 {
 		r.flusher.requestFlush(&r.flusher.requests, sender.batchFrameCount)
 	}
-	sender.batchFrameCount, sender.replyHeader = 0, sender.replyHeader[:0]
+	sender.batchFrameCount, sender.replyHeader, sender.holdDuration = 0, sender.replyHeader[:0], 0
 }
 
 func (r senderHandler) addSender(conn platform.Conn) (*senderConn, error) {

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -57,9 +58,23 @@ const (
 	FlagExpectedStamp
 	// Coordinators of release 0.2.0 may set this flag, and it has no effect.
 	_
-	// FlagFlushEnd marks a frame without content, which those coordinators send to relays. It gets no reply.
+	// FlagFlushEnd marks a frame for the relay itself, which gets no reply. See AppendFlushEnd.
 	FlagFlushEnd
 )
+
+// AppendFlushEnd appends the body of a frame with FlagFlushEnd. For holdDuration, the relay may leave the replies of
+// nodes to the write that answers the sender's next flush.
+func AppendFlushEnd(body []byte, holdDuration time.Duration) []byte {
+	return binary.LittleEndian.AppendUint32(body, uint32(holdDuration.Microseconds()))
+}
+
+// ParseFlushEnd returns 0 for the empty body that release 0.2.0 sends.
+func ParseFlushEnd(body []byte) (holdDuration time.Duration) {
+	if len(body) < 4 {
+		return 0
+	}
+	return time.Duration(binary.LittleEndian.Uint32(body)) * time.Microsecond
+}
 
 // Target is the member that a request is for. A zero Group matches any node of Cluster, and the zero Target any node.
 type Target struct {
