@@ -32,6 +32,8 @@ type Options struct {
 	NodesPerDisk int
 	// AfterCallbacks, unless it is nil, is called on the commit task after the callbacks of each batch.
 	AfterCallbacks func()
+	// BeforeFailure, unless it is nil, is called before Err reports a failure. Any task may call it, also repeatedly.
+	BeforeFailure func()
 	// Logger, unless it is nil, receives warnings about limits and shortages.
 	Logger *slog.Logger
 	// MinSegmentBytes and MaxSegmentBytes bound the segment size, which is a quarter of the live data. They default to
@@ -46,6 +48,9 @@ func (o *Options) normalize() error {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.AfterCallbacks == nil {
 		o.AfterCallbacks = func() {}
+	}
+	if o.BeforeFailure == nil {
+		o.BeforeFailure = func() {}
 	}
 	switch {
 	case o.FileSystem == nil:

@@ -208,6 +208,7 @@ func (s *Store) Err() error {
 // recordFailure makes err the sticky failure, unless err is nil or there is one already.
 func (s *Store) recordFailure(err error) {
 	if err != nil {
+		s.options.BeforeFailure()
 		failure := fmt.Errorf("storage failed: %w", err)
 		s.updateState(func() { s.failure.CompareAndSwap(nil, &failure) })
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/korimo/quoreg/internal/network/mirror"
@@ -18,6 +19,7 @@ import (
 type mirroredReplica struct {
 	*replica.Replica
 	t      *testing.T
+	disk   *vfstest.MemoryDisk
 	reader *mirror.Reader
 	// request and query are those of a coordinator that has the initial directory.
 	request wire.RequestHeader
@@ -31,13 +33,15 @@ func openMirroredReplica(t *testing.T) *mirroredReplica {
 	reader, err := mirror.OpenReader(platform.NewSharedMemory(), writer.Address())
 	testkit.RequireNoError(t, err)
 	t.Cleanup(reader.Close)
-	opened := replicatest.OpenWithMirror(t, vfstest.NewMemoryDisk(0), writer)
+	disk := vfstest.NewMemoryDisk(0)
+	opened := replicatest.OpenWithMirror(t, disk, writer)
 	testkit.RequireNoError(t, opened.BeginTransfer())
 	testkit.RequireNoError(t, opened.StartServing())
 	testkit.RequireNoError(t, opened.Commit(testRecord, nil))
 	r := &mirroredReplica{
-		Replica: opened, t: t, reader: reader, request: wire.RequestHeader{StampHash: opened.Snapshot().StampHash},
-		query: wire.AppendQuery(nil, "driver/1", opened.Directory().GetFingerprint(0), 1, true),
+		Replica: opened, t: t, disk: disk, reader: reader,
+		request: wire.RequestHeader{StampHash: opened.Snapshot().StampHash},
+		query:   wire.AppendQuery(nil, "driver/1", opened.Directory().GetFingerprint(0), 1, true),
 	}
 	writer.Insert(writer.Generation(), r.query, testRecord)
 	r.expectCounter(7)
@@ -83,5 +87,25 @@ func TestMirrorGivesNoAnswerUnderAPreviousView(t *testing.T) {
 		r.expectCounter(0)
 		r.request.StampHash = r.Snapshot().StampHash
 		r.expectCounter(expectedCounter)
+	}
+}
+
+// R21: the node refuses queries from the failure on, whether or not a commit follows it.
+func TestMirrorGivesNoAnswerAfterAStorageFailure(t *testing.T) {
+	for name, write := range map[string]func(*mirroredReplica) error{
+		"commit": func(r *mirroredReplica) error {
+			return r.Commit(register.AppendRecord(nil, "driver/2", register.Tag{Counter: 1}, 0, nil), nil)
+		},
+		"metadata": func(r *mirroredReplica) error { return r.UpdateMetadata(func(*replica.Metadata) {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := openMirroredReplica(t)
+			defer r.Store.Close() // It returns the failure, which the cleanup does not expect.
+			r.disk.SetHook(func(vfstest.OperationKind, string) error { return syscall.EIO })
+			if err := write(r); err == nil || r.Store.Err() == nil {
+				t.Fatalf("write = %v and Store.Err() = %v, expected errors", err, r.Store.Err())
+			}
+			r.expectCounter(0)
+		})
 	}
 }

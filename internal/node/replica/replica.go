@@ -50,6 +50,7 @@ func Open(config Config) (*Replica, error) {
 	startTime := config.Runtime.Now()
 	r := &Replica{Config: config}
 	if config.Mirror != nil {
+		config.Storage.BeforeFailure = config.Mirror.Close // A failed node refuses queries until it restarts (R21).
 		config.Storage.AfterCallbacks = func() {
 			r.Storage.AfterCallbacks()
 			r.limitMirror()
