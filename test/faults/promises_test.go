@@ -24,8 +24,9 @@ const phaseDuration = 3 * time.Second
 // promiseCheck is the state of TestPromises.
 type promiseCheck struct {
 	*fleet
-	load   *workload
-	phases []promisePhase
+	load    *workload
+	phases  []promisePhase
+	mirrors *mirrorMeter
 	// allowsGatewayErrors is set while a quorum or a gateway is missing.
 	allowsGatewayErrors atomic.Bool
 	pauseRefusalCount   atomic.Int64
@@ -36,6 +37,8 @@ type promisePhase struct {
 	name       string
 	start, end int64
 	hasQuorum  bool
+	// mirrorAnswerCount is the number of query frames that relays answered from mirrors (R31).
+	mirrorAnswerCount int64
 }
 
 // TestPromises checks, in each scenario, a history of Go clients and gateways against P1 to P5, the write order and
@@ -51,6 +54,7 @@ func TestPromises(t *testing.T) {
 
 func checkPromises(t *testing.T, options fleetOptions) {
 	p := &promiseCheck{fleet: startFleet(t, options)}
+	p.mirrors = startMirrorMeter(p.relays)
 	loadOptions := workloadOptions{interruptsCalls: true, hasStableClock: !options.hasWrongGatewayClocks}
 	if options.hasHashTags {
 		loadOptions.hashTagCount = namesPerBurst
@@ -73,6 +77,7 @@ func checkPromises(t *testing.T, options fleetOptions) {
 	stopReclaiming := p.startReclaiming()
 	defer stopReclaiming()
 	p.runPhase("no fault", phaseDuration)
+	p.waitForMirrorAnswers(0)
 	waitForRelayedTraffic(p.relays, allMembers...)
 	p.failMinorities()
 	p.moveShards()
@@ -140,16 +145,40 @@ func (p *promiseCheck) startReclaiming() (stop func()) {
 }
 
 func (p *promiseCheck) recordPhase(name string, hasQuorum bool, run func()) {
-	start := time.Since(p.load.startedAt)
+	start, initialAnswerCount := time.Since(p.load.startedAt), p.mirrors.answerCount.Load()
 	p.t.Logf("%v: %s", start.Round(time.Millisecond), name)
 	run()
-	p.phases = append(p.phases, promisePhase{name, int64(start), int64(time.Since(p.load.startedAt)), hasQuorum})
+	p.phases = append(p.phases, promisePhase{
+		name: name, start: int64(start), end: int64(time.Since(p.load.startedAt)), hasQuorum: hasQuorum,
+		mirrorAnswerCount: p.mirrors.answerCount.Load() - initialAnswerCount,
+	})
 }
 
 func (p *promiseCheck) runPhase(name string, duration time.Duration) {
 	p.recordPhase(name, true, func() {
 		time.Sleep(duration)
 		p.load.waitForProgress()
+	})
+}
+
+// runMirroredPhase is runPhase for a phase that must include answers from mirrors. With mixed versions, all running
+// hosts may have the released binary, which has no mirror.
+func (p *promiseCheck) runMirroredPhase(name string, duration time.Duration) {
+	p.recordPhase(name, true, func() {
+		time.Sleep(duration / 2) // The meter then has the answers from before the fault.
+		initialAnswerCount := p.mirrors.answerCount.Load()
+		time.Sleep(duration / 2)
+		p.load.waitForProgress()
+		if !p.alternatesVersions {
+			p.waitForMirrorAnswers(initialAnswerCount)
+		}
+	})
+}
+
+func (p *promiseCheck) waitForMirrorAnswers(initialAnswerCount int64) {
+	p.t.Helper()
+	testkit.WaitUntil(p.t, "relays answer queries from mirrors", func() bool {
+		return p.mirrors.answerCount.Load() >= initialAnswerCount+minMirrorAnswerCount
 	})
 }
 
@@ -172,22 +201,25 @@ func (p *promiseCheck) runPhaseWithoutQuorum(name string) {
 func (p *promiseCheck) failMinorities() {
 	hosts := drawHosts()
 	p.signalChildren(syscall.SIGSTOP, "*", hosts[:2]...)
-	p.runPhase("two hosts paused", 10*time.Second)
+	p.runMirroredPhase("two hosts paused", 10*time.Second)
 	p.signalChildren(syscall.SIGCONT, "*", hosts[:2]...)
 	p.killHosts(hosts[2:4]...)
-	p.runPhase("two other hosts killed", phaseDuration)
+	p.runMirroredPhase("two other hosts killed", phaseDuration)
 	for _, index := range p.listNodes(hosts[2:4]...) {
 		[]diskFault{wipeFault, copyFault, corruptionFault}[rand.N(3)].prepare(p.testCluster, index)()
 	}
 	p.recordPhase("recovery of their damaged disks", true, func() { p.recoverHosts(hosts[2:4]...) })
+	p.signalChildren(syscall.SIGKILL, "node-*", hosts[:2]...)
+	p.runMirroredPhase("two members restarted behind running relays", phaseDuration)
+	p.waitForEndpoint("/readyz", allMembers...)
 
 	p.signalChildren(syscall.SIGSTOP, "node-*", hosts[0], hosts[4])
-	p.runPhase("two members paused behind running relays", phaseDuration)
+	p.runMirroredPhase("two members paused behind running relays", phaseDuration)
 	p.signalChildren(syscall.SIGSTOP, "relay", allMembers...)
 	p.runPhase("all relays paused too", phaseDuration)
 	p.signalChildren(syscall.SIGKILL, "relay", allMembers...)
 	p.signalChildren(syscall.SIGKILL, "node-*", hosts[0], hosts[4])
-	p.runPhase("those members and all relays restarted", phaseDuration)
+	p.runMirroredPhase("those members and all relays restarted", phaseDuration)
 	p.waitForEndpoint("/readyz", allMembers...)
 }
 
@@ -198,6 +230,9 @@ func (p *promiseCheck) moveShards() {
 		p.runCommand(append([]string{"group", "add"}, p.spareAddresses...)...)
 		p.runCommand("group", "remove", p.getReport(0).Group)
 	})
+	if count := p.phases[len(p.phases)-1].mirrorAnswerCount; count < minMirrorAnswerCount && !p.alternatesVersions {
+		p.t.Errorf("mirror answers during the moves = %d, expected at least %d", count, minMirrorAnswerCount)
+	}
 	p.recoverHosts(hosts...)
 }
 
@@ -206,11 +241,11 @@ func (p *promiseCheck) failMajorities() {
 	p.signalChildren(syscall.SIGSTOP, "*", hosts[:3]...)
 	p.runPhaseWithoutQuorum("three hosts paused")
 	p.signalChildren(syscall.SIGCONT, "*", hosts[:3]...)
-	p.runPhase("three hosts resumed", phaseDuration)
+	p.runMirroredPhase("three hosts resumed", phaseDuration)
 
 	p.killHosts(allMembers...)
 	p.recoverHosts(hosts[2:]...)
-	p.runPhase("all hosts killed and three restarted", phaseDuration)
+	p.runMirroredPhase("all hosts killed and three restarted", phaseDuration)
 	p.killHosts(hosts[2:]...)
 	time.Sleep(shortTimeout)
 	for _, index := range p.listNodes(hosts[2]) {
@@ -220,7 +255,7 @@ func (p *promiseCheck) failMajorities() {
 	p.runPhaseWithoutQuorum("only two stale hosts and a wiped one")
 	p.startHosts(hosts[3:]...)
 	p.waitForEndpoint("/readyz", allMembers...)
-	p.runPhase("all hosts recovered", phaseDuration)
+	p.runMirroredPhase("all hosts recovered", phaseDuration)
 }
 
 func (p *promiseCheck) failGateways() {
@@ -242,8 +277,9 @@ func (p promisePhase) checkOperations(t *testing.T, operations []history.Operati
 			counts[operation.Outcome]++
 		}
 	}
-	t.Logf("%s: succeeded=%d not_applied=%d unknown=%d", p.name,
-		counts[history.OutcomeSuccess], counts[history.OutcomeNotApplied], counts[history.OutcomeUnknown])
+	t.Logf("%s: succeeded=%d not_applied=%d unknown=%d mirror_answers=%d", p.name,
+		counts[history.OutcomeSuccess], counts[history.OutcomeNotApplied], counts[history.OutcomeUnknown],
+		p.mirrorAnswerCount)
 	if hasSuccess := counts[history.OutcomeSuccess] > 0; hasSuccess != p.hasQuorum {
 		t.Errorf("%s: some operation succeeded = %t, expected %t", p.name, hasSuccess, p.hasQuorum)
 	}
