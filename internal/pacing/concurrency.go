@@ -30,7 +30,6 @@ func (p *ConcurrencyPolicy) ChooseCount(count, maxCount int, utilization float64
 	case utilization >= growUtilization:
 		return max(min(2*count, maxCount), 1)
 	case p.lowWindowCount >= windowSampleCount:
-		p.lowWindowCount = 0
 		return smallerCount
 	}
 	return count
