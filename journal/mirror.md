@@ -12,3 +12,8 @@ rules suit it with 10 gateways, with 100, and with regions? Twenty machines are 
 Written before the run. On the first fleet, fewer packets with acknowledgements helped wherever the network had a queue.
 If they wait for the answers to the coordinator's next flush, a connection needs two packets per flush. Does that
 shorten the queue by more than the wait? One machine has no such queue.
+
+## Third question for a fleet
+
+Written before the run. How does the final build compare with 25c1f7f, alternately and through the faults, and what do 30 and 100
+gateways, regions and 3,000 Go clients cost? One machine saturates at half of this load.
