@@ -17,3 +17,6 @@ shorten the queue by more than the wait? One machine has no such queue.
 
 Written before the run. How does the final build compare with 25c1f7f, alternately and through the faults, and what do 30 and 100
 gateways, regions and 3,000 Go clients cost? One machine saturates at half of this load.
+
+That fleet was too noisy (the reference's write p99 was 37 and 52 ms), and I lost the reports of nine of its ten workers, so a fourth
+fleet got the same question.
