@@ -20,3 +20,9 @@ gateways, regions and 3,000 Go clients cost? One machine saturates at half of th
 
 That fleet was too noisy (the reference's write p99 was 37 and 52 ms), and I lost the reports of nine of its ten workers, so a fourth
 fleet got the same question.
+
+## Fourth question for a fleet
+
+Written before the run. With two zones killed, the medians were 17 to 26 / 46 to 62 ms at a round trip of 2.5 ms. Every remaining
+member is then needed. Is that our own waiting: the relay's 10 ms limit on silence, the hold, the queue term or the commit pause?
+The noise of separate machines is part of the question.
