@@ -18,9 +18,9 @@ const (
 	SampleWeight = 32
 	// maxRetainedAnswerBytes bounds the reply buffer that each sender keeps.
 	maxRetainedAnswerBytes = 64 << 10
-	// maxNodeSilence is the time without a reply to a forwarded request after which a node's mirror is not used. A
-	// commit usually takes less.
-	maxNodeSilence = 10 * time.Millisecond
+	// maxNodeSilence is the time without a reply to a forwarded request after which a node's mirror is not used. At
+	// 10 ms, ordinary commits on busy hosts exceeded it (journal/mirror.md).
+	maxNodeSilence = 100 * time.Millisecond
 
 	// maxHoldDuration bounds the time for which a sender can delay its own replies.
 	maxHoldDuration = 50 * time.Millisecond
