@@ -94,4 +94,4 @@ them, and writes failed in all cases. The removals of `loadGauge`, the store's c
 ## The next design
 
 The relay's two waits and the node's wakeup take 1.7 to 3 ms per phase, and split the replies to one request over several packets.
-A relay that answers queries from shared memory would remove both. It was not built.
+A relay that answers queries from shared memory removes both (`mirror.md`).
