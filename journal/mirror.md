@@ -102,3 +102,8 @@ four times as often. I did not confirm that as the cause.
 
 A write takes about 14 ms more than a read: half an interval, a round trip of 3 ms, the relay's two waits, and a commit whose sync
 takes 1.8 ms on average. Each is taken at the slowest of about 28 groups. Stores still wake 20 processes and sync 20 files per host.
+
+## Question for 100 machines
+
+Written before the run. Do 1,000 nodes carry 10 million operations per second in 2,000 regions, and 2 million on random names, without
+errors, and at what cost per operation? Twenty machines have neither the cores nor the network for five times the load.
