@@ -408,3 +408,9 @@ The latencies of P6, P7 and the main job, which these cores cannot meet; power l
 
 The earlier 4 of 5 came from two cores of another machine, so I cannot say whether the demo has regressed. In the first run, the
 median write took 9.5 ms and the median read 3.4. The commit pause of 5 to 7.5 ms is therefore the first thing to shorten.
+
+## With mirrors
+
+On 32 cores that the other checks saturated, all six scenarios of `TestPromises` passed. A reviewer had added the requirement that relays
+answer from mirrors during its faults. Seeds 0 to 99,999 passed, and so did a soak of 12 minutes with 3.2 million checked operations.
+25 nodes lost power three times under 16 pipelined writers, and none of 640 names lost any of 354,760 acknowledged writes.

@@ -95,8 +95,22 @@ took 15.6 / 33 against 19.2 / 37.5. It also saw 3,000 Go clients collapse: each 
 would take millions of packets per second.
 
 On one 32-core machine, 10 nodes took 3.0 to 3.8 ms per write against 6.9 to 7.2, with a p99 of 7.4 to 10 against 12. 20 nodes at the full
-load, which use no relay, took 6.1–9.7 / 10.8–16.8 against 5.9–6.5 / 15–16.6, so their reads are slower than in 25c1f7f. They sync two to
-four times as often. I did not confirm that as the cause.
+load, which use no relay, took 6.1–9.7 / 10.8–16.8 against 5.9–6.5 / 15–16.6, so their reads are slower than in 25c1f7f.
+
+Saturated processors are a regression in general:
+
+| Case | This design | 25c1f7f |
+|---|---|---|
+| `demo` on two cores, two runs | 5.9 / 11.2, 5.8 / 10.8 | 3.5 / 9.4, twice |
+| 10 nodes at 50,000 operations per second on two cores, two runs | 8.8 / 15.6, 9.4 / 16.4 | 6.6 / 14.4, 4.5 / 10.6 |
+| 200 nodes on 32 cores, failed operations of 10 million, one run | 5.3 million | 0.9 million |
+
+My guess was the higher rate of syncs. It was wrong for the second row: the rates were equal, and `--commit-interval 4ms` gained nothing.
+The next suspect is the coordinator's interval, whose two terms both grow when its thread is preempted. In the third row, the
+maintenance of the mirrors may also matter: nodes used 12.9 cores against 8.6. Neither was tested.
+
+1,000 nodes on 100 machines took 22 / 57 on random names, with a p99 of 89 / 174 and no error. At 10 million operations per second,
+1.1 million of 60 million failed. The hosts stole 64 cores, and the median round trip was 11.6 ms. That run was not profiled.
 
 ## What remains
 
