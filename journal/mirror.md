@@ -106,8 +106,19 @@ Saturated processors are a regression in general:
 | 200 nodes on 32 cores, failed operations of 10 million, one run | 5.3 million | 0.9 million |
 
 My guess was the higher rate of syncs. It was wrong for the second row: the rates were equal, and `--commit-interval 4ms` gained nothing.
-The next suspect is the coordinator's interval, whose two terms both grow when its thread is preempted. In the third row, the
-maintenance of the mirrors may also matter: nodes used 12.9 cores against 8.6. Neither was tested.
+Four more suspects did not explain it either. These are the medians of three alternating runs of that case, in two series:
+
+| Variant | First series | Second series |
+|---|---|---|
+| Unchanged | 10.6 / 18.6 | 11.6 / 19.6 |
+| Cost factor 2 | 12.6 / 21 | |
+| No queue term in the flush interval | 13 / 21 | |
+| No run-queue signal for processors | | 12.6 / 23 |
+| A raw `io_submit`, which F63 forbids | | 10.2 / 18 |
+| 25c1f7f | 5.9 / 13.6 | 6.9 / 14.4 |
+
+Shorter waits made it worse, so the removed alignment of flushes and longer intervals are next to try. With 200 nodes, the maintenance of
+the mirrors may also matter: nodes used 12.9 cores against 8.6.
 
 1,000 nodes on 100 machines took 22 / 57 on random names, with a p99 of 89 / 174 and no error. At 10 million operations per second,
 1.1 million of 60 million failed. The hosts stole 64 cores, and the median round trip was 11.6 ms. That run was not profiled.
