@@ -223,6 +223,9 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error
 				return
 			}
 			for _, entry := range page.Entries {
+				if entry.Record.IsTombstone() {
+					continue
+				}
 				if !yield(Entry{Name: string(entry.Record.Name()), Value: bytes.Clone(entry.Record.Value())}, nil) {
 					return
 				}

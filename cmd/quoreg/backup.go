@@ -11,6 +11,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/admin/backup"
 	"github.com/korimo/quoreg/internal/admin/bulk"
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 type backupResult struct {
@@ -27,7 +28,8 @@ func newBackupResult(summary backup.Summary) backupResult {
 }
 
 type backupCommand struct {
-	Path string `arg:"" help:"Path of the backup file, or - for stdout."`
+	Path          string        `arg:"" help:"Path of the backup file, or - for stdout."`
+	FormatVersion backup.Format `enum:"1,2" default:"2" help:"Format of the file. Releases before 0.3.0 read only 1, which omits the timestamps of timestamped writes."`
 	bulkFlags
 }
 
@@ -41,12 +43,13 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	source := prepareScan(cluster, "")
+	process.ConfigureCollector(scanGCPercent, 0)
+	source := bulk.NewBackupSource(cluster)
 	summary, err := runWithProgressBar("Backing up", func(onProgress func(float64)) (backup.Summary, error) {
 		if isStream {
-			return backup.Write(ctx, os.Stdout, source, onProgress)
+			return c.FormatVersion.Write(ctx, os.Stdout, source, onProgress)
 		}
-		return backup.Create(ctx, c.Path, source, onProgress)
+		return c.FormatVersion.Create(ctx, c.Path, source, onProgress)
 	})
 	if err != nil {
 		return err

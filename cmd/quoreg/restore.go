@@ -36,9 +36,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	result := restoreResult{backupResult: newBackupResult(file.Summary), Skipped: []jsonName{}}
 	switch {
 	case c.Print:
-		return printRecords(ctx, source, jsonlines.AppendRecord)
+		return printRecords(ctx, source.OmitTombstones(), jsonlines.AppendRecord)
 	case c.DryRun:
-		return c.describeBackup(ctx, source, result)
+		return c.describeBackup(ctx, source.OmitTombstones(), result)
 	}
 	return c.restoreRecords(ctx, source, result)
 }

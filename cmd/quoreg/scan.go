@@ -60,8 +60,8 @@ func appendTextRecord(line, name, value []byte) []byte {
 // printRecords writes one line per record of source to stdout.
 func printRecords(ctx context.Context, source bulk.Source, appendLine func(line, name, value []byte) []byte) error {
 	output := bufio.NewWriterSize(os.Stdout, scanBufferBytes)
-	err := source(ctx, func(name, value []byte) error {
-		_, err := output.Write(appendLine(output.AvailableBuffer(), name, value))
+	err := source(ctx, func(record bulk.Record) error {
+		_, err := output.Write(appendLine(output.AvailableBuffer(), record.Name, record.Value))
 		return err
 	}, bulk.IgnoreProgress)
 	return cmp.Or(err, output.Flush())

@@ -23,7 +23,7 @@ func TestSweepDuringLoadStopsTheRecordsAlreadyRead(t *testing.T) {
 	defer destination.Close()
 	var source bulk.Source = func(_ context.Context, visit bulk.Visitor, _ func(float64)) error {
 		defer c.sweepEmptyShard("deleted", time.Now().Add(-time.Hour))
-		return visit([]byte("deleted"), []byte("old"))
+		return visit(bulk.Record{Name: []byte("deleted"), Value: []byte("old")})
 	}
 	c.requireSuccess(source.CheckReclaimed(t.Context(), destination.Cluster(), operationTimeout))
 	_, err = bulk.Load(t.Context(), destination, source, bulk.LoadOptions{}, bulk.IgnoreProgress)

@@ -18,6 +18,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/admin/jsonlines"
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -98,8 +99,8 @@ func (m *migration) checkRecords() {
 	result, err := m.RunCommand(m.t.Context(), "scan", "--json")
 	testkit.RequireNoError(m.t, err)
 	actual := make(map[string]string)
-	testkit.RequireNoError(m.t, jsonlines.Decode(strings.NewReader(result.Stdout), func(name, value []byte) error {
-		actual[string(name)] = string(value)
+	testkit.RequireNoError(m.t, jsonlines.Decode(strings.NewReader(result.Stdout), func(record bulk.Record) error {
+		actual[string(record.Name)] = string(record.Value)
 		return nil
 	}))
 	if !maps.Equal(actual, m.expected) {

@@ -176,7 +176,7 @@ func TestImportFailsIfASlotMovesAwayAndBack(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer source.Close()
 	m.runRedisCommand(masters[0], "SET", "b", "") // Its slot is 3300.
-	err = source.Read(t.Context(), func(_, _ []byte) error {
+	err = source.Read(t.Context(), func(bulk.Record) error {
 		moveSlot(masters[0], masters[1])
 		moveSlot(masters[1], masters[0])
 		return nil

@@ -17,7 +17,9 @@ import (
 
 // Create writes a backup to path, readable only by its owner. The file appears atomically when it is complete. If path
 // is a symbolic link, its target is written.
-func Create(ctx context.Context, path string, source bulk.Source, onProgress func(float64)) (Summary, error) {
+func (f Format) Create(
+	ctx context.Context, path string, source bulk.Source, onProgress func(float64),
+) (Summary, error) {
 	if err := checkReplaceable(path); err != nil {
 		return Summary{}, fmt.Errorf("backup replaces only an earlier backup: %w", err)
 	}
@@ -31,7 +33,7 @@ func Create(ctx context.Context, path string, source bulk.Source, onProgress fun
 		return Summary{}, fmt.Errorf("create a temporary file for %q: %w", path, err)
 	}
 	defer func() { _ = file.Cleanup() }() // It has an effect only after another error.
-	summary, err := Write(ctx, file, source, onProgress)
+	summary, err := f.Write(ctx, file, source, onProgress)
 	if err == nil {
 		err = file.CloseAtomicallyReplace()
 	}
@@ -67,7 +69,7 @@ func checkReplaceable(path string) error {
 		return err
 	}
 	defer file.Close()
-	if err := readHeader(file); err != nil && size > 0 {
+	if _, err := readHeader(file); err != nil && size > 0 {
 		return fmt.Errorf("%q: %w", path, err)
 	}
 	return nil

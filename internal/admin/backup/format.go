@@ -3,7 +3,9 @@
 // Integers in the file are little-endian, and the checksum is the SHA-256 of everything before it:
 //
 //	file:  "QUOREGBK" | format version (4) | entry... | 6 zero bytes | checksum (32)
-//	entry: name length (2) | value length (4) | name | value
+//	entry: name length (2) | value length (3) | kind (1) | name | value | timestamp (8, unless kind is 0)
+//
+// Kind 1 is the value of a PutAt, 2 the tombstone of a DeleteAt, and 0 any other value. Format 1 has only kind 0.
 package backup
 
 import (
@@ -24,9 +26,27 @@ import (
 
 const (
 	magic            = "QUOREGBK"
-	formatVersion    = 1
+	timestampBytes   = 8
 	entryHeaderBytes = 6
 	bufferBytes      = 256 << 10
+)
+
+// Format is the version of a file's layout.
+type Format uint32
+
+const (
+	// Format1 has no timestamps. Every release reads it.
+	Format1 Format = 1
+	// Format2 keeps the results of timestamped writes, so that older ones do not replace them after a restore.
+	Format2 Format = 2
+)
+
+// Kinds of entries. The kind is the high byte of the word that holds the value length.
+const (
+	kindValue = iota
+	kindTimestampedValue
+	kindTimestampedTombstone
+	kindShift = 24
 )
 
 // ErrInvalid is matched by the error for a file that is not a complete backup in a known format.
@@ -34,6 +54,7 @@ var ErrInvalid = errors.New("invalid backup")
 
 // Summary describes the content of a backup.
 type Summary struct {
+	// RecordCount omits the tombstones.
 	RecordCount int64
 	FileBytes   int64
 	Checksum    [sha256.Size]byte
@@ -50,21 +71,30 @@ func (c *checksummer) Write(content []byte) (int, error) {
 	return c.hash.Write(content)
 }
 
+func (c *checksummer) countRecord(record bulk.Record) {
+	if !record.IsTombstone {
+		c.RecordCount++
+	}
+}
+
 // finish completes the Summary after the last byte that the checksum covers.
 func (c *checksummer) finish() {
 	c.Checksum, c.FileBytes = [sha256.Size]byte(c.hash.Sum(nil)), c.FileBytes+sha256.Size
 }
 
 // Write writes a backup of source to output. After a failure, the output lacks its checksum.
-func Write(ctx context.Context, output io.Writer, source bulk.Source, onProgress func(float64)) (Summary, error) {
+func (f Format) Write(
+	ctx context.Context, output io.Writer, source bulk.Source, onProgress func(float64),
+) (Summary, error) {
+	if f == Format1 {
+		source = source.OmitTombstones()
+	}
 	sum := &checksummer{hash: sha256.New()}
 	covered := io.MultiWriter(output, sum)
-	buffer := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
-	err := source(ctx, func(name, value []byte) error {
-		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(name)))
-		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(value)))
-		buffer = append(append(buffer, name...), value...)
-		sum.RecordCount++
+	buffer := binary.LittleEndian.AppendUint32([]byte(magic), uint32(f))
+	err := source(ctx, func(record bulk.Record) error {
+		buffer = f.appendEntry(buffer, record)
+		sum.countRecord(record)
 		if len(buffer) < bufferBytes {
 			return nil
 		}
@@ -83,33 +113,83 @@ func Write(ctx context.Context, output io.Writer, source bulk.Source, onProgress
 	return sum.Summary, err
 }
 
+func (f Format) appendEntry(buffer []byte, record bulk.Record) []byte {
+	kind := kindTimestampedValue
+	if f == Format1 || record.Timestamp == 0 {
+		kind = kindValue
+	} else if record.IsTombstone {
+		kind = kindTimestampedTombstone
+	}
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(record.Name)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(kind<<kindShift|len(record.Value)))
+	buffer = append(append(buffer, record.Name...), record.Value...)
+	if kind == kindValue {
+		return buffer
+	}
+	return binary.LittleEndian.AppendUint64(buffer, record.Timestamp)
+}
+
+// entryReader reads the entries of one file.
+type entryReader struct {
+	input  io.Reader
+	format Format
+	header [entryHeaderBytes]byte
+	buffer []byte
+}
+
+// readEntry returns a record that is valid until the next call. Its name is nil after the last entry.
+func (r *entryReader) readEntry(entryIndex int) (bulk.Record, error) {
+	if err := readFull(r.input, r.header[:]); err != nil || r.header == [entryHeaderBytes]byte{} {
+		return bulk.Record{}, err
+	}
+	nameLength, word := int(binary.LittleEndian.Uint16(r.header[:])), binary.LittleEndian.Uint32(r.header[2:])
+	kind, valueLength := word>>kindShift, int(word%(1<<kindShift))
+	hasTimestamp := r.format != Format1 &&
+		(kind == kindTimestampedValue || (kind == kindTimestampedTombstone && valueLength == 0))
+	if register.ValidateNameLength(nameLength) != nil || register.ValidateValueLength(valueLength) != nil ||
+		(kind != kindValue && !hasTimestamp) {
+		return bulk.Record{}, fmt.Errorf("%w: entry %d is corrupt: name length=%d, value length=%d, kind=%d",
+			ErrInvalid, entryIndex, nameLength, valueLength, kind)
+	}
+	valueEnd, length := nameLength+valueLength, nameLength+valueLength
+	if hasTimestamp {
+		length += timestampBytes
+	}
+	r.buffer = slices.Grow(r.buffer[:0], length)[:length]
+	if err := readFull(r.input, r.buffer); err != nil {
+		return bulk.Record{}, err
+	}
+	record := bulk.Record{
+		Name: r.buffer[:nameLength], Value: r.buffer[nameLength:valueEnd],
+		IsTombstone: kind == kindTimestampedTombstone,
+	}
+	if hasTimestamp {
+		record.Timestamp = binary.LittleEndian.Uint64(r.buffer[valueEnd:])
+	}
+	return record, nil
+}
+
 // decode calls visit with each entry, which is valid only during the call, and verifies the checksum at the end.
 func decode(input io.Reader, visit bulk.Visitor) (Summary, error) {
 	sum, buffered := &checksummer{hash: sha256.New()}, bufio.NewReaderSize(input, bufferBytes)
 	covered := io.TeeReader(buffered, sum)
-	if err := readHeader(covered); err != nil {
+	format, err := readHeader(covered)
+	if err != nil {
 		return Summary{}, err
 	}
-	var content []byte
-	for header := make([]byte, entryHeaderBytes); ; sum.RecordCount++ {
-		if err := readFull(covered, header); err != nil {
+	entries := entryReader{input: covered, format: format}
+	for entryIndex := 0; ; entryIndex++ {
+		record, err := entries.readEntry(entryIndex)
+		if err != nil {
 			return Summary{}, err
 		}
-		nameLength, valueLength := int(binary.LittleEndian.Uint16(header)), int(binary.LittleEndian.Uint32(header[2:]))
-		if nameLength+valueLength == 0 {
+		if record.Name == nil {
 			break
 		}
-		if register.ValidateNameLength(nameLength) != nil || register.ValidateValueLength(valueLength) != nil {
-			return Summary{}, fmt.Errorf("%w: entry %d is corrupt: name length=%d, value length=%d",
-				ErrInvalid, sum.RecordCount, nameLength, valueLength)
-		}
-		content = slices.Grow(content[:0], nameLength+valueLength)[:nameLength+valueLength]
-		if err := readFull(covered, content); err != nil {
+		if err := visit(record); err != nil {
 			return Summary{}, err
 		}
-		if err := visit(content[:nameLength], content[nameLength:]); err != nil {
-			return Summary{}, err
-		}
+		sum.countRecord(record)
 	}
 	sum.finish()
 	trailer, err := io.ReadAll(io.LimitReader(buffered, sha256.Size+1))
@@ -120,18 +200,19 @@ func decode(input io.Reader, visit bulk.Visitor) (Summary, error) {
 	return sum.Summary, err
 }
 
-func readHeader(input io.Reader) error {
+func readHeader(input io.Reader) (Format, error) {
 	header := make([]byte, len(magic)+4)
 	if err := readFull(input, header); err != nil {
-		return err
+		return 0, err
 	}
 	if string(header[:len(magic)]) != magic {
-		return fmt.Errorf("%w: the file does not begin with %q", ErrInvalid, magic)
+		return 0, fmt.Errorf("%w: the file does not begin with %q", ErrInvalid, magic)
 	}
-	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
-		return fmt.Errorf("%w: format version is %d, expected %d", ErrInvalid, version, formatVersion)
+	format := Format(binary.LittleEndian.Uint32(header[len(magic):]))
+	if format != Format1 && format != Format2 {
+		return 0, fmt.Errorf("%w: format version is %d, expected %d or %d", ErrInvalid, format, Format1, Format2)
 	}
-	return nil
+	return format, nil
 }
 
 func readFull(input io.Reader, buffer []byte) error {

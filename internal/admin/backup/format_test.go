@@ -5,52 +5,60 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-var smallEntries = []quoreg.Entry{{Name: "driver/1", Value: []byte("north")}, {Name: "\x00\xff\n"}}
+var smallEntries = []bulk.Record{
+	{Name: []byte("driver/1"), Value: []byte("north")},
+	{Name: []byte("\x00\xff\n")},
+	{Name: []byte("driver/2"), Value: []byte("south"), Timestamp: 1e15},
+	{Name: []byte("driver/3"), Timestamp: 1e15 + 1},
+	{Name: []byte("driver/4"), Timestamp: 1e15 + 2, IsTombstone: true},
+}
 
-func encodeEntries(t *testing.T, entries []quoreg.Entry) ([]byte, Summary) {
+func encodeEntries(t *testing.T, entries []bulk.Record) ([]byte, Summary) {
 	var file bytes.Buffer
-	summary, err := Write(t.Context(), &file, func(_ context.Context, visit bulk.Visitor, _ func(float64)) (err error) {
+	source := func(_ context.Context, visit bulk.Visitor, _ func(float64)) (err error) {
 		for _, entry := range entries {
-			err = errors.Join(err, visit([]byte(entry.Name), entry.Value))
+			err = errors.Join(err, visit(entry))
 		}
 		return err
-	}, bulk.IgnoreProgress)
+	}
+	summary, err := Format2.Write(t.Context(), &file, source, bulk.IgnoreProgress)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return file.Bytes(), summary
 }
 
-func decodeEntries(file []byte) (entries []quoreg.Entry, summary Summary, err error) {
-	summary, err = decode(bytes.NewReader(file), func(name, value []byte) error {
-		entries = append(entries, quoreg.Entry{Name: string(name), Value: bytes.Clone(value)})
+func decodeEntries(file []byte) (entries []bulk.Record, summary Summary, err error) {
+	summary, err = decode(bytes.NewReader(file), func(record bulk.Record) error {
+		record.Name, record.Value = bytes.Clone(record.Name), bytes.Clone(record.Value)
+		entries = append(entries, record)
 		return nil
 	})
 	return entries, summary, err
 }
 
 func TestEntriesRoundTrip(t *testing.T) {
-	largest := quoreg.Entry{
-		Name: strings.Repeat("n", register.MaxNameBytes), Value: make([]byte, register.MaxValueBytes),
+	largest := bulk.Record{
+		Name: bytes.Repeat([]byte("n"), register.MaxNameBytes), Value: make([]byte, register.MaxValueBytes),
 	}
-	for _, expected := range [][]quoreg.Entry{nil, smallEntries, {largest}} {
+	for _, expected := range [][]bulk.Record{nil, smallEntries, {largest}} {
 		file, written := encodeEntries(t, expected)
+		values := slices.DeleteFunc(slices.Clone(expected), func(r bulk.Record) bool { return r.IsTombstone })
 		actual, read, err := decodeEntries(file)
 		if err != nil || read != written || read.FileBytes != int64(len(file)) ||
-			read.RecordCount != int64(len(expected)) {
+			read.RecordCount != int64(len(values)) {
 			t.Fatalf("decode of %d bytes with %d entries = %+v, %v, expected %+v",
 				len(file), len(expected), read, err, written)
 		}
-		if !slices.EqualFunc(actual, expected, func(a, b quoreg.Entry) bool {
-			return a.Name == b.Name && bytes.Equal(a.Value, b.Value)
+		if !slices.EqualFunc(actual, expected, func(a, b bulk.Record) bool {
+			return bytes.Equal(a.Name, b.Name) && bytes.Equal(a.Value, b.Value) && a.Timestamp == b.Timestamp &&
+				a.IsTombstone == b.IsTombstone
 		}) {
 			t.Errorf("decoded entries differ from the %d encoded ones", len(expected))
 		}

@@ -6,8 +6,17 @@ import (
 	"context"
 )
 
-// Visitor receives one record. name and value are valid only during the call.
-type Visitor func(name, value []byte) error
+// Record is the state of one name.
+type Record struct {
+	Name, Value []byte
+	// Timestamp is the version that a PutAt or DeleteAt gave the record, in Unix microseconds. Otherwise it is 0.
+	Timestamp uint64
+	// IsTombstone is set for the result of a DeleteAt. Only NewBackupSource and backup files return such records.
+	IsTombstone bool
+}
+
+// Visitor receives one record, whose name and value are valid only during the call.
+type Visitor func(record Record) error
 
 // Source calls visit with each of its records, one call at a time, and stops at the first error. It reports the
 // completed fraction to onProgress. A Source can be read repeatedly.
@@ -18,19 +27,28 @@ func IgnoreProgress(float64) {}
 
 // FilterPrefix returns the records of s whose names begin with prefix.
 func (s Source) FilterPrefix(prefix []byte) Source {
+	return s.filterRecords(func(record Record) bool { return bytes.HasPrefix(record.Name, prefix) })
+}
+
+// OmitTombstones returns the records of s that have a value.
+func (s Source) OmitTombstones() Source {
+	return s.filterRecords(func(record Record) bool { return !record.IsTombstone })
+}
+
+func (s Source) filterRecords(isIncluded func(Record) bool) Source {
 	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
-		return s(ctx, func(name, value []byte) error {
-			if !bytes.HasPrefix(name, prefix) {
+		return s(ctx, func(record Record) error {
+			if !isIncluded(record) {
 				return nil
 			}
-			return visit(name, value)
+			return visit(record)
 		}, onProgress)
 	}
 }
 
 // CountRecords reads all of s.
 func (s Source) CountRecords(ctx context.Context, onProgress func(float64)) (recordCount int64, err error) {
-	err = s(ctx, func(_, _ []byte) error {
+	err = s(ctx, func(Record) error {
 		recordCount++
 		return nil
 	}, onProgress)

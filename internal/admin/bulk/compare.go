@@ -20,9 +20,9 @@ type Comparison struct {
 // ReadDigests reads all of s. Of records with the same name it keeps the last if keepsLast is set, or else the first.
 func (s Source) ReadDigests(ctx context.Context, keepsLast bool, onProgress func(float64)) (Digests, error) {
 	digests := make(Digests)
-	err := s(ctx, func(name, value []byte) error {
-		if _, isRepeated := digests[string(name)]; keepsLast || !isRepeated {
-			digests[string(name)] = sha256.Sum256(value)
+	err := s(ctx, func(record Record) error {
+		if _, isRepeated := digests[string(record.Name)]; keepsLast || !isRepeated {
+			digests[string(record.Name)] = sha256.Sum256(record.Value)
 		}
 		return nil
 	}, onProgress)
@@ -32,16 +32,16 @@ func (s Source) ReadDigests(ctx context.Context, keepsLast bool, onProgress func
 // Compare compares s, whose names must be unique, with expected in both directions. It modifies expected.
 func (s Source) Compare(ctx context.Context, expected Digests, onProgress func(float64)) (Comparison, error) {
 	var result Comparison
-	err := s(ctx, func(name, value []byte) error {
-		switch digest, isExpected := expected[string(name)]; {
+	err := s(ctx, func(record Record) error {
+		switch digest, isExpected := expected[string(record.Name)]; {
 		case !isExpected:
-			result.ExtraNames = append(result.ExtraNames, string(name))
-		case digest != sha256.Sum256(value):
-			result.DifferentNames = append(result.DifferentNames, string(name))
+			result.ExtraNames = append(result.ExtraNames, string(record.Name))
+		case digest != sha256.Sum256(record.Value):
+			result.DifferentNames = append(result.DifferentNames, string(record.Name))
 		default:
 			result.EqualCount++
 		}
-		delete(expected, string(name))
+		delete(expected, string(record.Name))
 		return nil
 	}, onProgress)
 	result.MissingNames = slices.Sorted(maps.Keys(expected))

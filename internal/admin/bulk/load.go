@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ type LoadOptions struct {
 	OnConflict func(name string)
 }
 
-// LoadResult counts the records that Load has finished.
+// LoadResult counts the records that Load has finished, apart from tombstones.
 type LoadResult struct {
 	// StoredCount includes the names that already held the same value.
 	StoredCount   int64
@@ -38,7 +39,10 @@ func Load(
 	l := &loader{
 		LoadOptions: options, destination: destination, pendingHashes: make(map[uint64]bool), filling: newLoadBatch(),
 	}
-	err := source(ctx, func(name, value []byte) error { return l.addRecord(ctx, name, value) }, onProgress)
+	if options.Overwrite {
+		source = source.OmitTombstones()
+	}
+	err := source(ctx, func(record Record) error { return l.addRecord(ctx, record) }, onProgress)
 	if err == nil {
 		err = l.submitBatch(0)
 	}
@@ -74,7 +78,8 @@ type loader struct {
 	window        pacing.BackgroundWindow
 }
 
-func (l *loader) addRecord(ctx context.Context, name, value []byte) error {
+func (l *loader) addRecord(ctx context.Context, record Record) error {
+	name, value := record.Name, record.Value
 	hash := l.destination.Hasher().HashName(name)
 	if l.pendingHashes[hash] {
 		if err := l.submitBatch(0); err != nil {
@@ -84,12 +89,14 @@ func (l *loader) addRecord(ctx context.Context, name, value []byte) error {
 	batch := l.filling
 	batch.values = append(batch.values, value...)
 	batch.bytes += len(name) + len(value)
-	operation := coordinator.Operation{
-		Kind: coordinator.KindRestore, Name: string(name), AllowsReclaimed: l.AllowReclaimed,
-		Value: slices.Clip(batch.values[len(batch.values)-len(value):]),
-	}
-	if l.Overwrite {
+	operation := l.newRestore(string(name), slices.Clip(batch.values[len(batch.values)-len(value):]))
+	switch {
+	case l.Overwrite:
 		operation.Kind = coordinator.KindPut
+	case record.IsTombstone:
+		operation.Kind, operation.Timestamp, operation.IsRestored = coordinator.KindDeleteAt, record.Timestamp, true
+	case record.Timestamp != 0:
+		operation.Kind, operation.Timestamp, operation.IsRestored = coordinator.KindPutAt, record.Timestamp, true
 	}
 	batch.call.Operations = append(batch.call.Operations, operation)
 	l.pendingHashes[hash] = true
@@ -124,6 +131,7 @@ func (l *loader) submitBatch(remainingCount int) error {
 		oldest := l.submitted[0]
 		l.submitted = l.submitted[1:]
 		<-oldest.done
+		l.retryWithoutTimestamps(oldest.call.Operations)
 		if err := l.countResults(oldest.call.Operations); err != nil {
 			return err
 		}
@@ -132,13 +140,50 @@ func (l *loader) submitBatch(remainingCount int) error {
 	return nil
 }
 
+// isTimestampRefused reports whether a restored PutAt or DeleteAt was not applied, because its name has been written,
+// or because its timestamp has expired or is in the future.
+func isTimestampRefused(operation *coordinator.Operation) bool {
+	err := operation.Err
+	return operation.IsRestored && (errors.Is(err, register.ErrSuperseded) || errors.Is(err, register.ErrExpired) ||
+		errors.Is(err, register.ErrInvalidArgument))
+}
+
+// retryWithoutTimestamps replaces each refused PutAt of operations with the result of a Restore, which stores the value
+// or compares it with the current one.
+func (l *loader) retryWithoutTimestamps(operations []coordinator.Operation) {
+	var indexes []int
+	var restores []coordinator.Operation
+	for index := range operations {
+		if refused := &operations[index]; refused.Kind == coordinator.KindPutAt && isTimestampRefused(refused) {
+			indexes, restores = append(indexes, index), append(restores, l.newRestore(refused.Name, refused.Value))
+		}
+	}
+	if len(restores) == 0 {
+		return
+	}
+	batch := newLoadBatch()
+	batch.call.Operations = restores
+	l.destination.Submit(&batch.call)
+	<-batch.done
+	for restoreIndex, index := range indexes {
+		operations[index] = restores[restoreIndex]
+	}
+}
+
+func (l *loader) newRestore(name string, value []byte) coordinator.Operation {
+	return coordinator.Operation{
+		Kind: coordinator.KindRestore, Name: name, Value: value, AllowsReclaimed: l.AllowReclaimed,
+	}
+}
+
 func (l *loader) countResults(operations []coordinator.Operation) error {
 	for index := range operations {
 		operation := &operations[index]
 		delete(l.pendingHashes, operation.Hash())
 		switch {
-		case operation.Err != nil:
+		case operation.Err != nil && !isTimestampRefused(operation):
 			return fmt.Errorf("write %q: %w", operation.Name, operation.Err)
+		case operation.Kind == coordinator.KindDeleteAt:
 		case l.Overwrite || !operation.Found:
 			l.result.StoredCount++
 		default:

@@ -17,13 +17,14 @@ func (s Source) LimitRate(bytesPerSecond int64) Source {
 	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
 		burstBytes := int(max(bytesPerSecond/burstsPerSecond, 1))
 		limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes)
-		return s(ctx, func(name, value []byte) error {
-			for remainingBytes := len(name) + len(value); remainingBytes > 0; remainingBytes -= burstBytes {
+		return s(ctx, func(record Record) error {
+			recordBytes := len(record.Name) + len(record.Value)
+			for remainingBytes := recordBytes; remainingBytes > 0; remainingBytes -= burstBytes {
 				if err := limiter.WaitN(ctx, min(remainingBytes, burstBytes)); err != nil {
 					return err
 				}
 			}
-			return visit(name, value)
+			return visit(record)
 		}, onProgress)
 	}
 }

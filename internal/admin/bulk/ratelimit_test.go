@@ -14,7 +14,7 @@ func TestLimitRateCountsNamesAndValues(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			source := Source(func(_ context.Context, visit Visitor, _ func(float64)) (err error) {
 				for offset := 0; offset < totalBytes && err == nil; offset += recordBytes {
-					err = visit(make([]byte, nameBytes), make([]byte, recordBytes-nameBytes))
+					err = visit(Record{Name: make([]byte, nameBytes), Value: make([]byte, recordBytes-nameBytes)})
 				}
 				return err
 			})

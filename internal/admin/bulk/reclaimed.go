@@ -14,15 +14,15 @@ import (
 // ErrReclaimed reports a record whose shard has been swept (R28), so that storing it could undo a deletion.
 var ErrReclaimed = abd.ErrReclaimed
 
-// CheckReclaimed fails with ErrReclaimed if the shard of a record of s has been swept, so that the refusal precedes the
+// CheckReclaimed fails with ErrReclaimed if the shard of a value of s has been swept, so that the refusal precedes the
 // first write of Load. It reads s only if some shard has been swept.
 func (s Source) CheckReclaimed(ctx context.Context, client *cluster.Client, timeout time.Duration) error {
 	if isSwept, err := hasSweptShard(ctx, client, timeout); !isSwept {
 		return err
 	}
-	return s(ctx, func(name, _ []byte) error {
-		if current := client.Directory(); current.GetSweep(current.Manifest.Hasher.HashName(name)) > 0 {
-			return fmt.Errorf("name %q: %w", name, ErrReclaimed)
+	return s.OmitTombstones()(ctx, func(record Record) error {
+		if current := client.Directory(); current.GetSweep(current.Manifest.Hasher.HashName(record.Name)) > 0 {
+			return fmt.Errorf("name %q: %w", record.Name, ErrReclaimed)
 		}
 		return nil
 	}, IgnoreProgress)

@@ -5,10 +5,21 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/scanner"
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // NewClusterSource returns the names in a cluster that begin with prefix, each read linearizably (R5).
 func NewClusterSource(cluster *coordinator.Coordinator, prefix string) Source {
+	return scanRecords(cluster, prefix, func(register.Record) uint64 { return 0 })
+}
+
+// NewBackupSource is NewClusterSource for all names, with their timestamps and with the tombstones that have one.
+func NewBackupSource(cluster *coordinator.Coordinator) Source {
+	return scanRecords(cluster, "", abd.GetTimestamp)
+}
+
+func scanRecords(cluster *coordinator.Coordinator, prefix string, getTimestamp func(register.Record) uint64) Source {
 	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
 		var fraction float64
 		for page, err := range scanner.ReadPages(ctx, cluster, prefix) {
@@ -16,7 +27,14 @@ func NewClusterSource(cluster *coordinator.Coordinator, prefix string) Source {
 				return err
 			}
 			for _, entry := range page.Entries {
-				if err := visit(entry.Record.Name(), entry.Record.Value()); err != nil {
+				record := Record{
+					Name: entry.Record.Name(), Value: entry.Record.Value(),
+					Timestamp: getTimestamp(entry.Record), IsTombstone: entry.Record.IsTombstone(),
+				}
+				if record.IsTombstone && record.Timestamp == 0 {
+					continue
+				}
+				if err := visit(record); err != nil {
 					return err
 				}
 			}

@@ -58,7 +58,7 @@ func Decode(input io.Reader, visit bulk.Visitor) error {
 		if err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		if err := visit(name, value); err != nil {
+		if err := visit(bulk.Record{Name: name, Value: value}); err != nil {
 			return err
 		}
 	}

@@ -8,14 +8,15 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const validLine = `{"name":"a","value":""}` + "\r\n"
 
 func decodeFields(input string) (namesAndValues []string, err error) {
-	err = Decode(strings.NewReader(input), func(name, value []byte) error {
-		namesAndValues = append(namesAndValues, string(name), string(value))
+	err = Decode(strings.NewReader(input), func(record bulk.Record) error {
+		namesAndValues = append(namesAndValues, string(record.Name), string(record.Value))
 		return nil
 	})
 	return namesAndValues, err

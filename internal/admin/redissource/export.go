@@ -14,10 +14,10 @@ import (
 // flushes or evicts keys meanwhile, because acknowledged keys can then be missing.
 func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func(float64)) (map[string]bool, error) {
 	names, pipeline, pendingBytes := make(map[string]bool), s.client.Pipeline(), 0
-	addRecord := func(name, value []byte) error {
-		names[string(name)] = true
-		pipeline.Set(ctx, string(name), string(value), 0)
-		pendingBytes += len(name) + len(value)
+	addRecord := func(record bulk.Record) error {
+		names[string(record.Name)] = true
+		pipeline.Set(ctx, string(record.Name), string(record.Value), 0)
+		pendingBytes += len(record.Name) + len(record.Value)
 		if pipeline.Len() < pageKeyCount && pendingBytes < maxWriteBytes {
 			return nil
 		}
@@ -36,9 +36,9 @@ func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func
 // DeleteMissing deletes the keys that Read visits and names lacks. It deletes nothing unless Read succeeds.
 func (s *Source) DeleteMissing(ctx context.Context, names map[string]bool) (deletedCount int, err error) {
 	var missingNames []string
-	err = s.Read(ctx, func(name, _ []byte) error {
-		if !names[string(name)] {
-			missingNames = append(missingNames, string(name))
+	err = s.Read(ctx, func(record bulk.Record) error {
+		if !names[string(record.Name)] {
+			missingNames = append(missingNames, string(record.Name))
 		}
 		return nil
 	}, bulk.IgnoreProgress)

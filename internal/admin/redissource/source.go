@@ -178,7 +178,7 @@ func (s *Source) deliverKeys(keys []key, visit bulk.Visitor) error {
 			for _, kind := range fetched.convertedKinds {
 				s.ConvertedCounts[kind]++
 			}
-			if err := visit([]byte(fetched.name), fetched.value); err != nil {
+			if err := visit(bulk.Record{Name: []byte(fetched.name), Value: fetched.value}); err != nil {
 				return err
 			}
 		}

@@ -4,7 +4,6 @@ package scanner
 import (
 	"context"
 	"iter"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +19,7 @@ import (
 // caller all work at once. With more ranges, chunks of 1 MiB values could overflow the send queue of a node.
 const rangeCount = 4
 
-// Page holds the existing names in one range of hashes.
+// Page holds the values and tombstones in one range of hashes.
 type Page struct {
 	Entries []transfer.Entry
 	// Fraction is the share of the scan's hashes that the page covers.
@@ -72,9 +71,8 @@ func readRange(
 		if err != nil {
 			return err
 		}
-		isDeleted := func(entry transfer.Entry) bool { return entry.Record.IsTombstone() }
 		pages <- Page{
-			Entries:  slices.DeleteFunc(chunk.Entries, isDeleted),
+			Entries:  chunk.Entries,
 			Fraction: float64(chunk.LastHash-request.Hashes.First+1) / scanHashCount,
 		}
 		if chunk.LastHash == request.Hashes.Last {

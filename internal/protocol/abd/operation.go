@@ -101,6 +101,8 @@ type Operation struct {
 	Found bool
 	// AllowsReclaimed lets a Restore store in a shard that has been swept, where it otherwise fails with ErrReclaimed.
 	AllowsReclaimed bool
+	// IsRestored gives a PutAt or DeleteAt the conditions of a Restore: any other write supersedes it (R5).
+	IsRestored bool
 	// IsPending is for the scheduler of the operation, which sets it while the operation is in one of its queues.
 	IsPending bool
 	// lacksClocks reports that the last query did not decide whether Timestamp is valid (R23). In state it would add

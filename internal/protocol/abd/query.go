@@ -82,18 +82,26 @@ func (o *Operation) repeatQuery(isFinal bool) Action {
 // overwrites reports whether the operation stores its own version after a query that selects this one. Otherwise it
 // completes as a Get (R2, R5, R6, R23).
 func (o *Operation) overwrites(selected register.Tag, exists bool) bool {
+	if o.restoresValue() {
+		return selected.IsZero() || selected == register.Tag{}.Successor()
+	} else if o.IsRestored {
+		return selected.IsZero()
+	}
 	switch o.Kind {
 	case KindPut, KindDelete:
 		return true
 	case KindCreate:
 		return !exists
-	case KindRestore:
-		return selected.IsZero() || selected == register.Tag{}.Successor()
 	case KindPutAt, KindDeleteAt:
 		return !o.getTimestampedTag().Less(selected)
 	default:
 		return false
 	}
+}
+
+// restoresValue reports whether the operation is a Restore, or a PutAt with its conditions (R5).
+func (o *Operation) restoresValue() bool {
+	return o.Kind == KindRestore || (o.Kind == KindPutAt && o.IsRestored)
 }
 
 // needsValue reports whether the operation needs the selected value, as its result or for a write-back.
@@ -136,7 +144,7 @@ func (o *Operation) finishQuery() Action {
 	switch {
 	case !o.overwrites(o.selection.Tag, o.exists):
 		return o.completeAsGet()
-	case o.Kind == KindRestore && o.placement.Sweep > 0 && !o.AllowsReclaimed:
+	case o.restoresValue() && o.placement.Sweep > 0 && !o.AllowsReclaimed:
 		return o.Fail(ErrReclaimed)
 	case o.lacksSpace && o.Kind == KindDelete && o.selection.Tag.IsZero():
 		return o.completeAsGet() // The tombstone of a name that was never written needs space (R5).

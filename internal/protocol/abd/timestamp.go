@@ -10,6 +10,18 @@ import (
 
 var errClocksDisagree = errors.New("the reachable clocks disagree on whether the timestamp is over a minute ahead")
 
+// GetTimestamp returns the timestamp of the PutAt or DeleteAt that stored record, or 0 if another write did.
+func GetTimestamp(record register.Record) uint64 {
+	write := Operation{Kind: KindDeleteAt, Timestamp: record.Counter()}
+	if !record.IsTombstone() {
+		write.Kind, write.valueHash = KindPutAt, hashValue(record.Value())
+	}
+	if write.getTimestampedTag() != record.Tag() {
+		return 0
+	}
+	return write.Timestamp
+}
+
 // checkTimestamp refuses a PutAt or DeleteAt that has expired, or that would supersede the writes of the next minute
 // and more (R23). isDecided is false if it needs the clock of a further member.
 func (o *Operation) checkTimestamp(round *Round) (isDecided bool, err error) {

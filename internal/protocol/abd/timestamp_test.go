@@ -52,3 +52,35 @@ func TestR30SupersededDeleteAtWritesBack(t *testing.T) {
 	r.checkWriteBack(newState(now, "later"))
 	r.checkError(register.ErrSuperseded)
 }
+
+func TestR5RestoredTimestampedWriteKeepsItsTagAndReplacesNoWrite(t *testing.T) {
+	for kind, value := range map[abd.Kind]string{abd.KindPutAt: "saved", abd.KindDeleteAt: ""} {
+		var tags [2]register.Tag
+		for index, isRestored := range []bool{false, true} {
+			r := startTrace(t, kind, value, now)
+			r.IsRestored = isRestored
+			r.answerQuery(abd.ActionAdmitWrite, absent, absent, absent)
+			tags[index] = r.acknowledgeStore(abd.ActionReturn).tag
+			if actual := abd.GetTimestamp(r.EncodeResult()); actual != now {
+				t.Errorf("GetTimestamp after kind %d = %d, expected %d", kind, actual, uint64(now))
+			}
+		}
+		if tags[0] != tags[1] {
+			t.Errorf("restored tag of kind %d = %v, expected %v", kind, tags[1], tags[0])
+		}
+		for _, state := range []memberState{older, deleted} {
+			r := startTrace(t, kind, value, now)
+			r.IsRestored = true
+			r.answerQuery(abd.ActionReturn, state, state, state)
+			r.checkError(register.ErrSuperseded)
+		}
+	}
+}
+
+func TestR5RestoredPutAtRefusesASweptShard(t *testing.T) {
+	r, swept := startTrace(t, abd.KindPutAt, "saved", now), newPlacement(2, 1, 50)
+	r.IsRestored, swept.Sweep = true, 40
+	r.SetPlacement(swept)
+	r.answerQuery(abd.ActionReturn, absent, absent, absent)
+	r.checkError(abd.ErrReclaimed)
+}

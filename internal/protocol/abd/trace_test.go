@@ -108,7 +108,8 @@ func (r *trace) sendStore() memberState {
 	store, err := wire.ParseStore(r.sendRequest())
 	testkit.RequireNoError(r.t, err)
 	record := register.FirstRecord(store.Records)
-	if expected := r.Kind == abd.KindDelete; record.IsTombstone() != expected {
+	expected := r.Kind == abd.KindDelete || (r.Kind == abd.KindDeleteAt && !r.IsWriteBack())
+	if record.IsTombstone() != expected {
 		r.t.Fatalf("IsTombstone = %t, expected %t", !expected, expected)
 	}
 	return memberState{tag: record.Tag(), value: string(record.Value())}
