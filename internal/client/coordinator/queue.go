@@ -136,6 +136,32 @@ func (q *groupQueue) resumeDeferredTasks() {
 	q.deferred = nil
 }
 
+// removeEndedTasks takes amortized constant time per ended task, so that the backlog of a group without a quorum does
+// not delay the other groups. Tasks mostly expire in the order of their list. It reads the lists beyond their ended
+// prefixes only once over half of their tasks have ended.
+func (q *groupQueue) removeEndedTasks() {
+	listedCount := 0
+	removeEndedPrefix := func(tasks *[]task) {
+		endedCount := 0
+		for endedCount < len(*tasks) && (*tasks)[endedCount].hasEnded() {
+			endedCount++
+		}
+		*tasks = removeFirstTasks(*tasks, endedCount)
+		listedCount += len(*tasks)
+	}
+	removeEndedPrefix(&q.deferred)
+	for phase := range abd.PhaseCount {
+		removeEndedPrefix(&q.waiting[phase])
+		for _, sent := range q.batches[phase] {
+			removeEndedPrefix(&sent.tasks)
+		}
+		q.releaseFinishedBatches(phase)
+	}
+	if maxPendingCount := q.queuedBytes / operationOverheadBytes; listedCount > 2*maxPendingCount {
+		q.removeTasks((*task).hasEnded)
+	}
+}
+
 // removeTasks removes the tasks for which isRemoved returns true from every list of the queue.
 func (q *groupQueue) removeTasks(isRemoved func(*task) bool) {
 	var candidate task

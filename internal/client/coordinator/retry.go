@@ -14,7 +14,7 @@ func (q *groupQueue) runTimers() {
 	l := q.loop
 	if q.hasEndedTasks {
 		q.hasEndedTasks = false
-		q.removeTasks((*task).hasEnded)
+		q.removeEndedTasks()
 	}
 	for phase := range abd.PhaseCount {
 		for _, b := range q.batches[phase] {
