@@ -23,6 +23,7 @@ func BenchmarkRestore(b *testing.B) {
 
 		c := startCluster(b, localcluster.Options{})
 		l := startLoad(c, *callerCountFlag)
+		l.omitsHistory.Store(true)
 		reportPhase := l.newPhaseReporter(b)
 		time.Sleep(3 * time.Second)
 		reportPhase("steady")

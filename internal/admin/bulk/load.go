@@ -9,6 +9,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -31,13 +32,15 @@ type LoadResult struct {
 }
 
 // Load writes the records of source to destination. Records with the same name take effect in the order of source.
-// It slows down while clients' stores are delayed. Unless destination has Config.IsBackground, its own count as such.
+// It takes small steps while the cluster has clients, and slows down further while their stores are delayed. Unless
+// destination has Config.IsBackground, its own stores count as those of a client.
 func Load(
 	ctx context.Context, destination *coordinator.Coordinator, source Source, options LoadOptions,
 	onProgress func(float64),
 ) (LoadResult, error) {
 	l := &loader{
 		LoadOptions: options, destination: destination, pendingHashes: make(map[uint64]bool), filling: newLoadBatch(),
+		groupBytes: make(map[directory.GroupID]int),
 	}
 	if options.Overwrite {
 		source = source.OmitTombstones()
@@ -76,6 +79,11 @@ type loader struct {
 	pendingHashes map[uint64]bool
 	result        LoadResult
 	window        pacing.BackgroundWindow
+	// hasClients is the last result of detectClients, which is valid until nextDetectionTime.
+	hasClients        bool
+	nextDetectionTime time.Time
+	// groupBytes is the size of filling by owner. It is empty unless hasClients is set.
+	groupBytes map[directory.GroupID]int
 }
 
 func (l *loader) addRecord(ctx context.Context, record Record) error {
@@ -100,12 +108,37 @@ func (l *loader) addRecord(ctx context.Context, record Record) error {
 	}
 	batch.call.Operations = append(batch.call.Operations, operation)
 	l.pendingHashes[hash] = true
-	if batch.bytes < l.window.ScaleLimit(maxBatchBytes) &&
+	isGroupFull := l.hasClients && l.addGroupBytes(hash, len(name)+len(value)) >= maxSharedGroupBytes
+	if !isGroupFull && batch.bytes < l.window.ScaleLimit(maxBatchBytes) &&
 		len(batch.call.Operations) < l.window.ScaleLimit(maxBatchRecordCount) {
 		return nil
 	}
-	if err := l.submitBatch(l.window.ScaleLimit(maxPendingBatches - 1)); err != nil {
+	return l.finishStep(ctx, hash)
+}
+
+// addGroupBytes counts a record of filling, and returns the total of its owner.
+func (l *loader) addGroupBytes(hash uint64, recordBytes int) int {
+	current := l.destination.Cluster().Directory()
+	owner := current.GetPlacement(current.GetShard(hash)).Owner.Group
+	l.groupBytes[owner] += max(recordBytes, minRecordBytes)
+	return l.groupBytes[owner]
+}
+
+// finishStep submits filling, whose last name has hash, and waits until the next batch may begin.
+func (l *loader) finishStep(ctx context.Context, hash uint64) error {
+	remainingCount, isDetectionDue := l.window.ScaleLimit(maxPendingBatches-1), time.Now().After(l.nextDetectionTime)
+	if l.hasClients || isDetectionDue {
+		remainingCount = 0
+	}
+	if err := l.submitBatch(remainingCount); err != nil {
 		return err
+	}
+	if isDetectionDue {
+		l.hasClients = detectClients(ctx, l.destination.Cluster(), hash)
+		l.nextDetectionTime = time.Now().Add(idleDetectionInterval)
+		if l.hasClients {
+			l.nextDetectionTime = time.Now().Add(busyDetectionInterval)
+		}
 	}
 	return l.yieldToClients(ctx, hash)
 }
@@ -127,6 +160,7 @@ func (l *loader) submitBatch(remainingCount int) error {
 	go l.destination.Submit(&l.filling.call) // It hashes the values and may send the queries, while reading continues.
 	l.submitted = append(l.submitted, l.filling)
 	l.filling = newLoadBatch()
+	clear(l.groupBytes)
 	for len(l.submitted) > remainingCount {
 		oldest := l.submitted[0]
 		l.submitted = l.submitted[1:]
