@@ -50,8 +50,12 @@ func (q *groupQueue) fillBatch(b *batch) {
 	l, waiting, takenCount := q.loop, q.waiting[b.phase], 0
 	prefetch.Slice(b.tasks[:min(cap(b.tasks), prefetchLength)])
 	prefetch.Bytes(b.body[:cap(b.body)])
-	l.builder.Reset(b.phase, len(waiting))
-	for ; takenCount < len(waiting) && b.entryCount < wire.MaxBatchEntries && b.size < maxBatchBytes; takenCount++ {
+	maxEntryCount := wire.MaxBatchEntries
+	if len(waiting) > maxOutageEntryCount && q.hasOutage() {
+		maxEntryCount = maxOutageEntryCount
+	}
+	l.builder.Reset(b.phase, min(len(waiting), maxEntryCount))
+	for ; takenCount < len(waiting) && b.entryCount < maxEntryCount && b.size < maxBatchBytes; takenCount++ {
 		if takenCount%prefetchLength == 0 {
 			prefetchTasks(waiting, takenCount, prefetchArguments)
 		}

@@ -46,6 +46,9 @@ const (
 	// A phase has at most this many batches and bytes in flight, which stays below a connection's queue limit.
 	maxInFlightBatches = 16
 	maxInFlightBytes   = 2 << 20
+	// maxOutageEntryCount bounds a batch for a group without a quorum. Encoding and resending its whole backlog would
+	// delay the other groups by about 4 ms per full batch.
+	maxOutageEntryCount = 128
 	// fullQueueLength is the number of operations at which a frame's fixed cost, about 30 us at both ends, is a tenth
 	// of its total, so that waiting for a flush gains nothing.
 	fullQueueLength = 1024

@@ -65,6 +65,12 @@ func (q *groupQueue) getResponsiveMembers() quorum.Set {
 	return q.filterMembers(func(member *link) bool { return member.health.IsResponsive(now, expectedDelay) })
 }
 
+// hasOutage reports whether a quorum of the members is down or silent.
+func (q *groupQueue) hasOutage() bool {
+	now, expectedDelay := q.loop.now, q.getExpectedDelay()
+	return q.filterMembers(func(member *link) bool { return member.health.HasOutage(now, expectedDelay) }).IsQuorum()
+}
+
 // getBroadcastMembers returns all members but the silent ones, which get only an occasional frame.
 func (q *groupQueue) getBroadcastMembers() quorum.Set {
 	now, expectedDelay := q.loop.now, q.getExpectedDelay()
