@@ -38,10 +38,7 @@ func Load(
 	ctx context.Context, destination *coordinator.Coordinator, source Source, options LoadOptions,
 	onProgress func(float64),
 ) (LoadResult, error) {
-	l := &loader{
-		LoadOptions: options, destination: destination, pendingHashes: make(map[uint64]bool), filling: newLoadBatch(),
-		groupBytes: make(map[directory.GroupID]int),
-	}
+	l := newLoader(destination, options)
 	if options.Overwrite {
 		source = source.OmitTombstones()
 	}
@@ -84,6 +81,13 @@ type loader struct {
 	nextDetectionTime time.Time
 	// groupBytes is the size of filling by owner. It is empty unless hasClients is set.
 	groupBytes map[directory.GroupID]int
+}
+
+func newLoader(destination *coordinator.Coordinator, options LoadOptions) *loader {
+	return &loader{
+		LoadOptions: options, destination: destination, pendingHashes: make(map[uint64]bool), filling: newLoadBatch(),
+		groupBytes: make(map[directory.GroupID]int),
+	}
 }
 
 func (l *loader) addRecord(ctx context.Context, record Record) error {
