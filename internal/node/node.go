@@ -50,7 +50,8 @@ type Node struct {
 	pool    *rpc.Pool
 	link    *relay.Link
 	// mirror is nil without a relay.
-	mirror *mirror.Writer
+	mirror     *mirror.Writer
+	mirrorFill mirrorFillState
 
 	// joins carries requests to the lifecycle task, and also wakes it when the state changes.
 	joins            *platform.Inbox[pendingJoin]

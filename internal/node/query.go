@@ -54,6 +54,9 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))
+	if scratch.mirror != nil {
+		n.countForwardedQueries(entryCount)
+	}
 	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
 		r.lacksSpace = !n.replica.Store.ReserveGrowth(int64(growthBytes))
 		if scratch.mirror != nil && !r.lacksSpace && scratch.mirror.NeedsReservation() &&
