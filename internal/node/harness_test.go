@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"sync"
 	"testing"
@@ -64,15 +65,22 @@ type testNode struct {
 }
 
 func openTestNode(t testing.TB, runtime platform.Runtime, options storage.Options) *testNode {
+	return openConfiguredNode(t, Config{Runtime: runtime, Storage: options})
+}
+
+// openConfiguredNode gives defaults to the network, the address and the file system of config.
+func openConfiguredNode(t testing.TB, config Config) *testNode {
 	n := &testNode{t: t, disk: vfstest.NewMemoryDisk(1), conn: &recordingConn{role: platform.RoleAdmin}}
 	founder := replicatest.Open(t, vfstest.NewMemoryDisk(1))
-	if options.FileSystem == nil {
-		options.FileSystem, options.Directory = n.disk.Mount(), "/data"
+	if config.Storage.FileSystem == nil {
+		config.Storage.FileSystem, config.Storage.Directory = n.disk.Mount(), "/data"
 	}
-	store, err := storage.Open(runtime, options)
+	store, err := storage.Open(config.Runtime, config.Storage)
 	testkit.RequireNoError(t, err)
 	testkit.RequireNoError(t, errors.Join(store.SetMetadata(founder.Store.Metadata()), store.Close()))
-	n.Node, err = Open(Config{Runtime: runtime, Network: n.conn, Storage: options, Address: founder.Member.Address})
+	config.Network = cmp.Or(config.Network, platform.Network(n.conn))
+	config.Address = cmp.Or(config.Address, founder.Member.Address)
+	n.Node, err = Open(config)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() {
 		_ = n.Close()           // Some tests make the storage fail.
