@@ -18,6 +18,9 @@ import (
 type discoveryState struct {
 	// seeds has one element for each of Config.Seeds.
 	seeds []seedState
+	// startDigest is the digest of the directory that the node read from its disk, or 0. A restart at the same address
+	// does not change the digest.
+	startDigest uint64
 
 	mutex         sync.Mutex
 	announcements map[directory.GroupID][quorum.MemberCount]wire.Announcement
@@ -71,18 +74,27 @@ func (n *Node) handleAnnounce(call controlCall[wire.Announcements, wire.Announce
 	return call.respond(n.mergeAnnouncements(call.message), nil)
 }
 
-// startAnnouncements exchanges announcements with the peers and the seeds in the background.
+// startAnnouncements exchanges announcements with the peers in the background. It includes the seeds only if the node's
+// address has changed or a peer does not answer, because each call of a seed costs a TLS handshake.
 func (n *Node) startAnnouncements() {
-	own := n.Snapshot().Target
+	current := n.Snapshot()
+	own := current.Target
+	needsSeeds := current.Group.Members[own.MemberIndex].Address != n.config.Address
 	for memberIndex, member := range n.getGroupAnnouncements().Members {
+		peer := &n.peers[memberIndex]
+		needsSeeds = needsSeeds || member.Address == "" || peer.hasAnnouncementFailed.Load()
 		if memberIndex != own.MemberIndex && member.Address != "" {
 			endpoint := rpc.Endpoint{Peer: n.pool.GetPeer(member.Address), Target: wire.Target{Cluster: own.Cluster}}
-			n.startTask(&n.peers[memberIndex].isAnnouncing, "announce", func() error {
-				return n.sendAnnouncements(endpoint)
+			n.startTask(&peer.isAnnouncing, "announce", func() error {
+				err := n.sendAnnouncements(endpoint)
+				peer.hasAnnouncementFailed.Store(err != nil)
+				return err
 			})
 		}
 	}
-	n.startSeedCalls("announce", n.sendAnnouncements)
+	if needsSeeds {
+		n.startSeedCalls("announce", n.sendAnnouncements)
+	}
 }
 
 func (n *Node) sendAnnouncements(endpoint rpc.Endpoint) error {

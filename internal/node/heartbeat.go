@@ -22,7 +22,7 @@ type replicaSummary struct {
 
 // peerState is what a node knows of another member of its group. Times are on the monotonic clock.
 type peerState struct {
-	isProbing, isAnnouncing atomic.Bool
+	isProbing, isAnnouncing, hasAnnouncementFailed atomic.Bool
 	// lastHeartbeatTime is the time of the last heartbeat in either direction. A heartbeat and its reply carry the
 	// progress of both members.
 	lastHeartbeatTime atomic.Int64

@@ -55,8 +55,8 @@ func (n *Node) runMaintenance() {
 			n.clocks.takeSample(runtime, current.Target.MemberIndex)
 			n.startTask(&n.reclamation.isRunning, "reclamation", n.reclaimIfDue)
 		}
-		if wasRecovering && !isRecovering { // Clients and other groups learn new addresses from the seeds.
-			n.startSeedCalls("gossip", n.syncDirectory)
+		if wasRecovering && !isRecovering && current.Directory.Digest() != n.discovery.startDigest {
+			n.startSeedCalls("gossip", n.syncDirectory) // Clients and other groups learn new addresses from the seeds.
 		}
 		wasRecovering = isRecovering
 		if schedule.advance(runtime, current.Directory.Digest()) {

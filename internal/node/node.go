@@ -107,6 +107,9 @@ func Open(config Config) (*Node, error) {
 		n.closeMirror()
 		return nil, err
 	}
+	if stored := n.replica.Directory(); stored != nil {
+		n.discovery.startDigest = stored.Digest()
+	}
 	n.hotNames.countdown.Store(meanSampleGap)
 	n.hotNames.rotate(runtime.Now())
 	runtime.Go(n.runLifecycle)
