@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -84,8 +85,8 @@ func New(config Config) (*Supervisor, error) {
 		return nil, fmt.Errorf("find the path of the quoreg binary: %w", err)
 	}
 	s := &Supervisor{
-		config: config, binaryPath: binaryPath, pacer: process.NewStartPacer(max(len(config.Children), 1)),
-		pool: rpc.NewPool(platform.System{}, config.Network),
+		config: config, binaryPath: binaryPath, pool: rpc.NewPool(platform.System{}, config.Network),
+		pacer: process.NewStartPacer(max(len(config.Children), 1), runtime.NumCPU()),
 	}
 	for _, child := range config.Children {
 		s.children = append(s.children, &childState{Child: child})

@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -11,16 +12,20 @@ import (
 const (
 	// idleWindow is twice the resolution of the kernel's idle time, which is a sum over all cores.
 	idleWindow = 20 * time.Millisecond
+	// maxSamplesPerStart bounds the reads of the idle time after the first, which cost CPU time on a busy machine.
+	maxSamplesPerStart = 5
 	// minIdleShare is the share of idle cores below which the threads of serving processes begin to wait for a core.
 	minIdleShare = 1.0 / 3
 	// The restart of a node with 50,000 records takes about 200 ms of CPU time, so starts that are maxStartInterval
 	// apart occupy two cores. All starts together are delayed by at most about maxTotalStartDelay.
 	maxStartInterval   = 100 * time.Millisecond
 	maxTotalStartDelay = 4 * time.Second
+	// With fewer than referenceCoreCount cores, both limits grow so that starts still occupy a quarter of the cores.
+	referenceCoreCount = 8
 )
 
 // StartPacer spaces the starts of processes while the machine is busy. Processes that start together each get a fair
-// share of the cores, which starves the relays, gateways and nodes that serve (journal/transfer.md).
+// share of the cores, which starves the relays, gateways and nodes that serve (journal/restarts.md).
 type StartPacer struct {
 	maxInterval time.Duration
 	// readIdleTime returns the mean time for which a core has been idle.
@@ -32,10 +37,11 @@ type StartPacer struct {
 	sampleTime time.Time
 }
 
-// NewStartPacer returns a StartPacer for processCount processes.
-func NewStartPacer(processCount int) *StartPacer {
+// NewStartPacer returns a StartPacer for processCount processes that share coreCount cores.
+func NewStartPacer(processCount, coreCount int) *StartPacer {
+	interval := min(maxStartInterval, maxTotalStartDelay/time.Duration(processCount))
 	return &StartPacer{
-		maxInterval:  min(maxStartInterval, maxTotalStartDelay/time.Duration(processCount)),
+		maxInterval:  interval * referenceCoreCount / time.Duration(min(coreCount, referenceCoreCount)),
 		readIdleTime: readIdleTime,
 	}
 }
@@ -46,8 +52,8 @@ func (p *StartPacer) WaitForTurn(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	deadline := p.sampleTime.Add(p.maxInterval)
-	for ctx.Err() == nil {
-		time.Sleep(min(idleWindow-time.Since(p.sampleTime), time.Until(deadline)))
+	for window := idleWindow; ctx.Err() == nil; window = max(idleWindow, p.maxInterval/maxSamplesPerStart) {
+		time.Sleep(min(window-time.Since(p.sampleTime), time.Until(deadline)))
 		idleTime, err := p.readIdleTime()
 		if err != nil {
 			return
@@ -61,12 +67,29 @@ func (p *StartPacer) WaitForTurn(ctx context.Context) {
 	}
 }
 
+// readIdleTime covers only the cores on which this process may run.
 func readIdleTime() (time.Duration, error) {
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, err
 	}
-	stat, err := files.Stat()
-	meanSeconds := (stat.CPUTotal.Idle + stat.CPUTotal.Iowait) / float64(max(len(stat.CPU), 1))
-	return time.Duration(meanSeconds * float64(time.Second)), err
+	self, err := files.Self()
+	if err != nil {
+		return 0, err
+	}
+	status, statusErr := self.NewStatus()
+	stat, statErr := files.Stat()
+	return computeMeanIdleTime(stat.CPU, status.CpusAllowedList), errors.Join(statusErr, statErr)
+}
+
+// computeMeanIdleTime ignores those of allowedCores that are offline, which cores omits.
+func computeMeanIdleTime(cores map[int64]procfs.CPUStat, allowedCores []uint64) time.Duration {
+	var totalSeconds, coreCount float64
+	for _, index := range allowedCores {
+		if core, isOnline := cores[int64(index)]; isOnline {
+			totalSeconds += core.Idle + core.Iowait
+			coreCount++
+		}
+	}
+	return time.Duration(totalSeconds / max(coreCount, 1) * float64(time.Second))
 }

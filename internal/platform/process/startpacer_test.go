@@ -1,26 +1,32 @@
 package process
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 func TestStartsAreSpacedByTheLoadOfTheMachine(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		processCount     int
+		coreCount        int
 		idleShare        float64
 		err              error
 		expectedInterval time.Duration
 	}{
 		"idle":           {processCount: 10, idleShare: 0.5, expectedInterval: idleWindow},
 		"busy":           {processCount: 10, idleShare: 0.2, expectedInterval: maxStartInterval},
+		"one busy core":  {processCount: 10, coreCount: 1, expectedInterval: referenceCoreCount * maxStartInterval},
+		"one idle core":  {processCount: 10, coreCount: 1, idleShare: 0.5, expectedInterval: idleWindow},
 		"many processes": {processCount: 1000, expectedInterval: maxTotalStartDelay / 1000},
 		"unknown load":   {processCount: 10, err: errors.ErrUnsupported},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, startTime := NewStartPacer(testCase.processCount), time.Now()
+			pacer, startTime := NewStartPacer(testCase.processCount, cmp.Or(testCase.coreCount, 32)), time.Now()
 			pacer.readIdleTime = func() (time.Duration, error) {
 				return time.Duration(testCase.idleShare * float64(time.Since(startTime))), testCase.err
 			}
@@ -32,5 +38,12 @@ func TestStartsAreSpacedByTheLoadOfTheMachine(t *testing.T) {
 				t.Errorf("%s: %d starts took %v, expected %v", name, testCase.processCount, actual, expected)
 			}
 		})
+	}
+}
+
+func TestIdleTimeCoversOnlyAllowedOnlineCores(t *testing.T) {
+	cores := map[int64]procfs.CPUStat{0: {Idle: 100}, 1: {Idle: 1, Iowait: 1}, 2: {Idle: 4}}
+	if actual, expected := computeMeanIdleTime(cores, []uint64{1, 2, 3}), 3*time.Second; actual != expected {
+		t.Errorf("mean idle time of cores 1 to 3 = %v, expected %v", actual, expected)
 	}
 }
