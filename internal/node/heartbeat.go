@@ -86,12 +86,14 @@ func (n *Node) summarizeReplica(current *replica.Snapshot) replicaSummary {
 	return replicaSummary{snapshot: current, progress: n.replica.GetProgress(), tableDigest: n.getTableDigest()}
 }
 
-// sendHeartbeatUntilAccepted repeats a heartbeat while no process listens at the peer's address. A peer that restarts
-// with an empty disk cannot begin its recovery until a heartbeat invites it.
+// sendHeartbeatUntilAccepted repeats a heartbeat while no process listens at the peer's address, for the first
+// heartbeatInterval of its silence. A peer that restarts with an empty disk cannot begin its recovery until a heartbeat
+// invites it. During a longer outage, the dials would take CPU time from the members that serve.
 func (n *Node) sendHeartbeatUntilAccepted(memberIndex int) error {
 	for {
 		err := n.sendHeartbeat(memberIndex)
-		if !errors.Is(err, platform.ErrConnectionRefused) || n.checkServing(n.Snapshot()) != nil {
+		if !errors.Is(err, platform.ErrConnectionRefused) || n.checkServing(n.Snapshot()) != nil ||
+			n.getPeerSilence()[memberIndex].Duration > heartbeatInterval {
 			return err
 		}
 		platform.Sleep(n.config.Runtime, platform.AddJitter(n.config.Runtime, refusedHeartbeatInterval))

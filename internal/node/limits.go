@@ -52,8 +52,8 @@ const (
 // Heartbeats and gossip.
 const (
 	heartbeatInterval = time.Second
-	// refusedHeartbeatInterval applies to a peer whose address refuses connections. With three serving members, an
-	// empty node is invited about 80 ms after it starts.
+	// refusedHeartbeatInterval applies to a peer whose address has just begun to refuse connections. With three
+	// serving members, an empty node is then invited about 80 ms after it starts.
 	refusedHeartbeatInterval = 300 * time.Millisecond
 	// idleHeartbeatInterval applies to two members that agreed at their last heartbeat and have not changed since.
 	idleHeartbeatInterval = 4 * heartbeatInterval
