@@ -1,0 +1,8 @@
+# The store phase on a fleet
+
+## First question for a fleet
+
+Written before the run. With the mirror, a write takes 14 ms more than a read (`mirror.md`), and no single shorter wait helped.
+Which hop has those milliseconds, and which resource returns the time that a shorter wait saves: the disk, the bytes, the packets or
+the processes? Each run removes one of them. One machine has neither the network nor a disk per 20 nodes, and twenty are the fewest
+that carry the load.
