@@ -6,3 +6,9 @@ Written before the run. With the mirror, a write takes 14 ms more than a read (`
 Which hop has those milliseconds, and which resource returns the time that a shorter wait saves: the disk, the bytes, the packets or
 the processes? Each run removes one of them. One machine has neither the network nor a disk per 20 nodes, and twenty are the fewest
 that carry the load.
+
+## Second question for a fleet
+
+Written before the run. Relays waited longer in the run queue than they ran, on machines that were 45% idle. Do scheduling classes or
+CPU affinity remove that wait? And where do 100 gateways, regions and 3,000 Go clients spend their time? Their packets need the
+same twenty machines.
