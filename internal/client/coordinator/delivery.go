@@ -60,13 +60,22 @@ func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (i
 	if q.isBulk || (q.loop.config.IsBackground && request.kind == wire.KindStore) {
 		request.flags |= wire.FlagBulk
 	}
+	isNeeded := b.retryCount > 1 || (b.isHedged && !(b.outstanding | b.round.Counted()).IsQuorum())
 	for memberIndex := range members.All() {
-		member := quorum.SetOf(memberIndex)
-		// A relay gets one attempt per member, and none once a hedge has failed too.
-		isRelayed := b.relayed&member == 0 && b.retryCount <= 1 && q.links[memberIndex].selectRelay(len(b.body))
+		member, link := quorum.SetOf(memberIndex), &q.links[memberIndex]
+		// The attempts for one member alternate between its relay and its own address.
+		isRelayed := b.relayed&member == 0 && link.selectRelay(len(b.body))
+		isFallback := !isRelayed && q.isRelayable(len(b.body))
 		b.relayed &^= member
-		if !q.links[memberIndex].send(request, isRelayed) {
+		if isFallback && !isNeeded && !link.permitFallback() {
+			link.health.RecordFailure()
 			continue
+		}
+		if !link.send(request, isRelayed) {
+			continue
+		}
+		if isFallback {
+			link.startRelayDiscovery()
 		}
 		if isRelayed {
 			b.relayed |= member

@@ -23,8 +23,6 @@ type flushState struct {
 	sampledFlushTime time.Duration
 	// hasManyGroups reports that the last flush was for at least Config.MinRelayedGroupCount groups.
 	hasManyGroups bool
-	// usesRelays reports that the cluster has that many groups, and that members of the last flush can share a host.
-	usesRelays bool
 	// unflushed holds the connections with frames that have not been written.
 	unflushed []*connection
 	// flushEnd is reusable memory.
@@ -77,7 +75,6 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
 	isQueryDue, previousOperationCount := l.now >= l.nextQueryTime, l.stats.BatchedOperationCount
 	l.hasManyGroups = len(l.readyQueues) >= l.config.MinRelayedGroupCount
-	l.usesRelays = l.hasManyGroups || (len(l.readyQueues) > 1 && len(l.routes.groups) >= l.config.MinRelayedGroupCount)
 	for _, queue := range l.readyQueues {
 		switch {
 		case isOnlyCall || queue.isUrgent():
@@ -111,7 +108,7 @@ func (l *loop) requestReplyHolds() {
 		return
 	}
 	l.flushEnd = wire.AppendFlushEnd(l.flushEnd[:0], holdDuration)
-	for _, relay := range l.relays {
+	for _, relay := range l.relays.connections {
 		if relay.isUnflushed {
 			relay.peer.Send(wire.RequestHeader{Flags: wire.FlagFlushEnd}, l.flushEnd, l.now)
 		}

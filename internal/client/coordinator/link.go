@@ -121,7 +121,7 @@ func (m *link) startSync() {
 		return
 	}
 	m.nextSyncTime = never
-	endpoint := rpc.Endpoint{Peer: m.direct.peer, Target: m.getTarget()}
+	endpoint := m.getEndpoint()
 	l.config.Runtime.Go(func() {
 		_, err := rpc.SyncDirectory(endpoint, l.coordinator.client)
 		l.post(func() {

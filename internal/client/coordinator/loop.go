@@ -44,7 +44,7 @@ type loop struct {
 
 	// queues is indexed by groupQueue.index, and openQueues holds its elements that are not nil.
 	queues, openQueues []*groupQueue
-	relays             []*relayConnection
+	relays             relayTable
 	flushState
 
 	// retryTime is at most the earliest timer of any queue, and expiryTime at most the earliest deadline of any call.
@@ -64,11 +64,13 @@ type loop struct {
 }
 
 func newLoop(c *Coordinator, index int) *loop {
-	return &loop{
+	l := &loop{
 		coordinator: c, config: &c.config, index: index, signal: c.config.Runtime.NewSignal(),
 		routes: c.routes.Load(), writer: abd.NewWriter(c.config.Runtime.Random()), retryTime: never, expiryTime: never,
 		flushState: flushState{policy: pacing.FlushPolicy{Parameters: c.config.Pacing}},
 	}
+	l.relays.loop = l
+	return l
 }
 
 // run is the loop's task. It starts with the first call.
@@ -138,7 +140,7 @@ func (l *loop) runTurn() (wakeTime time.Duration) {
 	}
 	if l.now >= l.diagnosisTime {
 		l.diagnoseMembers()
-		l.closeUnusedRelays()
+		l.relays.closeUnusedRelays()
 	}
 	flushTime := l.flushQueues()
 	l.isFull.Store(l.queuedBytes >= l.routes.totalLimitBytes)
@@ -182,7 +184,7 @@ func (l *loop) shutDown() {
 			queue.links[memberIndex].direct.peer.Close()
 		}
 	}
-	for _, relay := range l.relays {
+	for _, relay := range l.relays.connections {
 		relay.peer.Close()
 	}
 }

@@ -53,8 +53,11 @@ func newGroupQueue(l *loop, index int, isBulk bool) *groupQueue {
 
 func (q *groupQueue) setGroup(group *groupDescription) {
 	for memberIndex, member := range group.Members {
-		if q.group != nil && q.group.View[memberIndex] != group.View[memberIndex] {
-			q.links[memberIndex].relayRoute.reset()
+		switch route := &q.links[memberIndex].relayRoute; {
+		case q.group == nil || q.group.Members[memberIndex].Address != member.Address:
+			*route = relayRoute{}
+		case q.group.View[memberIndex] != group.View[memberIndex]:
+			route.discoveryTime = 0 // The member may have restarted with another relay port.
 		}
 		q.links[memberIndex].direct.peer.SetAddress(member.Address)
 	}

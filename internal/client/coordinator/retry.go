@@ -39,7 +39,7 @@ func (q *groupQueue) retryBatch(b *batch) {
 	l := q.loop
 	b.retryCount++
 	if b.retryCount == 1 {
-		b.overdue = b.outstanding &^ q.filterMembers(func(member *link) bool { return member.isRelaySilent(b) })
+		b.overdue = b.outstanding &^ q.filterMembers(func(member *link) bool { return member.isRelayLate(b) })
 	}
 	if b.round.Counted().IsQuorum() {
 		q.decideBatch(b, true)
@@ -50,10 +50,13 @@ func (q *groupQueue) retryBatch(b *batch) {
 	if l.now-b.resendTime >= resendInterval {
 		b.outstanding, b.resendTime = 0, l.now
 	}
-	// A request that a relay may have lost is repeated at the member's own address.
-	b.outstanding &^= b.relayed & q.filterMembers(func(member *link) bool {
-		return b.retryCount > 2 || !member.relayRoute.isUsable || member.hasRelayFailed()
-	})
+	// Only a batch that lacks a quorum bypasses a silent relay. Direct frames would add to the load of a late one.
+	for memberIndex := range (b.outstanding & b.relayed).All() {
+		if member := &q.links[memberIndex]; !member.relayRoute.isUsable || member.hasRelayFailed() {
+			member.relayRoute.isUsable = false
+			b.outstanding &^= quorum.SetOf(memberIndex)
+		}
+	}
 	q.hedge(b)
 	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
 	b.retryTime = l.now + max(b.retryDelay, q.computeBackoffDelay(b))

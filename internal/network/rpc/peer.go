@@ -135,6 +135,13 @@ func (p *Peer) Flush() {
 	}
 }
 
+// IsOpen reports whether Send would use an existing connection, which may still be in its handshake.
+func (p *Peer) IsOpen() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.conn != nil
+}
+
 // Err returns the cause of the last connection failure, or nil if a reply has arrived since.
 func (p *Peer) Err() error {
 	p.mutex.Lock()
