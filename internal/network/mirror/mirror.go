@@ -5,8 +5,8 @@
 // header, an index with linear probing, and the entries in the order of their allocation:
 //
 //	slot:  high bits of the name's hash (10 bits) | offset of the entry / entryAlignment (22 bits)
-//	entry: placement fingerprint (8) | capacity (2) | name length (2) | answer length (2) | record length (2) | name |
-//	       wire.Answer with its value
+//	entry: sequence (8) | placement fingerprint (8) | capacity (2) | name length (2) | answer length (2) |
+//	       record length (2) | name | wire.Answer with its value
 package mirror
 
 import (
@@ -14,11 +14,13 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 )
 
 const (
 	// LayoutVersion changes with the layout, because a supervisor can restart a node from another executable.
-	LayoutVersion = 1
+	LayoutVersion = 2
 
 	headerBytes = 64
 	// bytesPerSlot gives the index a sixteenth of the region. At most half of the slots are occupied.
@@ -26,14 +28,18 @@ const (
 	offsetBitCount   = 22
 	offsetMask       = 1<<offsetBitCount - 1
 	entryAlignment   = 8
-	entryHeaderBytes = 16
+	entryHeaderBytes = 24
 	// maxEntryBytes excludes the values for which a node's wakeup is a small part of the cost.
 	maxEntryBytes = 1024
+	// chunkLength is the number of names whose cache misses overlap.
+	chunkLength = 64
+	// prefetchBytes covers an entry with a short name and a value of about 100 bytes.
+	prefetchBytes = 192
 )
 
 type header struct {
-	// sequence is odd while the Writer changes the index, an entry or stampHash. A Reader ends with an atomic addition
-	// of 0 to it, which unlike a load cannot precede the reads that it validates.
+	// sequence is odd while the Writer changes the index or stampHash. A Reader ends with an atomic addition of 0 to
+	// it, which unlike a load cannot precede the reads that it validates.
 	sequence atomic.Uint64
 	id       atomic.Uint64
 	// stampHash is that of the node's replies (R15), or 0 while the node answers all queries itself.
@@ -70,25 +76,41 @@ func (l *layout) getTail(slot uint32) []byte {
 	return l.content[min(int(slot&offsetMask)*entryAlignment, len(l.content)-entryHeaderBytes):]
 }
 
+// prefetchEntries starts to load the entries that hashes probably select, so that their cache misses overlap.
+func (l *layout) prefetchEntries(hashes []uint64) {
+	for _, hash := range hashes {
+		prefetch.Value(l.getSlot(hash))
+	}
+	for _, hash := range hashes {
+		tail := l.getTail(*l.getSlot(hash))
+		prefetch.Slice(tail[:min(len(tail), prefetchBytes)])
+	}
+}
+
 // entry is a decoded entry. Its slices alias the region.
 type entry struct {
-	fingerprint           uint64
+	sequence, fingerprint uint64
 	capacity, recordBytes int
 	// answer is empty if the record is too large.
 	name, answer []byte
 }
 
+// getEntrySequence returns the counter that is odd while the Writer overwrites the entry. A commit thus invalidates
+// only the replies that contain one of its names.
+func getEntrySequence(tail []byte) *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&tail[0])) }
+
 func (e *entry) decode(tail []byte) {
-	e.fingerprint = binary.LittleEndian.Uint64(tail)
-	lengths := binary.LittleEndian.Uint64(tail[8:])
+	e.sequence = getEntrySequence(tail).Load()
+	e.fingerprint = binary.LittleEndian.Uint64(tail[8:])
+	lengths := binary.LittleEndian.Uint64(tail[16:])
 	e.capacity, e.recordBytes = int(uint16(lengths)), int(lengths>>48)
 	nameEnd := min(entryHeaderBytes+int(uint16(lengths>>16)), len(tail))
 	e.name, e.answer = tail[entryHeaderBytes:nameEnd], tail[nameEnd:min(nameEnd+int(uint16(lengths>>32)), len(tail))]
 }
 
 func (e *entry) encode(tail []byte) {
-	binary.LittleEndian.PutUint64(tail, e.fingerprint)
-	binary.LittleEndian.PutUint64(tail[8:],
+	binary.LittleEndian.PutUint64(tail[8:], e.fingerprint)
+	binary.LittleEndian.PutUint64(tail[16:],
 		uint64(e.capacity)|uint64(len(e.name))<<16|uint64(len(e.answer))<<32|uint64(e.recordBytes)<<48)
 	copy(tail[entryHeaderBytes+copy(tail[entryHeaderBytes:], e.name):], e.answer)
 }

@@ -3,19 +3,12 @@ package mirror
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/wire"
-)
-
-const (
-	// chunkLength is the number of queries whose cache misses overlap.
-	chunkLength = 32
-	// prefetchBytes covers an entry with a short name and a value of about 100 bytes.
-	prefetchBytes = 192
 )
 
 // Reader is the relay's end of a mirror. It is safe for concurrent use.
@@ -60,12 +53,12 @@ func (r *Reader) Answer(buffer []byte, request *wire.RequestHeader, body []byte)
 	if sequence%2 != 0 || r.header.stampHash.Load() != request.StampHash {
 		return buffer, false
 	}
-	reply := pendingReply{answers: buffer[:0], needsValues: request.Flags&wire.FlagValues != 0}
+	reply := pendingReply{sequence: sequence, answers: buffer[:0], needsValues: request.Flags&wire.FlagValues != 0}
 	for isAnswered = true; isAnswered && len(body) > 0; {
 		body, isAnswered = r.answerChunk(&reply, body)
 	}
 	// The owner's exit does not change its mirror, and a new incarnation can then acknowledge stores.
-	isAnswered = isAnswered && r.header.sequence.Add(0) == sequence && r.region.HasOwner() &&
+	isAnswered = isAnswered && r.header.sequence.Load() == sequence && r.region.HasOwner() &&
 		r.grantGrowth(int64(request.WriteBytes)-int64(reply.replacedBytes))
 	if isAnswered {
 		r.header.frameCount.Add(1)
@@ -76,6 +69,8 @@ func (r *Reader) Answer(buffer []byte, request *wire.RequestHeader, body []byte)
 
 // pendingReply holds the answers to a prefix of a request. They are arbitrary bytes until the sequence confirms them.
 type pendingReply struct {
+	// sequence is that of the header before the first answer.
+	sequence    uint64
 	answers     []byte
 	needsValues bool
 	queryCount  int
@@ -94,18 +89,17 @@ func (r *Reader) answerChunk(reply *pendingReply, body []byte) (remaining []byte
 			return nil, false
 		}
 		hashes[count] = xxhash.Sum64(queries[count].Name())
-		prefetch.Value(r.getSlot(hashes[count]))
 	}
-	for _, hash := range hashes[:count] {
-		tail := r.getTail(*r.getSlot(hash))
-		prefetch.Slice(tail[:min(len(tail), prefetchBytes)])
-	}
+	r.prefetchEntries(hashes[:count])
+	var counters [chunkLength]*atomic.Uint64
+	var sequences [chunkLength]uint64
 	var found entry
 	for index, query := range queries[:count] {
-		_, isFound := r.find(query.Name(), hashes[index], &found)
+		slot, isFound := r.find(query.Name(), hashes[index], &found)
 		if !isFound || found.fingerprint != query.Fingerprint() || len(found.answer) < wire.AnswerHeaderBytes {
 			return nil, false
 		}
+		counters[index], sequences[index] = getEntrySequence(r.getTail(*slot)), found.sequence
 		if !query.NeedsValue() {
 			reply.replacedBytes += found.recordBytes
 		}
@@ -113,6 +107,14 @@ func (r *Reader) answerChunk(reply *pendingReply, body []byte) (remaining []byte
 			reply.answers = append(reply.answers, found.answer...)
 		} else {
 			reply.answers = wire.AppendAnswerWithoutValue(reply.answers, found.answer)
+		}
+	}
+	if r.header.sequence.Add(0) != reply.sequence {
+		return nil, false
+	}
+	for index, sequence := range sequences[:count] {
+		if sequence%2 != 0 || counters[index].Load() != sequence {
+			return nil, false
 		}
 	}
 	reply.queryCount += count

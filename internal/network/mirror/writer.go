@@ -145,6 +145,21 @@ func (w *Writer) Insert(generation uint64, query wire.Query, record register.Rec
 	}
 }
 
+// Prefetch prepares the calls of Update for the first of records.
+func (w *Writer) Prefetch(records []register.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.entryCount == 0 {
+		return
+	}
+	var hashes [chunkLength]uint64
+	records = records[:min(len(records), chunkLength)]
+	for index, record := range records {
+		hashes[index] = xxhash.Sum64(record.Name())
+	}
+	w.prefetchEntries(hashes[:len(records)])
+}
+
 // Update replaces the answer for the name of record, if the mirror has one. The caller hides the record from the
 // node's own queries during the call.
 func (w *Writer) Update(record register.Record) {
@@ -169,19 +184,25 @@ func (w *Writer) writeEntry(slot *uint32, hash uint64, target entry, record regi
 	target.answer, target.recordBytes = w.answer, min(len(record), maxEntryBytes)
 	entryBytes := (entryHeaderBytes + len(target.name) + len(w.answer) + entryAlignment - 1) &^ (entryAlignment - 1)
 
+	if entryBytes <= target.capacity {
+		tail := w.getTail(*slot)
+		getEntrySequence(tail).Add(1)
+		target.encode(tail)
+		getEntrySequence(tail).Add(1)
+		return
+	}
 	w.header.sequence.Add(1)
 	defer w.header.sequence.Add(1)
-	if entryBytes > target.capacity {
-		if w.freeOffset+entryBytes > len(w.content) || 2*w.entryCount >= len(w.slots) {
-			w.removeEntries()
-			return
-		}
-		if *slot == 0 {
-			w.entryCount++
-		}
-		*slot, target.capacity = encodeSlot(hash, w.freeOffset), entryBytes
-		w.freeOffset += entryBytes
+	if w.freeOffset+entryBytes > len(w.content) || 2*w.entryCount >= len(w.slots) {
+		w.removeEntries()
+		return
 	}
+	if *slot == 0 {
+		w.entryCount++
+	}
+	*slot, target.capacity = encodeSlot(hash, w.freeOffset), entryBytes
+	w.freeOffset += entryBytes
+	getEntrySequence(w.getTail(*slot)).Store(0)
 	target.encode(w.getTail(*slot))
 }
 

@@ -11,7 +11,7 @@ func (r senderHandler) answerFromMirror(
 ) (isAnswered bool) {
 	reader := node.mirror.Load()
 	// The mirror of a paused node misses its stores. Coordinators do better to find that member silent.
-	if request.Kind != wire.KindQuery || reader == nil || node.isSilent(r.runtime.Now()) {
+	if request.Kind != wire.KindQuery || reader == nil || node.isSilent(r.runtime) {
 		return false
 	}
 	if sender.answers, isAnswered = reader.Answer(sender.answers, request, body); !isAnswered {

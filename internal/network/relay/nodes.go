@@ -29,9 +29,9 @@ func (n *nodeConn) recordRequest(runtime platform.Runtime) {
 	}
 }
 
-func (n *nodeConn) isSilent(now time.Duration) bool {
+func (n *nodeConn) isSilent(runtime platform.Runtime) bool {
 	startTime := time.Duration(n.silenceStartTime.Load())
-	return startTime != 0 && now-startTime > maxNodeSilence
+	return startTime != 0 && runtime.Now()-startTime > maxNodeSilence
 }
 
 // setMirror closes the previous mirror. reader may be nil.

@@ -64,7 +64,7 @@ func Open(config Config) (*Replica, error) {
 		"record_count", store.Table().Stats().RecordCount)
 	r.Store = store
 	if config.Mirror != nil {
-		store.Table().SetObserver(config.Mirror.Update)
+		store.Table().SetObserver(config.Mirror)
 	}
 	r.snapshot.Store(&Snapshot{})
 	r.dataSequence.Store(store.CommitSequence())

@@ -141,6 +141,9 @@ func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 // mergeChunk merges records in order. lookups holds their hashes. The caller holds the write lock.
 func (t *Table) mergeChunk(records []register.Record, lookups []lookup, generation Generation) {
 	t.findCells(lookups, maxPrefetchBytes)
+	if t.observer != nil {
+		t.observer.Prefetch(records)
+	}
 	index := 0
 	t.cellMutex.Lock()
 	for index < len(records) && t.tryOverwrite(&lookups[index], records[index], generation) {

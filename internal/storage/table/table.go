@@ -64,7 +64,7 @@ type Table struct {
 	highestSweep uint64
 
 	// observer is nil until SetObserver.
-	observer func(register.Record)
+	observer Observer
 
 	// The remaining fields belong to the task that replays or writes the log.
 
@@ -197,13 +197,20 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	t.notifyObserver(record)
 }
 
+// Observer keeps a copy of records.
+type Observer interface {
+	// Prefetch announces records that Update may receive next.
+	Prefetch(records []register.Record)
+	Update(record register.Record)
+}
+
 // SetObserver makes Merge pass each user record that it stores to observer, before any Reader can see that record.
 // The caller has not started concurrent use of the table.
-func (t *Table) SetObserver(observer func(register.Record)) { t.observer = observer }
+func (t *Table) SetObserver(observer Observer) { t.observer = observer }
 
 func (t *Table) notifyObserver(record register.Record) {
 	if t.observer != nil && !record.IsSystem() {
-		t.observer(record)
+		t.observer.Update(record)
 	}
 }
 
