@@ -20,8 +20,8 @@ const minContendedUtilization = 0.25
 // The Go scheduler wakes a thread for each goroutine that becomes runnable while a processor is idle, and that costs
 // more than handling a request does (journal/data-path.md).
 //
-// A node begins at one processor, because its recovery would wake all the threads. Its time in the run queue does not
-// count as demand: it waits there for other nodes, and more threads would only lengthen that queue.
+// A node begins at one processor, because its recovery would wake all the threads. Time in the run queue counts as
+// demand only toward the second processor of a gateway or relay. Further threads would lengthen that queue.
 func ScaleProcessors(ctx context.Context, isNode bool) {
 	var policy pacing.ConcurrencyPolicy
 	var runQueue runQueueMeter
@@ -35,8 +35,8 @@ func ScaleProcessors(ctx context.Context, isNode bool) {
 		time.Sleep(pacing.UtilizationWindow)
 		now, cpuTime := time.Now(), readCPUTime()
 		utilization := float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime)) / float64(count)
-		if !isNode && utilization >= minContendedUtilization {
-			utilization *= 1 + runQueue.measureWaitRatio()
+		if !isNode && count <= 2 && utilization >= minContendedUtilization {
+			utilization = max(utilization, min(utilization*(1+runQueue.measureWaitRatio()), 1/float64(count)))
 		}
 		count = policy.ChooseCount(count, maxCount, utilization)
 		previousTime, previousCPUTime = now, cpuTime
