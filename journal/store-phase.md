@@ -12,3 +12,9 @@ that carry the load.
 Written before the run. Relays waited longer in the run queue than they ran, on machines that were 45% idle. Do scheduling classes or
 CPU affinity remove that wait? And where do 100 gateways, regions and 3,000 Go clients spend their time? Their packets need the
 same twenty machines.
+
+## Third question for a fleet
+
+Written before the run. With 100 gateways, a third of the calls met a hedge, and up to 54,000 frames per second bypassed the relays.
+3,000 Go clients ran out of descriptors. Do routes that prefer the relay, and queries to late members too, remove that, also through
+faults? One machine has no late hosts.
