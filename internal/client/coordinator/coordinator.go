@@ -34,8 +34,8 @@ type Config struct {
 	BatchInterval time.Duration
 	// MinLoopCount is the number of event loops without load. It is at least 1.
 	MinLoopCount int
-	// MinRelayedGroupCount is the number of groups in one flush from which queries go to all members. Relays are used
-	// if the cluster has that many groups. The default is 5.
+	// MinRelayedGroupCount is the number of groups in the cluster from which relays are used, and queries go to all
+	// members. The default is 5.
 	MinRelayedGroupCount int
 	// IsBackground sets wire.FlagBulk on every store, so that nodes commit it at a lower priority and leave it out of
 	// wire.TransferReply.StoreDelay.

@@ -34,7 +34,7 @@ func (q *groupQueue) startDelivery(b *batch) {
 	switch b.phase {
 	case abd.PhaseQuery:
 		l.inFlightQueryCount++
-		members := q.selectMembers(b.entryCount)
+		members := q.selectMembers(b)
 		// The reply to a probe may be one of the first three, so it carries values too.
 		q.transmit(b, members.valueSources|q.getProbedMembers()&^members.queried, wire.FlagValues)
 		q.transmit(b, members.queried&^members.valueSources, 0)

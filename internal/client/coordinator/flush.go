@@ -21,8 +21,6 @@ type flushState struct {
 	inFlightQueryCount int
 	// sampledFlushTime identifies the last flush whose round trip policy has.
 	sampledFlushTime time.Duration
-	// hasManyGroups reports that the last flush was for at least Config.MinRelayedGroupCount groups.
-	hasManyGroups bool
 	// unflushed holds the connections with frames that have not been written.
 	unflushed []*connection
 	// flushEnd is reusable memory.
@@ -74,7 +72,6 @@ func (l *loop) getNextFlushTime() time.Duration {
 func (l *loop) flushAllQueues(isOnlyCall bool) {
 	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
 	isQueryDue, previousOperationCount := l.now >= l.nextQueryTime, l.stats.BatchedOperationCount
-	l.hasManyGroups = len(l.readyQueues) >= l.config.MinRelayedGroupCount
 	for _, queue := range l.readyQueues {
 		switch {
 		case isOnlyCall || queue.isUrgent():

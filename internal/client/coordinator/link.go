@@ -22,7 +22,8 @@ type link struct {
 	// refusal is the error in the last reply, or nil.
 	refusal error
 	// nextSyncTime is the earliest start of the next directory sync. It is never while a sync runs.
-	nextSyncTime time.Duration
+	nextSyncTime  time.Duration
+	lastReplyTime time.Duration
 
 	hedgeCount, errorCount uint64
 	isSlow                 bool
@@ -55,6 +56,10 @@ func (m *link) getTarget() wire.Target {
 
 func (m *link) getAddress() string { return m.queue.group.Members[m.memberIndex].Address }
 
+func (m *link) isSilent() bool {
+	return m.health.IsSilent(m.queue.loop.now, m.queue.getExpectedDelay())
+}
+
 func (m *link) newHeader(r request, isRelayed bool) wire.RequestHeader {
 	id := requestID{sequence: r.sequence, queueIndex: m.queue.index, memberIndex: m.memberIndex, isRelayed: isRelayed}
 	return wire.RequestHeader{
@@ -83,7 +88,7 @@ func (m *link) recordReply(header *wire.ReplyHeader, sequence uint64) {
 	q := m.queue
 	m.health.RecordReply(q.loop.now, q.getExpectedDelay())
 	m.roundTrip.recordReply(sequence, q.loop.now)
-	m.refusal = nil
+	m.refusal, m.lastReplyTime = nil, q.loop.now
 	if header.Status != wire.StatusOK {
 		m.recordFailure(header.Status)
 	}

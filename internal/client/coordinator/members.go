@@ -18,13 +18,13 @@ type memberSelection struct {
 // same three, so only those wake up for queries. Different groups start at different members, which spreads the load
 // over the zones.
 //
-// A call on many groups would wait for the slowest of dozens of members. Its queries therefore go to every healthy
-// member, and two return values, so that no single member or relay can delay them (journal/aligned-flushes.md).
-func (q *groupQueue) selectMembers(entryCount int) (selection memberSelection) {
-	order, healthyCount := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
+// In a cluster with relays, a call would wait for the slowest of many hosts. Its queries therefore go to every member
+// that answers, also a late one, and three return values, so that any quorum decides them (journal/store-phase.md).
+func (q *groupQueue) selectMembers(b *batch) (selection memberSelection) {
+	order, availableCount := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
 	queriedCount, sourceCount := quorum.Size, 1
-	if q.loop.hasManyGroups && !q.isBulk && entryCount <= maxRedundantEntryCount && healthyCount > quorum.Size {
-		queriedCount, sourceCount = healthyCount, 2
+	if q.isRelayable(len(b.body)) && b.entryCount <= maxRedundantEntryCount {
+		queriedCount, sourceCount = max(availableCount, quorum.Size), quorum.Size
 	}
 	queried, zone := order[:queriedCount], q.loop.config.Zone
 	for position, memberIndex := range queried {

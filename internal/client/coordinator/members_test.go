@@ -8,8 +8,11 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-func TestQueryOnManyGroupsEndsWithoutAnyOneMember(t *testing.T) {
-	for silentIndex := range quorum.MemberCount {
+func TestQueryInALargeClusterEndsWithoutAnyTwoMembers(t *testing.T) {
+	for answering := range quorum.AllMembers {
+		if !answering.IsQuorum() {
+			continue
+		}
 		runScript(t, Config{MinRelayedGroupCount: 1}, func(t *testing.T, n *scriptedNetwork) {
 			n.submitCall(KindGet, 1, nil)
 			n.answerAll(wire.KindQuery) // The first query of a group probes every member anyway.
@@ -21,14 +24,14 @@ func TestQueryOnManyGroupsEndsWithoutAnyOneMember(t *testing.T) {
 					flags |= wire.AnswerHasValue
 					valueCount++
 				}
-				if frame.Target.MemberIndex != silentIndex {
+				if answering.Contains(frame.Target.MemberIndex) {
 					n.sendReply(frame, wire.AppendAnswer(nil, version, flags, []byte("position")))
 				}
 			}
 			call.checkOutcome(t)
-			if value := string(call.Operations[0].Value); value != "position" || valueCount != 2 {
-				t.Errorf("silentIndex=%d: value = %q from %d members, expected \"position\" from 2",
-					silentIndex, value, valueCount)
+			if value := string(call.Operations[0].Value); value != "position" || valueCount != 3 {
+				t.Errorf("answering=%05b: value = %q from %d members, expected \"position\" from 3",
+					answering, value, valueCount)
 			}
 		})
 	}

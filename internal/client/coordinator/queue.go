@@ -44,6 +44,9 @@ type groupQueue struct {
 
 func newGroupQueue(l *loop, index int, isBulk bool) *groupQueue {
 	q := &groupQueue{loop: l, index: index, isBulk: isBulk, storeDuration: pacing.MovingAverage(2 * minHedgeDelay)}
+	if len(l.openQueues) > 0 { // The first requests would otherwise be overdue on any network with a longer round trip.
+		q.queryDuration, q.storeDuration = l.openQueues[0].queryDuration, l.openQueues[0].storeDuration
+	}
 	for memberIndex := range q.links {
 		q.links[memberIndex].initialize(q, memberIndex)
 	}

@@ -14,18 +14,25 @@ type relayConnection struct {
 	lastReplyTime time.Duration
 	// silenceStartTime is the time of the first request since lastReplyTime, or 0.
 	silenceStartTime time.Duration
-	// dialer is the last of its members that has opened a direct connection which no quorum needed, at dialTime.
-	dialer   *link
-	dialTime time.Duration
+	// probed is the last of its members that has got a direct request by permitProbe, at probeTime.
+	probed    *link
+	probeTime time.Duration
 }
 
-// permitDial reports whether member may open a direct connection that no quorum needs. The members of a host do so one
-// at a time. Otherwise its return from an outage would cost each coordinator a handshake with every node there.
-func (r *relayConnection) permitDial(member *link, now time.Duration) bool {
-	if r.dialer != nil && (now-r.dialTime < relayProbeInterval || r.dialer.isAwaitingDirectReply()) {
-		return false
+// permitProbe reports whether a member that is silent or disconnected may get a direct request that no quorum needs.
+// The members of a host get them one at a time. Its outage would otherwise cost each coordinator more packets than the
+// load does, and its return a handshake with every node.
+func (r *relayConnection) permitProbe(member *link, now time.Duration) bool {
+	if previous := r.probed; previous != nil {
+		isAwaited := previous.direct.peer.IsOpen() && previous.isSilent()
+		switch needsDial := !member.direct.peer.IsOpen(); {
+		case !needsDial && previous.lastReplyTime > r.probeTime && !isAwaited: // The host runs, so its relay has failed.
+			return true
+		case now-r.probeTime < relayProbeInterval || (needsDial && isAwaited):
+			return false
+		}
 	}
-	r.dialer, r.dialTime = member, now
+	r.probed, r.probeTime = member, now
 	return true
 }
 

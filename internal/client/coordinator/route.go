@@ -32,7 +32,7 @@ func (m *link) selectRelay(bodyBytes int) bool {
 		route.isUsable = route.relay != nil // The relay refuses the request at once if the member is not its own.
 	}
 	switch {
-	case route.isUsable && m.health.IsSilent(now, q.getExpectedDelay()) && m.hasRelayFailed():
+	case route.isUsable && m.isSilent() && m.hasRelayFailed():
 		route.isUsable = false
 	case route.isUsable:
 		route.relay.silenceStartTime = cmp.Or(route.relay.silenceStartTime, now)
@@ -52,12 +52,8 @@ func (q *groupQueue) isRelayable(bodyBytes int) bool {
 // permitFallback reports whether a relayable request that no quorum needs may go to the member's own address.
 func (m *link) permitFallback() bool {
 	relay := m.relayRoute.relay
-	return relay == nil || relay.lastReplyTime == 0 || m.direct.peer.IsOpen() || relay.permitDial(m, m.queue.loop.now)
-}
-
-// isAwaitingDirectReply reports whether the member has a direct connection, and is silent on it too.
-func (m *link) isAwaitingDirectReply() bool {
-	return m.direct.peer.IsOpen() && m.health.IsSilent(m.queue.loop.now, 0)
+	return relay == nil || relay.lastReplyTime == 0 || (m.direct.peer.IsOpen() && !m.isSilent()) ||
+		relay.permitProbe(m, m.queue.loop.now)
 }
 
 // getEndpoint returns the way for a control call.

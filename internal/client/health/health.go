@@ -133,26 +133,27 @@ func (m *Member) IsProbeDue(now time.Duration) bool {
 type Group [quorum.MemberCount]Member
 
 // Rank orders the member indexes from the best to the worst. Healthy members are in cyclic order from firstIndex, so
-// that coordinators which use the same firstIndex agree on a quorum without communication.
+// that coordinators which use the same firstIndex agree on a quorum without communication. availableCount is the
+// number of members without an outage.
 func (g *Group) Rank(
 	now, expectedDelay time.Duration, firstIndex int,
-) (order [quorum.MemberCount]int, healthyCount int) {
+) (order [quorum.MemberCount]int, availableCount int) {
 	var costs [quorum.MemberCount]time.Duration
 	for index := range g {
 		order[index] = (firstIndex + index) % quorum.MemberCount
 		switch member := &g[index]; {
 		case member.HasOutage(now, expectedDelay):
 			costs[index] = math.MaxInt64
+			continue
 		case member.isOverdue:
 			costs[index] = maxScore + 1
 		case member.isAvoided(now):
 			costs[index] = member.recoveryTime - now
-		default:
-			healthyCount++
 		}
+		availableCount++
 	}
-	if healthyCount < quorum.MemberCount {
+	if costs != [quorum.MemberCount]time.Duration{} {
 		slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
 	}
-	return order, healthyCount
+	return order, availableCount
 }
