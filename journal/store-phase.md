@@ -18,3 +18,8 @@ same twenty machines.
 Written before the run. With 100 gateways, a third of the calls met a hedge, and up to 54,000 frames per second bypassed the relays.
 3,000 Go clients ran out of descriptors. Do routes that prefer the relay, and queries to late members too, remove that, also through
 faults? One machine has no late hosts.
+
+## Fourth question for a fleet
+
+Written before the run. With 100 gateways, direct probes of two paused zones doubled the packets, and writes took a second. Do probes
+per host end that? Does a flush at the end of the previous queries shorten writes, and how many Go clients can that network carry?
