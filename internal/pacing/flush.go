@@ -12,6 +12,8 @@ const (
 	// queue delays it. maxSpacing bounds that gain to 8.
 	unitGainSpacing = 100 * time.Microsecond
 	maxSpacing      = 8 * unitGainSpacing
+	// storeCostFactor is the cost of a direct store to its receivers, each of which syncs, in units of that of a query.
+	storeCostFactor = 3
 )
 
 // FlushPolicy decides when a sender writes its queued frames. The interval between two flushes is a multiple of their
@@ -21,9 +23,9 @@ const (
 // thus makes every sender collect the same number of operations per write, however many senders share the load.
 type FlushPolicy struct {
 	Parameters
-	lastFlushTime, interval, queueWait time.Duration
-	cost, spacing                      MovingAverage
-	queue                              queueEstimator
+	lastFlushTime, interval, queueWait, unboundedWait time.Duration
+	cost, spacing                                     MovingAverage
+	queue                                             queueEstimator
 }
 
 // Flush describes one flush.
@@ -40,7 +42,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	p.spacing.AddSample(min(spacing, maxSpacing))
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime, maxFlushCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
-	p.queueWait = p.computeQueueWait(&p.queue, gain)
+	p.queueWait, p.unboundedWait = p.computeQueueWait(&p.queue, gain), p.computeUnboundedWait(&p.queue, gain)
 	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.queueWait
 	p.lastFlushTime = flush.StartTime
 }
@@ -55,6 +57,29 @@ func (p *FlushPolicy) Interval() time.Duration { return p.interval }
 
 // NextFlushTime returns the earliest start of the next flush. It is in the past after an idle period.
 func (p *FlushPolicy) NextFlushTime() time.Duration { return p.lastFlushTime + p.interval }
+
+// Progress tells how many of a sender's queries have been answered.
+type Progress uint8
+
+// Values of Progress.
+const (
+	AllAnswered Progress = iota
+	SomeAnswered
+	// NoneAnswered refers to the last flush that had queries.
+	NoneAnswered
+)
+
+// ComputeFlushTime is NextFlushTime for a sender that receives replies. Once it has them all, the queue holds nothing
+// of its own and its stores are ready, so the wait for the queue ends. Until then that wait lasts twice as long.
+func (p *FlushPolicy) ComputeFlushTime(progress Progress) time.Duration {
+	waits := [...]time.Duration{AllAnswered: 0, SomeAnswered: p.queueWait, NoneAnswered: p.unboundedWait}
+	return p.NextFlushTime() - p.queueWait + 2*waits[progress]
+}
+
+// StoreInterval returns the least time between two flushes with stores that no relay collects.
+func (p *FlushPolicy) StoreInterval() time.Duration {
+	return scaleDuration(p.cost.Mean(), storeCostFactor*p.CostFactor)
+}
 
 // ReplyHold returns the time for which a relay may keep the replies of nodes, in order to send them with its answers to
 // the next flush. That saves a packet, so it is 0 unless the wait for a queue exceeds the duration of a flush.

@@ -15,13 +15,13 @@ type Parameters struct {
 	QueueFactor float64
 	// Tolerance is the standing delay that does not count as a queue.
 	Tolerance time.Duration
-	// MaxWait bounds every wait for a standing queue.
+	// MaxWait bounds a wait for a standing queue, unless a reply can end that wait.
 	MaxWait time.Duration
 }
 
 // DefaultParameters were chosen by the measurements of journal/pacing.md.
 var DefaultParameters = Parameters{
-	CostFactor:  4,
+	CostFactor:  2,
 	QueueFactor: 1,
 	// On an idle machine, cold caches and sleeping processors keep every delay 0.1 to 0.3 ms above the lowest one.
 	Tolerance: 300 * time.Microsecond,
@@ -31,8 +31,11 @@ var DefaultParameters = Parameters{
 
 // computeQueueWait returns the wait for the standing delay of queue, which gain multiplies.
 func (p Parameters) computeQueueWait(queue *queueEstimator, gain float64) time.Duration {
-	excess := max(queue.standingDelay-p.Tolerance, 0)
-	return min(scaleDuration(excess, p.QueueFactor*gain), p.MaxWait)
+	return min(p.computeUnboundedWait(queue, gain), p.MaxWait)
+}
+
+func (p Parameters) computeUnboundedWait(queue *queueEstimator, gain float64) time.Duration {
+	return scaleDuration(max(queue.standingDelay-p.Tolerance, 0), p.QueueFactor*gain)
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

@@ -27,7 +27,7 @@ func TestLatencyAndJitterDoNotLengthenTheInterval(t *testing.T) {
 	actual := runTrace(&policy, time.Second, func() time.Duration {
 		return 30*time.Millisecond + time.Duration(random.IntN(2)*random.IntN(20))*time.Millisecond
 	})
-	if expected := 4 * flushCost; actual.Round(time.Microsecond) != expected {
+	if expected := 2 * flushCost; actual.Round(time.Microsecond) != expected {
 		t.Errorf("median interval = %v, expected %v", actual, expected)
 	}
 }

@@ -40,6 +40,7 @@ func (q *groupQueue) sendBatch(phase abd.Phase) {
 	}
 	q.batches[phase] = append(q.batches[phase], b)
 	q.inFlightBytes[phase] += b.size
+	l.lastSendTimes[phase] = l.now
 	l.stats.BatchCount++
 	l.stats.BatchedOperationCount += uint64(len(b.tasks))
 	q.startDelivery(b)

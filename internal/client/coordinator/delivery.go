@@ -63,8 +63,8 @@ func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (i
 	isNeeded := b.retryCount > 1 || (b.isHedged && !(b.outstanding | b.round.Counted()).IsQuorum())
 	for memberIndex := range members.All() {
 		member, link := quorum.SetOf(memberIndex), &q.links[memberIndex]
-		// The attempts for one member alternate between its relay and its own address.
-		isRelayed := b.relayed&member == 0 && link.selectRelay(len(b.body))
+		// The attempts for a silent member alternate between its relay and its own address.
+		isRelayed := (b.relayed&member == 0 || !link.isSilent()) && link.selectRelay(len(b.body))
 		isFallback := !isRelayed && q.isRelayable(len(b.body))
 		b.relayed &^= member
 		if isFallback && !isNeeded && !link.permitFallback() {

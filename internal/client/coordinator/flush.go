@@ -16,8 +16,10 @@ type flushState struct {
 	readyQueues []*groupQueue
 	// hasUrgentQueue reports that one of them would gain nothing from waiting for the next flush.
 	hasUrgentQueue bool
-	// nextQueryTime is the earliest flush of new operations by Config.BatchInterval.
-	nextQueryTime      time.Duration
+	// phaseTimes holds the earliest flush of each phase, by Config.BatchInterval and FlushPolicy.StoreInterval.
+	phaseTimes [abd.PhaseCount]time.Duration
+	// lastSendTimes holds the time of the last batch of each phase.
+	lastSendTimes      [abd.PhaseCount]time.Duration
 	inFlightQueryCount int
 	// sampledFlushTime identifies the last flush whose round trip policy has.
 	sampledFlushTime time.Duration
@@ -36,13 +38,17 @@ func (l *loop) flushQueues() (flushTime time.Duration) {
 	areAllWaiting := l.closedLoop.IsComplete(callCount - int64(len(l.completions)))
 	// The only call has nothing to be batched with. Without load, the round trip of a query is a sufficient interval.
 	isOnlyCall := len(l.calls) == 1 && !l.closedLoop.ExpectsOtherCallers()
-	isDue := isOnlyCall || hasIntervalEnded || (l.inFlightQueryCount == 0 && (!isLoaded || areAllWaiting))
+	isComplete := l.inFlightQueryCount == 0 && (!isLoaded || areAllWaiting)
+	if isComplete {
+		l.phaseTimes[abd.PhaseStore] = 0
+	}
+	isDue := isOnlyCall || hasIntervalEnded || isComplete
 	if isDue && len(l.readyQueues) > 0 {
 		l.flushAllQueues(isOnlyCall)
 	} else if l.hasUrgentQueue {
 		for _, queue := range l.readyQueues {
 			if queue.isUrgent() {
-				queue.sendBatches(abd.PhaseQuery)
+				queue.sendBatches(never)
 			}
 		}
 	}
@@ -65,26 +71,28 @@ func (l *loop) flushQueues() (flushTime time.Duration) {
 }
 
 func (l *loop) getNextFlushTime() time.Duration {
-	return l.policy.NextFlushTime() + l.closedLoop.ComputeExtension(l.policy.Interval())
+	progress := pacing.SomeAnswered
+	if l.inFlightQueryCount == 0 {
+		progress = pacing.AllAnswered
+	} else if l.sampledFlushTime < l.lastSendTimes[abd.PhaseQuery] {
+		progress = pacing.NoneAnswered
+	}
+	return l.policy.ComputeFlushTime(progress) + l.closedLoop.ComputeExtension(l.policy.Interval())
 }
 
 // flushAllQueues sends the batches of all groups, and measures what that costs.
 func (l *loop) flushAllQueues(isOnlyCall bool) {
-	startTime, previousQueryCount := l.config.Runtime.Now(), l.inFlightQueryCount
-	isQueryDue, previousOperationCount := l.now >= l.nextQueryTime, l.stats.BatchedOperationCount
+	startTime, previousOperationCount := l.config.Runtime.Now(), l.stats.BatchedOperationCount
 	for _, queue := range l.readyQueues {
-		switch {
-		case isOnlyCall || queue.isUrgent():
-			queue.sendBatches(abd.PhaseQuery)
-		case l.now < queue.computeSendTime():
-		case isQueryDue:
-			queue.sendBatches(abd.PhaseQuery)
-		default:
-			queue.sendBatches(abd.PhaseWideQuery) // An operation waits for Config.BatchInterval only once.
+		if isOnlyCall || queue.isUrgent() {
+			queue.sendBatches(never)
+		} else if l.now >= queue.computeSendTime() {
+			queue.sendBatches(l.now)
 		}
 	}
-	if isQueryDue && l.inFlightQueryCount > previousQueryCount {
-		l.nextQueryTime = l.now + l.config.BatchInterval
+	l.delayPhase(abd.PhaseQuery, l.config.BatchInterval)
+	if !l.usesRelays() {
+		l.delayPhase(abd.PhaseStore, l.policy.StoreInterval())
 	}
 	if len(l.unflushed) > 0 {
 		flush := pacing.Flush{StartTime: startTime, ConnectionCount: len(l.unflushed)}
@@ -95,6 +103,13 @@ func (l *loop) flushAllQueues(isOnlyCall bool) {
 		l.flushConnections()
 		flush.EndTime = l.config.Runtime.Now()
 		l.policy.RecordFlush(flush)
+	}
+}
+
+// delayPhase starts an interval of phase if this turn has sent a batch of it, and none is in progress.
+func (l *loop) delayPhase(phase abd.Phase, interval time.Duration) {
+	if l.lastSendTimes[phase] == l.now && l.now >= l.phaseTimes[phase] {
+		l.phaseTimes[phase] = l.now + interval
 	}
 }
 

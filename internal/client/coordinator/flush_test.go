@@ -4,6 +4,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/korimo/quoreg/internal/pacing"
 )
 
 // measureCallLatency returns the mean latency of callerCount goroutines that each run callCount Gets back to back.
@@ -38,7 +40,9 @@ const (
 // runAfterClosedLoop runs script when 16 blocking callers have just stopped.
 func runAfterClosedLoop(t *testing.T, script func(t *testing.T, n *scriptedNetwork)) {
 	t.Helper()
-	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
+	config := Config{Pacing: pacing.DefaultParameters}
+	config.Pacing.CostFactor = 4 // The interval must exceed the round trip, or waiting for it would not show.
+	runScript(t, config, func(t *testing.T, n *scriptedNetwork) {
 		n.flushDuration.Store(int64(scriptedFlushDuration))
 		n.serveFrame = func(frame sentFrame) {
 			time.Sleep(scriptedRoundTrip)

@@ -101,24 +101,24 @@ func (q *groupQueue) canSend(phase abd.Phase) bool {
 
 // computeSendTime returns the earliest flush that the queue takes part in, or never if it cannot send. While a query
 // is in flight, the queue spaces its batches so that a slow group needs only half of maxInFlightBatches.
-func (q *groupQueue) computeSendTime() (sendTime time.Duration) {
+func (q *groupQueue) computeSendTime() time.Duration {
+	sendTime := never
+	for phase := range abd.PhaseCount {
+		if q.canSend(phase) {
+			sendTime = min(sendTime, q.loop.phaseTimes[phase])
+		}
+	}
 	if len(q.batches[abd.PhaseQuery]) > 0 {
-		sendTime = q.lastSendTime + q.queryDuration.Mean()/(maxInFlightBatches/2)
+		return max(sendTime, q.lastSendTime+q.queryDuration.Mean()/(maxInFlightBatches/2))
 	}
-	switch {
-	case q.canSend(abd.PhaseStore) || q.canSend(abd.PhaseWideQuery):
-		return sendTime
-	case q.canSend(abd.PhaseQuery):
-		return max(sendTime, q.loop.nextQueryTime)
-	}
-	return never
+	return sendTime
 }
 
-// sendBatches sends the waiting tasks of firstPhase and of the later phases.
-func (q *groupQueue) sendBatches(firstPhase abd.Phase) {
+// sendBatches sends the waiting tasks of the phases that are due by dueTime.
+func (q *groupQueue) sendBatches(dueTime time.Duration) {
 	q.lastSendTime = q.loop.now
-	for phase := firstPhase; phase < abd.PhaseCount; phase++ {
-		for q.canSend(phase) {
+	for phase := range abd.PhaseCount {
+		for q.loop.phaseTimes[phase] <= dueTime && q.canSend(phase) {
 			q.sendBatch(phase)
 		}
 	}

@@ -44,9 +44,11 @@ func (m *link) selectRelay(bodyBytes int) bool {
 	return false
 }
 
+func (l *loop) usesRelays() bool { return len(l.routes.groups) >= l.config.MinRelayedGroupCount }
+
 // isRelayable reports whether a request with bodyBytes takes a relay where there is one.
 func (q *groupQueue) isRelayable(bodyBytes int) bool {
-	return len(q.loop.routes.groups) >= q.loop.config.MinRelayedGroupCount && !q.isBulk && bodyBytes <= maxRelayedBytes
+	return q.loop.usesRelays() && !q.isBulk && bodyBytes <= maxRelayedBytes
 }
 
 // permitFallback reports whether a relayable request that no quorum needs may go to the member's own address.
