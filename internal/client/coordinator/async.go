@@ -38,7 +38,7 @@ func (c *Coordinator) SubmitAsync(kind Kind, name string, value []byte, timestam
 	operations := [1]Operation{{Kind: kind, Name: name, Value: value, Timestamp: timestamp}}
 	operation := &operations[0]
 	if c.startOperations(operations[:]) {
-		err := c.selectLoop(operation).submitAsync(operation, callback)
+		err := c.selectLoop(operation).inbox.submitAsync(operation, callback)
 		if err == nil {
 			return
 		}
@@ -49,16 +49,16 @@ func (c *Coordinator) SubmitAsync(kind Kind, name string, value []byte, timestam
 }
 
 // submitAsync hands a copy of operation to the loop, or returns the reason for which it must fail.
-func (l *loop) submitAsync(operation *Operation, callback Callback) error {
+func (in *inbox) submitAsync(operation *Operation, callback Callback) error {
 	value, reusesBuffer := operation.Value, len(operation.Value) <= maxReusedBufferBytes
 	if !reusesBuffer {
 		value = bytes.Clone(value) // A long copy under the mutex would delay the loop.
 	}
-	now := l.config.Runtime.Now()
-	if err := l.beginSubmission(1); err != nil {
+	now := in.coordinator.config.Runtime.Now()
+	if err := in.beginSubmission(1); err != nil {
 		return err
 	}
-	call := l.getOpenCall(operation, now)
+	call := in.getOpenCall(operation, now)
 	index := len(call.Operations)
 	call.Operations = slices.Grow(call.Operations, 1)[:index+1]
 	if reusesBuffer {
@@ -67,13 +67,13 @@ func (l *loop) submitAsync(operation *Operation, callback Callback) error {
 	call.Operations[index] = *operation
 	call.Operations[index].Value = value
 	call.callbacks = append(call.callbacks, callback)
-	l.endSubmission(1)
+	in.endSubmission(1)
 	return nil
 }
 
 // getOpenCall returns a call in the inbox that operation can join at the time now. It requires inbox.mutex.
-func (l *loop) getOpenCall(operation *Operation, now time.Duration) *sharedCall {
-	in, groupIndex := &l.inbox, l.coordinator.routes.Load().getRoute(operation).ownerIndex
+func (in *inbox) getOpenCall(operation *Operation, now time.Duration) *sharedCall {
+	groupIndex := in.coordinator.routes.Load().getRoute(operation).ownerIndex
 	for groupIndex >= len(in.openCalls) {
 		in.openCalls = append(in.openCalls, nil)
 	}
@@ -82,7 +82,7 @@ func (l *loop) getOpenCall(operation *Operation, now time.Duration) *sharedCall 
 		call, _ = sharedCallPool.Get().(*sharedCall)
 		prefetch.Slice(call.Operations[:cap(call.Operations)])
 		prefetch.Slice(call.callbacks[:cap(call.callbacks)])
-		call.submitTime, call.Deadline = now, now+sharingWindow+l.config.Timeout
+		call.submitTime, call.Deadline = now, now+sharingWindow+in.coordinator.config.Timeout
 		in.openCalls[groupIndex], in.calls = call, append(in.calls, &call.Call)
 	}
 	return call

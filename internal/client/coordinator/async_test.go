@@ -83,7 +83,8 @@ func TestAsyncOperationKeepsItsOwnTimeoutWhileTheLoopIsStalled(t *testing.T) {
 		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, released)
 		time.Sleep(DefaultTimeout / 2)
 		var earlier, later resultRecorder
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &earlier) // While it is pending, no caller runs a turn.
+		// While this operation is pending, no caller runs an iteration.
+		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &earlier)
 		time.Sleep(DefaultTimeout)
 
 		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &earlier)

@@ -13,9 +13,10 @@ import (
 // batch is one request to the members of a group. No operation joins it after it is first sent (R7).
 type batch struct {
 	delivery
-	// tasks are those that the replies so far have not decided.
+	// tasks holds the tasks that the replies so far have not decided.
 	tasks []task
 	body  []byte
+	// round collects the replies of the members to this request.
 	round abd.Round
 }
 
@@ -25,14 +26,13 @@ var batchPools [abd.PhaseCount]sync.Pool
 
 // sendBatch sends the first waiting tasks of one phase.
 func (q *groupQueue) sendBatch(phase abd.Phase) {
-	l := q.loop
 	b, isReused := batchPools[phase].Get().(*batch)
 	if !isReused {
 		b = new(batch)
 	}
 	prefetch.Value(b)
 	q.lastSequence = q.lastSequence%maxSequence + 1
-	b.delivery = delivery{sequence: q.lastSequence, phase: phase, group: q.group, sendTime: l.now, resendTime: l.now}
+	b.delivery = delivery{sequence: q.lastSequence, phase: phase, group: q.group, sendTime: q.now, resendTime: q.now}
 	q.fillBatch(b)
 	if len(b.tasks) == 0 {
 		batchPools[phase].Put(b)
@@ -40,22 +40,22 @@ func (q *groupQueue) sendBatch(phase abd.Phase) {
 	}
 	q.batches[phase] = append(q.batches[phase], b)
 	q.inFlightBytes[phase] += b.size
-	l.lastSendTimes[phase] = l.now
-	l.stats.BatchCount++
-	l.stats.BatchedOperationCount += uint64(len(b.tasks))
+	q.flusher.lastSendTimes[phase] = q.now
+	q.stats.BatchCount++
+	q.stats.BatchedOperationCount += uint64(len(b.tasks))
 	q.startDelivery(b)
 }
 
 // fillBatch moves waiting tasks into b and encodes its request.
 func (q *groupQueue) fillBatch(b *batch) {
-	l, waiting, takenCount := q.loop, q.waiting[b.phase], 0
+	waiting, takenCount := q.waiting[b.phase], 0
 	prefetch.Slice(b.tasks[:min(cap(b.tasks), prefetchLength)])
 	prefetch.Bytes(b.body[:cap(b.body)])
 	maxEntryCount := wire.MaxBatchEntries
 	if len(waiting) > maxOutageEntryCount && q.hasOutage() {
 		maxEntryCount = maxOutageEntryCount
 	}
-	l.builder.Reset(b.phase, min(len(waiting), maxEntryCount))
+	q.table.builder.Reset(b.phase, min(len(waiting), maxEntryCount))
 	for ; takenCount < len(waiting) && b.entryCount < maxEntryCount && b.size < maxBatchBytes; takenCount++ {
 		if takenCount%prefetchLength == 0 {
 			prefetchTasks(waiting, takenCount, prefetchArguments)
@@ -65,19 +65,19 @@ func (q *groupQueue) fillBatch(b *batch) {
 		}
 		b.tasks = append(b.tasks, waiting[takenCount])
 		t := &b.tasks[len(b.tasks)-1]
-		t.entryIndex = uint16(l.builder.Add(t.operation))
+		t.entryIndex = uint16(q.table.builder.Add(t.operation))
 		if t.call.firstSendTime == 0 {
-			t.call.firstSendTime = l.now
+			t.call.firstSendTime = q.now
 		}
-		b.entryCount = l.builder.EntryCount()
+		b.entryCount = q.table.builder.EntryCount()
 		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
 		if t.operation.Kind.HasInputValue() {
 			b.writeBytes += register.RecordHeaderBytes + len(t.operation.Name) + len(t.operation.Value)
 		}
 	}
 	q.waiting[b.phase] = removeFirstTasks(waiting, takenCount)
-	b.body = l.builder.AppendBody(b.body[:0])
-	b.round.Reset(b.phase, b.entryCount, &b.group.View, l.wallClock)
+	b.body = q.table.builder.AppendBody(b.body[:0])
+	b.round.Reset(b.phase, b.entryCount, &b.group.View, q.wallClock)
 }
 
 // removeFirstTasks takes time in proportion to count. It keeps the capacity unless the backlog is too long for that.
@@ -108,12 +108,12 @@ func (q *groupQueue) releaseFinishedBatches(phase abd.Phase) {
 		}
 		q.inFlightBytes[phase] -= b.size
 		if phase == abd.PhaseQuery {
-			q.loop.inFlightQueryCount--
+			q.flusher.inFlightQueryCount--
 		}
 		batchPools[phase].Put(b)
 		return true
 	})
 	if len(q.waiting[phase]) > 0 {
-		q.markReady()
+		q.flusher.markReady(q)
 	}
 }

@@ -42,7 +42,7 @@ type Call struct {
 	Deadline time.Duration
 	// IsAbandoned, if set, is called between the last reply to the query of a plain write and the choice of its tag
 	// (R24). hasLaterWrite is the result of Operation.HasLaterWrite for that query. If it returns true, the
-	// write fails as not applied. One result of false may cover all writes of one turn for which hasLaterWrite is
+	// write fails as not applied. One result of false may cover all writes of one iteration for which hasLaterWrite is
 	// false. It must not block or call the Coordinator.
 	IsAbandoned func(hasLaterWrite bool) bool
 	// ReserveResult, if set, is called once for each Get of a value above 1 KiB, before the value is copied. If it
@@ -54,13 +54,14 @@ type Call struct {
 	// Trace is set before Done is called.
 	Trace Trace
 
-	// loop is the loop that Submit selected. It is the owner from the admission until the call ends.
-	loop       *loop
-	owner      atomic.Pointer[loop]
+	// loop is the loop that Submit selected.
+	loop *loop
+	// owner is the callTable of loop from the admission until the call ends, and nil otherwise.
+	owner      atomic.Pointer[callTable]
 	isCanceled atomic.Bool
-	// index is the position in loop.calls.
+	// index is the index of the call in callTable.pending.
 	index int
-	// abandonmentCheckTime is the last turn in which IsAbandoned returned false.
+	// abandonmentCheckTime is the start of the last iteration in which IsAbandoned returned false.
 	abandonmentCheckTime time.Duration
 	// blocking is set if a goroutine waits in Run.
 	blocking *BlockingCall

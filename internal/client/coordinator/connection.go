@@ -7,38 +7,54 @@ import (
 
 // connection is a loop's connection to a member or a relay. It implements rpc.Listener.
 type connection struct {
-	loop *loop
+	*loopContext
 	peer *rpc.Peer
-	// onDisconnect runs in a turn of the loop.
+	// onDisconnect runs in an iteration of the loop.
 	onDisconnect func()
-	// isUnflushed reports that the connection is in loop.unflushed.
+	// isUnflushed reports that the connection is in outbox.unflushed.
 	isUnflushed bool
 }
 
-func (c *connection) initialize(l *loop, address string, onDisconnect func()) {
-	c.loop, c.onDisconnect = l, onDisconnect
-	c.peer = rpc.NewPeer(l.config.Runtime, l.config.Network, address, c)
+func (c *connection) initialize(context *loopContext, address string, onDisconnect func()) {
+	c.loopContext, c.onDisconnect = context, onDisconnect
+	c.peer = rpc.NewPeer(c.config.Runtime, c.config.Network, address, c)
 }
 
 // HandleReply implements rpc.Listener.
-func (c *connection) HandleReply(frame []byte) { c.loop.postReply(frame) }
+func (c *connection) HandleReply(frame []byte) { c.inbox.postReply(frame) }
 
 // HandleDisconnect implements rpc.Listener.
-func (c *connection) HandleDisconnect() { c.loop.post(c.onDisconnect) }
+func (c *connection) HandleDisconnect() { c.inbox.postEvent(c.onDisconnect) }
 
-// send queues a frame, which is written at the end of the turn. It returns false if the frame was dropped.
+// send queues a frame, which is written at the end of the iteration. It returns false if the frame was dropped.
 func (c *connection) send(header wire.RequestHeader, body []byte) bool {
-	l := c.loop
-	if !c.peer.Send(header, body, l.now) {
-		l.stats.QueueDropCount++
+	if !c.peer.Send(header, body, c.now) {
+		c.stats.QueueDropCount++
 		return false
 	}
-	l.stats.FrameCount++
-	if !c.isUnflushed {
-		c.isUnflushed = true
-		l.unflushed = append(l.unflushed, c)
-	}
+	c.stats.FrameCount++
+	c.outbox.addConnection(c)
 	return true
+}
+
+// outbox holds the connections of a loop that have queued frames, so that each is written once per flush.
+type outbox struct {
+	unflushed []*connection
+}
+
+func (o *outbox) addConnection(added *connection) {
+	if !added.isUnflushed {
+		added.isUnflushed = true
+		o.unflushed = append(o.unflushed, added)
+	}
+}
+
+func (o *outbox) flushConnections() {
+	for _, flushed := range o.unflushed {
+		flushed.isUnflushed = false
+		flushed.peer.Flush()
+	}
+	o.unflushed = o.unflushed[:0]
 }
 
 // requestID tells the loop where a reply belongs, whichever connection carried it. From the lowest bit, it is encoded

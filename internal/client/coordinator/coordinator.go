@@ -1,6 +1,6 @@
 // Package coordinator schedules the operations of package abd on the members of a cluster. It has no durable state.
 //
-// Submit hands a whole call to one event loop, which keeps a queue for each group. A flush turns the queued operations
+// Submit hands a whole call to one event loop, which keeps a queue for each group. A flush puts the queued operations
 // of all groups into batches, and writes them with one system call per connection. Replies move the operations to
 // their next phase, and the calls that have ended are completed together.
 package coordinator
@@ -116,7 +116,7 @@ func (c *Coordinator) startCall(call *Call) bool {
 		return false
 	}
 	call.loop = c.selectLoop(&call.Operations[0])
-	err := call.loop.submit(call)
+	err := call.loop.inbox.submitCall(call)
 	if err == nil {
 		return true
 	}
@@ -154,7 +154,7 @@ func (c *Coordinator) selectLoop(operation *Operation) *loop {
 // again before Cancel returns.
 func (c *Coordinator) Cancel(call *Call) {
 	if owner := call.loop; owner != nil && !call.isCanceled.Swap(true) {
-		owner.post(func() { owner.cancelCall(call) })
+		owner.inbox.postEvent(func() { owner.calls.cancelCall(call) })
 	}
 }
 
@@ -162,6 +162,6 @@ func (c *Coordinator) Cancel(call *Call) {
 func (c *Coordinator) Close() {
 	c.client.Pool.Close()
 	for _, current := range c.loops {
-		current.close()
+		current.inbox.close()
 	}
 }

@@ -16,33 +16,43 @@ type timeoutErrors struct {
 	noQuorum, unavailable error
 }
 
+// getExpiryCheckTime returns the time at which expireCalls is next due.
+func (c *callTable) getExpiryCheckTime() time.Duration { return max(c.expiryTime, c.minExpiryTime) }
+
 // expireCalls ends the calls whose deadlines have passed.
-func (l *loop) expireCalls() {
-	l.expiryTime = never
+func (c *callTable) expireCalls() {
+	c.expiryTime = never
 	// Ending a call moves the last one to its index, which a backward pass has already visited.
-	for _, pending := range slices.Backward(l.calls) {
-		if l.now >= pending.expiryTime {
-			l.abortCall(pending, (*groupQueue).describeTimeout)
+	for _, call := range slices.Backward(c.pending) {
+		if c.now >= call.expiryTime {
+			c.abortCall(call, (*groupQueue).describeTimeout)
 		} else {
-			l.expiryTime = min(l.expiryTime, pending.expiryTime)
+			c.expiryTime = min(c.expiryTime, call.expiryTime)
 		}
 	}
-	l.minExpiryTime = l.now + minExpirySpacing + time.Duration(len(l.calls))*expirySpacingPerCall
+	c.minExpiryTime = c.now + minExpirySpacing + time.Duration(len(c.pending))*expirySpacingPerCall
 }
 
 // cancelCall ends call, unless it has ended since Coordinator.Cancel.
-func (l *loop) cancelCall(call *Call) {
-	if call.owner.Load() == l && call.isCanceled.Load() {
-		l.abortCall(call, (*groupQueue).describeTimeout)
+func (c *callTable) cancelCall(call *Call) {
+	if call.owner.Load() == c && call.isCanceled.Load() {
+		c.abortCall(call, (*groupQueue).describeTimeout)
+	}
+}
+
+// abortAllCalls fails every pending operation with cause.
+func (c *callTable) abortAllCalls(cause error) {
+	for len(c.pending) > 0 {
+		c.abortCall(c.pending[0], func(*groupQueue, *Operation) error { return cause })
 	}
 }
 
 // abortCall fails the remaining operations of a call, in a time that does not depend on the number of other calls.
-func (l *loop) abortCall(aborted *Call, getCause func(*groupQueue, *Operation) error) {
+func (c *callTable) abortCall(aborted *Call, getCause func(*groupQueue, *Operation) error) {
 	aborted.abortCount.Add(1)
 	for index := range aborted.Operations {
 		if operation := &aborted.Operations[index]; operation.IsPending {
-			queue := l.getQueue(operation)
+			queue := c.queues.getQueue(operation)
 			queue.hasEndedTasks = true
 			ended := task{operation: operation, call: aborted, operationIndex: int32(index)}
 			queue.executeAction(&ended, operation.Fail(getCause(queue, operation)))
@@ -51,7 +61,7 @@ func (l *loop) abortCall(aborted *Call, getCause func(*groupQueue, *Operation) e
 }
 
 func (q *groupQueue) describeTimeout(operation *Operation) error {
-	if q.timeout.time != q.loop.now {
+	if q.timeout.time != q.now {
 		parts := []string{fmt.Sprintf("no quorum of group %v before the deadline", q.group.ID)}
 		for memberIndex, member := range q.group.Members {
 			if err := q.links[memberIndex].getFailure(); err != nil {
@@ -59,7 +69,7 @@ func (q *groupQueue) describeTimeout(operation *Operation) error {
 			}
 		}
 		noQuorum := errors.New(strings.Join(parts, "; "))
-		q.timeout = timeoutErrors{q.loop.now, noQuorum, fmt.Errorf("%w: %w", register.ErrUnavailable, noQuorum)}
+		q.timeout = timeoutErrors{q.now, noQuorum, fmt.Errorf("%w: %w", register.ErrUnavailable, noQuorum)}
 	}
 	if operation.IsSent() {
 		return q.timeout.noQuorum

@@ -46,35 +46,35 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 
 // decideQuery passes the answers of b to the operation of t.
 func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
-	l, operation := q.loop, t.operation
+	operation := t.operation
 	var result abd.QueryResult
 	b.round.Select(int(t.entryIndex), operation, &result)
 	if !t.reserveResult(result.ValueLength()) {
 		return operation.Fail(ErrResultLimit)
 	}
 	if operation.Kind == KindLookup && operation.GroupIndex() == 0 {
-		shard := l.routes.directory.GetShard(operation.Hash())
+		shard := q.routes.directory.GetShard(operation.Hash())
 		operation.Location = &Location{Shard: shard, Group: b.group.ID.String(), Replicas: b.group.Addresses()}
 	}
 	t.valueLength = int32(result.ValueLength())
-	t.call.queryEndTime, t.call.queryEndAddress = l.now, l.replyAddress
+	t.call.queryEndTime, t.call.queryEndAddress = q.now, q.replyAddress
 	action := operation.HandleQueryResult(&result, isFinal)
 	switch {
 	case action == abd.ActionAwaitClocks && q.canAwaitClocks(b):
 		return abd.ActionNone
 	case action == abd.ActionAwaitClocks:
 		return abd.ActionSyncDirectory
-	case action == abd.ActionAdmitWrite && t.isTooLate(l.now):
+	case action == abd.ActionAdmitWrite && t.isTooLate(q.now):
 		return operation.Fail(errAbandoned)
 	case action == abd.ActionAdmitWrite:
 		t.valueLength = int32(len(operation.Value))
-		return operation.StartWrite(&l.writer, &b.round)
+		return operation.StartWrite(&q.table.writer, &b.round)
 	case operation.IsWriteBack():
 		t.valueLength = int32(operation.StoredValueLength()) // An earlier group may have returned the value (R10).
-		l.stats.WriteBackCount++
+		q.stats.WriteBackCount++
 	case action == abd.ActionReturn && operation.Kind.IsRead() && b.phase == abd.PhaseQuery &&
 		operation.GroupIndex() == 0 && !q.isBulk:
-		l.stats.OneRoundReadCount++
+		q.stats.OneRoundReadCount++
 	}
 	return action
 }
@@ -86,8 +86,8 @@ func (q *groupQueue) canAwaitClocks(b *batch) bool {
 	return hasCapacity || b.outstanding&q.getResponsiveMembers() != 0
 }
 
-// isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24). All replies of the
-// turn at now arrived before it began, so one check of the call follows the queries of all writes that they decide.
+// isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24). An iteration applies
+// only replies that arrived before now, so one check of the call follows the queries of all writes that they decide.
 func (t *task) isTooLate(now time.Duration) bool {
 	switch call, hasLaterWrite := t.call, t.operation.HasLaterWrite(); {
 	case now >= call.expiryTime:

@@ -30,10 +30,9 @@ type delivery struct {
 
 // startDelivery sends b for the first time.
 func (q *groupQueue) startDelivery(b *batch) {
-	l := q.loop
 	switch b.phase {
 	case abd.PhaseQuery:
-		l.inFlightQueryCount++
+		q.flusher.inFlightQueryCount++
 		members := q.selectMembers(b)
 		// The reply to a probe may be one of the first three, so it carries values too.
 		q.transmit(b, members.valueSources|q.getProbedMembers()&^members.queried, wire.FlagValues)
@@ -46,8 +45,8 @@ func (q *groupQueue) startDelivery(b *batch) {
 	}
 	q.hedgeIfShort(b)
 	b.retryDelay = q.getHedgeDelay(b.phase)
-	b.retryTime = l.now + b.retryDelay
-	l.retryTime = min(l.retryTime, b.retryTime)
+	b.retryTime = q.now + b.retryDelay
+	q.table.scheduleTimer(b.retryTime)
 }
 
 // transmit queues b for members, and returns whether any of them accepted it.
@@ -57,7 +56,7 @@ func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (i
 	if b.phase == abd.PhaseStore {
 		request.kind = wire.KindStore
 	}
-	if q.isBulk || (q.loop.config.IsBackground && request.kind == wire.KindStore) {
+	if q.isBulk || (q.config.IsBackground && request.kind == wire.KindStore) {
 		request.flags |= wire.FlagBulk
 	}
 	isNeeded := b.retryCount > 1 || (b.isHedged && !(b.outstanding | b.round.Counted()).IsQuorum())

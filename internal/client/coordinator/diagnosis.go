@@ -4,7 +4,7 @@ import "time"
 
 // roundTripMeter times one query of a member at a time, whether or not a batch still waits for its reply.
 type roundTripMeter struct {
-	// sequence is that of the timed query, or 0.
+	// sequence is the sequence number of the timed query. It is 0 while no query is timed.
 	sequence                      uint64
 	sendTime, sampleTime, average time.Duration
 }
@@ -32,22 +32,32 @@ func (r *roundTripMeter) recordReply(sequence uint64, now time.Duration) {
 	r.sequence, r.sampleTime = 0, now
 }
 
+// slowMemberDetector compares the round trips of the members, and sets link.isSlow.
+type slowMemberDetector struct {
+	*loopContext
+	queues *queueTable
+	// isReporting enables the log records and the statistics. It is set for the first loop, which is always active.
+	isReporting bool
+	// diagnosisTime is the time at which diagnoseMembers is next due.
+	diagnosisTime time.Duration
+}
+
 // diagnoseMembers logs the members that have become slow or have recovered.
-func (l *loop) diagnoseMembers() {
-	l.diagnosisTime = l.now + diagnosisInterval
+func (d *slowMemberDetector) diagnoseMembers() {
+	d.diagnosisTime = d.now + diagnosisInterval
 	fastest := maxRetryDelay
-	for member := range l.listMembers {
+	for member := range d.queues.listMembers {
 		if member.roundTrip.sampleTime != 0 {
 			fastest = min(fastest, member.roundTrip.average)
 		}
 	}
-	for member := range l.listMembers {
+	for member := range d.queues.listMembers {
 		limit := slowRoundTrip + slowFactor*fastest
 		if member.isSlow {
 			limit /= 2
 		}
-		isSlow := member.roundTrip.average > limit || member.health.HasOutage(l.now, member.queue.getExpectedDelay())
-		if isSlow != member.isSlow && l.index == 0 {
+		isSlow := member.roundTrip.average > limit || member.health.HasOutage(d.now, member.queue.getExpectedDelay())
+		if isSlow != member.isSlow && d.isReporting {
 			member.logDiagnosis(isSlow)
 		}
 		member.isSlow = isSlow
@@ -56,7 +66,7 @@ func (l *loop) diagnoseMembers() {
 
 // logDiagnosis writes in the background, because a full log pipe must not stop the loop.
 func (m *link) logDiagnosis(isSlow bool) {
-	config, failure := m.queue.loop.config, m.getFailure()
+	config, failure := m.queue.config, m.getFailure()
 	logger := config.Logger.With("address", m.getAddress(), "group", m.queue.group.ID,
 		"round_trip", m.roundTrip.average)
 	config.Runtime.Go(func() {
@@ -69,15 +79,4 @@ func (m *link) logDiagnosis(isSlow bool) {
 			logger.Warn("member is slow")
 		}
 	})
-}
-
-// listMembers iterates over the links of the queues for small values.
-func (l *loop) listMembers(yield func(*link) bool) {
-	for _, queue := range l.openQueues {
-		for memberIndex := range queue.links {
-			if !queue.isBulk && !yield(&queue.links[memberIndex]) {
-				return
-			}
-		}
-	}
 }

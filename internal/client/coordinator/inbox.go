@@ -3,49 +3,58 @@ package coordinator
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
-	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// input is what other goroutines have given a loop since its last turn.
+// input is what other goroutines have given a loop since its last iteration.
 type input struct {
 	calls          []*Call
 	operationCount int
 	events         []func()
 }
 
-// inbox holds the calls and events for a loop.
+// inbox receives the calls, events and replies for a loop from other goroutines, and decides when they wake it.
 type inbox struct {
+	coordinator *Coordinator
+	loop        *loop
+
+	// mutex guards the fields from input to isClosed.
 	mutex sync.Mutex
 	input
 	// openCalls holds, for each group index, the element of input.calls that SubmitAsync last used, or nil.
 	openCalls []*sharedCall
 	// isFlushScheduled reports that the loop has a timer for its next flush, so a new call need not wake it.
-	// Only a turn changes it, so a turn may read it without the mutex.
+	// Only an iteration changes it, so an iteration may read it without the mutex.
 	isFlushScheduled    bool
 	isStarted, isClosed bool
+
+	replies replyBuffer
+	// callCount is the number of calls of Submit and SubmitAsync that have not ended.
+	callCount  atomic.Int64
+	closedLoop pacing.ClosedLoopDetector
 }
 
-// replyInbox holds the reply frames for a loop, each behind its length in 4 bytes.
-type replyInbox struct {
+// replyBuffer holds the reply frames for a loop, each behind its length in 4 bytes.
+type replyBuffer struct {
 	mutex  sync.Mutex
 	frames []byte
 }
 
-// submit hands call to the loop, or returns the reason for which all its operations must fail.
-func (l *loop) submit(call *Call) error {
-	if err := l.beginSubmission(len(call.Operations)); err != nil {
+// submitCall hands call to the loop, or returns the reason for which all its operations must fail.
+func (in *inbox) submitCall(call *Call) error {
+	if err := in.beginSubmission(len(call.Operations)); err != nil {
 		return err
 	}
-	l.inbox.calls = append(l.inbox.calls, call)
-	l.endSubmission(len(call.Operations))
+	in.calls = append(in.calls, call)
+	in.endSubmission(len(call.Operations))
 	return nil
 }
 
 // beginSubmission returns with inbox.mutex held, or with the reason for refusing operationCount operations.
-func (l *loop) beginSubmission(operationCount int) error {
-	in := &l.inbox
+func (in *inbox) beginSubmission(operationCount int) error {
 	in.mutex.Lock()
 	switch {
 	case in.isClosed:
@@ -53,7 +62,7 @@ func (l *loop) beginSubmission(operationCount int) error {
 		return register.ErrClosed
 	case in.operationCount >= maxInboxOperationCount:
 		in.mutex.Unlock()
-		l.coordinator.refusedCount.Add(uint64(operationCount))
+		in.coordinator.refusedCount.Add(uint64(operationCount))
 		return errQueueFull
 	}
 	return nil
@@ -61,11 +70,10 @@ func (l *loop) beginSubmission(operationCount int) error {
 
 // endSubmission expects one completion for operationCount new operations, releases inbox.mutex, and wakes the loop if
 // necessary.
-func (l *loop) endSubmission(operationCount int) {
-	in := &l.inbox
+func (in *inbox) endSubmission(operationCount int) {
 	previousCount, wasStarted := in.operationCount, in.isStarted
-	callCount := l.callCount.Add(1)
-	isLastCaller := l.closedLoop.RecordCall(callCount)
+	callCount := in.callCount.Add(1)
+	isLastCaller := in.closedLoop.RecordCall(callCount)
 	in.isStarted = true
 	in.operationCount += operationCount
 	needsWakeup := (previousCount == 0 && !in.isFlushScheduled) || isLastCaller ||
@@ -74,75 +82,81 @@ func (l *loop) endSubmission(operationCount int) {
 
 	switch {
 	case !wasStarted:
-		l.config.Runtime.Go(l.run)
-	case callCount == 1 && !l.closedLoop.ExpectsOtherCallers():
-		l.tryTurn(false)
+		in.coordinator.config.Runtime.Go(in.loop.run)
+	case callCount == 1 && !in.closedLoop.ExpectsOtherCallers():
+		in.loop.tryIteration(false)
 	case needsWakeup:
-		l.signal.Notify()
+		in.loop.signal.Notify()
 	}
 }
 
-// post runs event in the loop's next turn, after it has admitted the calls that were submitted earlier.
-func (l *loop) post(event func()) {
-	l.inbox.mutex.Lock()
-	l.inbox.events = append(l.inbox.events, event)
-	l.inbox.mutex.Unlock()
-	l.signal.Notify()
+// postEvent runs event in the loop's next iteration, after it has admitted the calls that were submitted earlier.
+func (in *inbox) postEvent(event func()) {
+	in.mutex.Lock()
+	in.events = append(in.events, event)
+	in.mutex.Unlock()
+	in.loop.signal.Notify()
 }
 
-// postReply copies a query or store reply for the loop's next turn.
-func (l *loop) postReply(frame []byte) {
-	in := &l.replyInbox
-	in.mutex.Lock()
-	wasEmpty := len(in.frames) == 0
-	in.frames = append(binary.LittleEndian.AppendUint32(in.frames, uint32(len(frame))), frame...)
-	in.mutex.Unlock()
+// postReply copies a query or store reply for the loop's next iteration.
+func (in *inbox) postReply(frame []byte) {
+	replies := &in.replies
+	replies.mutex.Lock()
+	wasEmpty := len(replies.frames) == 0
+	replies.frames = append(binary.LittleEndian.AppendUint32(replies.frames, uint32(len(frame))), frame...)
+	replies.mutex.Unlock()
 	switch {
 	case !wasEmpty:
-	case l.callCount.Load() <= 1:
-		l.tryTurn(true)
+	case in.callCount.Load() <= 1:
+		in.loop.tryIteration(true)
 	default:
-		l.signal.Notify()
+		in.loop.signal.Notify()
 	}
 }
 
-// processInput admits the new calls, applies the replies and runs the events. The loop and each inbox swap two buffers.
-func (l *loop) processInput() {
-	l.inbox.mutex.Lock()
-	taken := l.inbox.input
-	l.inbox.input = l.spareInput
-	clear(l.inbox.openCalls)
-	l.inbox.mutex.Unlock()
-	l.replyInbox.mutex.Lock()
-	frames := l.replyInbox.frames
-	l.replyInbox.frames = l.spareFrames
-	l.replyInbox.mutex.Unlock()
-
-	l.now, l.wallClock = l.config.Runtime.Now(), platform.ReadUnixMicroseconds(l.config.Runtime)
-	if routes := l.coordinator.routes.Load(); routes != l.routes {
-		l.setRoutes(routes)
-	}
-	for remaining := frames; len(remaining) > 0; {
-		end := 4 + binary.LittleEndian.Uint32(remaining)
-		l.handleReply(remaining[4:end])
-		remaining = remaining[end:]
-	}
-	l.replyAddress = ""
-	l.admitCalls(taken.calls)
-	for _, event := range taken.events {
-		event()
-	}
-	clear(taken.calls)
-	clear(taken.events)
-	l.spareInput, l.spareFrames = input{calls: taken.calls[:0], events: taken.events[:0]}, frames[:0]
+// takeInput returns the calls and events so far, and collects later ones in the memory of spare.
+func (in *inbox) takeInput(spare input) (taken input) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	taken, in.input = in.input, input{calls: spare.calls[:0], events: spare.events[:0]}
+	clear(in.openCalls)
+	return taken
 }
 
-// publishFlushSchedule tells submit whether the loop will flush without a wakeup.
-func (l *loop) publishFlushSchedule(isScheduled bool) {
-	l.inbox.mutex.Lock()
-	defer l.inbox.mutex.Unlock()
-	if l.inbox.isFlushScheduled && !isScheduled && len(l.inbox.calls) > 0 {
-		l.signal.Notify()
+// takeReplies returns replyBuffer.frames, and collects later frames in the memory of spare.
+func (in *inbox) takeReplies(spare []byte) (frames []byte) {
+	in.replies.mutex.Lock()
+	defer in.replies.mutex.Unlock()
+	frames, in.replies.frames = in.replies.frames, spare[:0]
+	return frames
+}
+
+// cutFrame returns the first frame of a result of takeReplies, and the remaining frames.
+func cutFrame(frames []byte) (frame, remaining []byte) {
+	end := 4 + binary.LittleEndian.Uint32(frames)
+	return frames[4:end], frames[end:]
+}
+
+// publishFlushSchedule tells endSubmission whether the loop will flush without a wakeup.
+func (in *inbox) publishFlushSchedule(isScheduled bool) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	if in.isFlushScheduled && !isScheduled && len(in.calls) > 0 {
+		in.loop.signal.Notify()
 	}
-	l.inbox.isFlushScheduled = isScheduled
+	in.isFlushScheduled = isScheduled
+}
+
+// close makes the inbox refuse all later calls, and wakes the loop, which then shuts down.
+func (in *inbox) close() {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.isClosed = true
+	in.loop.signal.Notify()
+}
+
+func (in *inbox) hasClosed() bool {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	return in.isClosed
 }

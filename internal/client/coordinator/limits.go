@@ -37,7 +37,7 @@ const (
 	maxReusedBufferBytes = 4 << 10
 )
 
-// maxWakeChainLength bounds the goroutines that wake each other in turn, so that several processors share them.
+// maxWakeChainLength bounds the goroutines of one wakeChain, so that several processors share them.
 const maxWakeChainLength = 32
 
 // Limits on batches.

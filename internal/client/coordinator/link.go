@@ -21,7 +21,7 @@ type link struct {
 	direct      connection
 	// refusal is the error in the last reply, or nil.
 	refusal error
-	// nextSyncTime is the earliest start of the next directory sync. It is never while a sync runs.
+	// nextSyncTime is the earliest start of the next directory sync. It equals never while a sync is in progress.
 	nextSyncTime  time.Duration
 	lastReplyTime time.Duration
 
@@ -43,21 +43,21 @@ type request struct {
 
 func (m *link) initialize(q *groupQueue, memberIndex int) {
 	m.queue, m.memberIndex, m.health = q, memberIndex, &q.health[memberIndex]
-	m.direct.initialize(q.loop, "", func() {
+	m.direct.initialize(q.loopContext, "", func() {
 		m.recordFailure(nil)
 		q.handleLostRequests(memberIndex, false)
 	})
 }
 
 func (m *link) getTarget() wire.Target {
-	cluster := m.queue.loop.routes.directory.Manifest.ClusterID
+	cluster := m.queue.routes.directory.Manifest.ClusterID
 	return wire.Target{Cluster: cluster, Group: m.queue.group.ID, MemberIndex: m.memberIndex}
 }
 
 func (m *link) getAddress() string { return m.queue.group.Members[m.memberIndex].Address }
 
 func (m *link) isSilent() bool {
-	return m.health.IsSilent(m.queue.loop.now, m.queue.getExpectedDelay())
+	return m.health.IsSilent(m.queue.now, m.queue.getExpectedDelay())
 }
 
 func (m *link) newHeader(r request, isRelayed bool) wire.RequestHeader {
@@ -76,9 +76,9 @@ func (m *link) send(r request, isRelayed bool) bool {
 		m.recordFailure(m.refusal)
 		return false
 	}
-	m.health.RecordRequest(m.queue.loop.now)
+	m.health.RecordRequest(m.queue.now)
 	if r.kind == wire.KindQuery {
-		m.roundTrip.recordRequest(r.sequence, m.queue.loop.now)
+		m.roundTrip.recordRequest(r.sequence, m.queue.now)
 	}
 	return true
 }
@@ -86,9 +86,9 @@ func (m *link) send(r request, isRelayed bool) bool {
 // recordReply updates the member's health, and starts a directory sync if its view differs from the cached one.
 func (m *link) recordReply(header *wire.ReplyHeader, sequence uint64) {
 	q := m.queue
-	m.health.RecordReply(q.loop.now, q.getExpectedDelay())
-	m.roundTrip.recordReply(sequence, q.loop.now)
-	m.refusal, m.lastReplyTime = nil, q.loop.now
+	m.health.RecordReply(q.now, q.getExpectedDelay())
+	m.roundTrip.recordReply(sequence, q.now)
+	m.refusal, m.lastReplyTime = nil, q.now
 	if header.Status != wire.StatusOK {
 		m.recordFailure(header.Status)
 	}
@@ -105,15 +105,15 @@ func (m *link) recordFailure(refusal error) {
 	m.health.RecordFailure()
 }
 
-// recordOverdue blames the member for a request from sendTime that other members have answered in its place.
+// recordOverdue penalizes the member for a request from sendTime that got its quorum from other members.
 func (m *link) recordOverdue(sendTime time.Duration) {
 	m.hedgeCount++
-	m.health.RecordOverdue(m.queue.loop.now, sendTime)
+	m.health.RecordOverdue(m.queue.now, sendTime)
 }
 
 // getFailure returns the reason for which the member is not responsive, or nil.
 func (m *link) getFailure() error {
-	if m.health.IsResponsive(m.queue.loop.now, m.queue.getExpectedDelay()) {
+	if m.health.IsResponsive(m.queue.now, m.queue.getExpectedDelay()) {
 		return nil
 	}
 	return cmp.Or(m.direct.peer.Err(), m.refusal, rpc.ErrTimeout)
@@ -121,20 +121,20 @@ func (m *link) getFailure() error {
 
 // startSync merges the directories of the coordinator and of the member in the background (R9, R13).
 func (m *link) startSync() {
-	l := m.queue.loop
-	if l.now < m.nextSyncTime {
+	q := m.queue
+	if q.now < m.nextSyncTime {
 		return
 	}
 	m.nextSyncTime = never
 	endpoint := m.getEndpoint()
-	l.config.Runtime.Go(func() {
-		_, err := rpc.SyncDirectory(endpoint, l.coordinator.client)
-		l.post(func() {
-			m.nextSyncTime = l.now
+	q.config.Runtime.Go(func() {
+		_, err := rpc.SyncDirectory(endpoint, q.client)
+		q.inbox.postEvent(func() {
+			m.nextSyncTime = q.now
 			if err != nil {
 				m.nextSyncTime += syncRetryDelay
 			}
-			m.queue.resumeDeferredTasks()
+			q.resumeDeferredTasks()
 		})
 	})
 }

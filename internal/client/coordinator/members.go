@@ -10,7 +10,7 @@ import (
 // memberSelection is the destination of a first query.
 type memberSelection struct {
 	queried quorum.Set
-	// valueSources are those of them that return values.
+	// valueSources is the subset of queried that returns values.
 	valueSources quorum.Set
 }
 
@@ -21,12 +21,12 @@ type memberSelection struct {
 // In a cluster with relays, a call would wait for the slowest of many hosts. Its queries therefore go to every member
 // that answers, also a late one, and three return values, so that any quorum decides them (journal/store-phase.md).
 func (q *groupQueue) selectMembers(b *batch) (selection memberSelection) {
-	order, availableCount := q.health.Rank(q.loop.now, q.getExpectedDelay(), q.group.firstMemberIndex)
+	order, availableCount := q.health.Rank(q.now, q.getExpectedDelay(), q.group.firstMemberIndex)
 	queriedCount, sourceCount := quorum.Size, 1
 	if q.isRelayable(len(b.body)) && b.entryCount <= maxRedundantEntryCount {
 		queriedCount, sourceCount = max(availableCount, quorum.Size), quorum.Size
 	}
-	queried, zone := order[:queriedCount], q.loop.config.Zone
+	queried, zone := order[:queriedCount], q.config.Zone
 	for position, memberIndex := range queried {
 		selection.queried |= quorum.SetOf(memberIndex)
 		if zone != "" && zone == q.group.Members[memberIndex].Zone {
@@ -61,19 +61,19 @@ func (q *groupQueue) filterMembers(isIncluded func(member *link) bool) (members 
 }
 
 func (q *groupQueue) getResponsiveMembers() quorum.Set {
-	now, expectedDelay := q.loop.now, q.getExpectedDelay()
+	now, expectedDelay := q.now, q.getExpectedDelay()
 	return q.filterMembers(func(member *link) bool { return member.health.IsResponsive(now, expectedDelay) })
 }
 
 // hasOutage reports whether a quorum of the members is down or silent.
 func (q *groupQueue) hasOutage() bool {
-	now, expectedDelay := q.loop.now, q.getExpectedDelay()
+	now, expectedDelay := q.now, q.getExpectedDelay()
 	return q.filterMembers(func(member *link) bool { return member.health.HasOutage(now, expectedDelay) }).IsQuorum()
 }
 
 // getBroadcastMembers returns all members but the silent ones, which get only an occasional frame.
 func (q *groupQueue) getBroadcastMembers() quorum.Set {
-	now, expectedDelay := q.loop.now, q.getExpectedDelay()
+	now, expectedDelay := q.now, q.getExpectedDelay()
 	return q.filterMembers(func(member *link) bool {
 		return !member.health.IsSilent(now, expectedDelay) || member.health.IsProbeDue(now)
 	})
@@ -81,5 +81,5 @@ func (q *groupQueue) getBroadcastMembers() quorum.Set {
 
 // getProbedMembers returns the members whose round trip has not been measured for probeInterval.
 func (q *groupQueue) getProbedMembers() quorum.Set {
-	return q.filterMembers(func(member *link) bool { return !q.isBulk && member.roundTrip.needsProbe(q.loop.now) })
+	return q.filterMembers(func(member *link) bool { return !q.isBulk && member.roundTrip.needsProbe(q.now) })
 }

@@ -17,7 +17,7 @@ func (n *scriptedNetwork) fillBatchSlots() *groupQueue {
 		time.Sleep(flushDelay)
 	}
 	synctest.Wait()
-	return n.coordinator.loops[0].openQueues[0]
+	return n.coordinator.loops[0].queues.open[0]
 }
 
 func TestF68BacklogIsSentInSmallBatchesUntilTheGroupAnswers(t *testing.T) {

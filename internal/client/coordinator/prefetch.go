@@ -9,7 +9,7 @@ import (
 // therefore starts loading the later items early, so that their cache misses overlap.
 
 // prefetchQueues loads the first of calls, and the ends of the lists of new queries if calls will reach most of them.
-func (l *loop) prefetchQueues(calls []*Call) {
+func (t *queueTable) prefetchQueues(calls []*Call) {
 	calls = calls[:min(len(calls), prefetchLength)]
 	for _, call := range calls {
 		prefetch.Value(call)
@@ -18,13 +18,13 @@ func (l *loop) prefetchQueues(calls []*Call) {
 	for _, call := range calls {
 		operationCount += len(call.Operations)
 	}
-	if operationCount < len(l.openQueues) {
+	if operationCount < len(t.open) {
 		return
 	}
-	for _, queue := range l.openQueues {
+	for _, queue := range t.open {
 		prefetch.Value(&queue.waiting[abd.PhaseQuery])
 	}
-	for _, queue := range l.openQueues {
+	for _, queue := range t.open {
 		queue.prefetchListEnd(abd.PhaseQuery)
 	}
 }

@@ -15,10 +15,10 @@ const queuesPerGroup = 2
 
 // groupQueue holds the tasks of one loop that need one group.
 type groupQueue struct {
-	loop   *loop
-	index  int
+	*loopContext
+	table  *queueTable
 	isBulk bool
-	// isReady reports that the queue is in loop.readyQueues.
+	// isReady reports that the queue is in flusher.readyQueues.
 	isReady       bool
 	hasEndedTasks bool
 	queuedBytes   int
@@ -31,6 +31,10 @@ type groupQueue struct {
 	deferred   []task
 	resumeTime time.Duration
 
+	calls   *callTable
+	flusher *flusher
+	// index is the index of the queue in queueTable.byIndex.
+	index        int
 	group        *groupDescription
 	lastSequence uint64
 	lastSendTime time.Duration
@@ -42,15 +46,18 @@ type groupQueue struct {
 	readLatency, writeLatency    LatencyHistogram
 }
 
-func newGroupQueue(l *loop, index int, isBulk bool) *groupQueue {
-	q := &groupQueue{loop: l, index: index, isBulk: isBulk, storeDuration: pacing.MovingAverage(2 * minHedgeDelay)}
-	if len(l.openQueues) > 0 { // The first requests would otherwise be overdue on any network with a longer round trip.
-		q.queryDuration, q.storeDuration = l.openQueues[0].queryDuration, l.openQueues[0].storeDuration
+func newGroupQueue(table *queueTable, index int, isBulk bool) *groupQueue {
+	q := &groupQueue{
+		loopContext: table.loopContext, table: table, calls: table.calls, flusher: table.flusher,
+		index: index, isBulk: isBulk, storeDuration: pacing.MovingAverage(2 * minHedgeDelay),
+	}
+	if len(table.open) > 0 { // The first requests would otherwise be overdue on any network with a longer round trip.
+		q.queryDuration, q.storeDuration = table.open[0].queryDuration, table.open[0].storeDuration
 	}
 	for memberIndex := range q.links {
 		q.links[memberIndex].initialize(q, memberIndex)
 	}
-	q.setGroup(l.routes.groups[index/queuesPerGroup])
+	q.setGroup(q.routes.groups[index/queuesPerGroup])
 	return q
 }
 
@@ -69,7 +76,7 @@ func (q *groupQueue) setGroup(group *groupDescription) {
 
 func (q *groupQueue) addQueuedBytes(deltaBytes int) {
 	q.queuedBytes += deltaBytes
-	q.loop.queuedBytes += deltaBytes
+	q.table.queuedBytes += deltaBytes
 }
 
 // addTask queues a task for the next batch of its phase.
@@ -77,15 +84,7 @@ func (q *groupQueue) addTask(t *task) {
 	phase := t.operation.Phase()
 	q.waiting[phase] = append(q.waiting[phase], *t)
 	if !q.isReady || q.isBulk || len(q.waiting[phase]) == fullQueueLength {
-		q.markReady()
-	}
-}
-
-func (q *groupQueue) markReady() {
-	q.loop.hasUrgentQueue = q.loop.hasUrgentQueue || q.isUrgent()
-	if !q.isReady {
-		q.isReady = true
-		q.loop.readyQueues = append(q.loop.readyQueues, q)
+		q.flusher.markReady(q)
 	}
 }
 
@@ -105,7 +104,7 @@ func (q *groupQueue) computeSendTime() time.Duration {
 	sendTime := never
 	for phase := range abd.PhaseCount {
 		if q.canSend(phase) {
-			sendTime = min(sendTime, q.loop.phaseTimes[phase])
+			sendTime = min(sendTime, q.flusher.phaseTimes[phase])
 		}
 	}
 	if len(q.batches[abd.PhaseQuery]) > 0 {
@@ -116,9 +115,9 @@ func (q *groupQueue) computeSendTime() time.Duration {
 
 // sendBatches sends the waiting tasks of the phases that are due by dueTime.
 func (q *groupQueue) sendBatches(dueTime time.Duration) {
-	q.lastSendTime = q.loop.now
+	q.lastSendTime = q.now
 	for phase := range abd.PhaseCount {
-		for q.loop.phaseTimes[phase] <= dueTime && q.canSend(phase) {
+		for q.flusher.phaseTimes[phase] <= dueTime && q.canSend(phase) {
 			q.sendBatch(phase)
 		}
 	}
@@ -127,8 +126,8 @@ func (q *groupQueue) sendBatches(dueTime time.Duration) {
 // deferTask holds a task whose replies did not agree with the cached directory.
 func (q *groupQueue) deferTask(t *task) {
 	if len(q.deferred) == 0 {
-		q.resumeTime = q.loop.now + syncWaitTimeout
-		q.loop.retryTime = min(q.loop.retryTime, q.resumeTime)
+		q.resumeTime = q.now + syncWaitTimeout
+		q.table.scheduleTimer(q.resumeTime)
 	}
 	q.deferred = append(q.deferred, *t)
 }

@@ -14,7 +14,7 @@ type relayConnection struct {
 	lastReplyTime time.Duration
 	// silenceStartTime is the time of the first request since lastReplyTime, or 0.
 	silenceStartTime time.Duration
-	// probed is the last of its members that has got a direct request by permitProbe, at probeTime.
+	// probed is the last member for which permitProbe started a probe, at probeTime.
 	probed    *link
 	probeTime time.Duration
 }
@@ -26,8 +26,8 @@ func (r *relayConnection) permitProbe(member *link, now time.Duration) bool {
 	if previous := r.probed; previous != nil {
 		isAwaited := previous.direct.peer.IsOpen() && previous.isSilent()
 		switch needsDial := !member.direct.peer.IsOpen(); {
-		case !needsDial && previous.lastReplyTime > r.probeTime && !isAwaited: // The host runs, so its relay has failed.
-			return true
+		case !needsDial && previous.lastReplyTime > r.probeTime && !isAwaited:
+			return true // The host runs, so its relay has failed.
 		case now-r.probeTime < relayProbeInterval || (needsDial && isAwaited):
 			return false
 		}
@@ -38,7 +38,8 @@ func (r *relayConnection) permitProbe(member *link, now time.Duration) bool {
 
 // relayTable holds a loop's one connection to each relay.
 type relayTable struct {
-	loop        *loop
+	*loopContext
+	queues      *queueTable
 	connections []*relayConnection
 }
 
@@ -48,8 +49,8 @@ func (t *relayTable) getRelay(address string) *relayConnection {
 		return t.connections[index]
 	}
 	added := &relayConnection{address: address}
-	added.initialize(t.loop, address, func() {
-		for member := range t.loop.listMembers {
+	added.initialize(t.loopContext, address, func() {
+		for member := range t.queues.listMembers {
 			if member.relayRoute.relay == added {
 				member.bypassRelay()
 			}
@@ -81,7 +82,7 @@ func getHost(address string) string {
 // closeUnusedRelays forgets the relays to which no route leads, as after the restart of a host with another port.
 func (t *relayTable) closeUnusedRelays() {
 	isUsed := make(map[*relayConnection]bool, len(t.connections))
-	for member := range t.loop.listMembers {
+	for member := range t.queues.listMembers {
 		isUsed[member.relayRoute.relay] = true
 	}
 	t.connections = slices.DeleteFunc(t.connections, func(relay *relayConnection) bool {
@@ -90,4 +91,10 @@ func (t *relayTable) closeUnusedRelays() {
 		}
 		return !isUsed[relay]
 	})
+}
+
+func (t *relayTable) closeConnections() {
+	for _, relay := range t.connections {
+		relay.peer.Close()
+	}
 }

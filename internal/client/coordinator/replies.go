@@ -7,15 +7,15 @@ import (
 )
 
 // handleReply applies a frame whose header rpc.Peer has validated.
-func (l *loop) handleReply(frame []byte) {
-	header := &l.replyHeader
+func (t *queueTable) handleReply(frame []byte) {
+	header := &t.replyHeader
 	body, err := header.Parse(frame)
 	id := decodeRequestID(header.ID)
-	if err != nil || id.queueIndex >= len(l.queues) || l.queues[id.queueIndex] == nil ||
+	if err != nil || id.queueIndex >= len(t.byIndex) || t.byIndex[id.queueIndex] == nil ||
 		id.memberIndex >= quorum.MemberCount {
 		return
 	}
-	q := l.queues[id.queueIndex]
+	q := t.byIndex[id.queueIndex]
 	member := &q.links[id.memberIndex]
 	if id.isRelayed && !member.recordRelayedReply(header.Status) {
 		return
@@ -36,7 +36,7 @@ func (l *loop) handleReply(frame []byte) {
 		return
 	}
 	q.recordDuration(b)
-	l.replyAddress = q.group.Members[id.memberIndex].Address
+	t.replyAddress = q.group.Members[id.memberIndex].Address
 	isHedgedQuery := b.phase == abd.PhaseQuery && b.isHedged
 	q.decideBatch(b, isHedgedQuery || b.outstanding == 0 || b.outstanding&q.getResponsiveMembers() == 0)
 	q.releaseFinishedBatches(b.phase)
@@ -44,7 +44,7 @@ func (l *loop) handleReply(frame []byte) {
 
 // recordDuration updates the average duration of the phase when b first has a quorum.
 func (q *groupQueue) recordDuration(b *batch) {
-	duration := min(q.loop.now-b.sendTime, maxRetryDelay)
+	duration := min(q.now-b.sendTime, maxRetryDelay)
 	switch {
 	case b.hasQuorum:
 	case b.phase == abd.PhaseStore:
@@ -52,7 +52,7 @@ func (q *groupQueue) recordDuration(b *batch) {
 	case b.phase == abd.PhaseQuery:
 		q.queryDuration.AddSample(duration)
 		if !q.isBulk {
-			q.loop.recordQueryDuration(b.sendTime)
+			q.flusher.recordQueryDuration(b.sendTime)
 		}
 	}
 	b.hasQuorum = true
@@ -69,7 +69,7 @@ func (q *groupQueue) evaluateMembers(b *batch) {
 			q.links[memberIndex].startSync()
 		}
 		if b.phase == abd.PhaseQuery {
-			q.health[memberIndex].RecordAnswers(q.loop.now, b.entryCount, b.round.CountStaleAnswers(memberIndex))
+			q.health[memberIndex].RecordAnswers(q.now, b.entryCount, b.round.CountStaleAnswers(memberIndex))
 		}
 	}
 }

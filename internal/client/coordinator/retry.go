@@ -9,34 +9,32 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// runTimers does what is due without a reply, and lowers loop.retryTime to the queue's next timer.
+// runTimers does what is due without a reply, and lowers queueTable.retryTime to the queue's next timer.
 func (q *groupQueue) runTimers() {
-	l := q.loop
 	if q.hasEndedTasks {
 		q.hasEndedTasks = false
 		q.removeEndedTasks()
 	}
 	for phase := range abd.PhaseCount {
 		for _, b := range q.batches[phase] {
-			if l.now >= b.retryTime {
+			if q.now >= b.retryTime {
 				q.retryBatch(b)
 			}
 			if len(b.tasks) > 0 {
-				l.retryTime = min(l.retryTime, b.retryTime)
+				q.table.scheduleTimer(b.retryTime)
 			}
 		}
 		q.releaseFinishedBatches(phase)
 	}
-	if l.now >= q.resumeTime {
+	if q.now >= q.resumeTime {
 		q.resumeDeferredTasks()
 	} else if len(q.deferred) > 0 {
-		l.retryTime = min(l.retryTime, q.resumeTime)
+		q.table.scheduleTimer(q.resumeTime)
 	}
 }
 
 // retryBatch handles a batch whose replies are overdue.
 func (q *groupQueue) retryBatch(b *batch) {
-	l := q.loop
 	b.retryCount++
 	if b.retryCount == 1 {
 		b.overdue = b.outstanding &^ q.filterMembers(func(member *link) bool { return member.isRelayLate(b) })
@@ -47,8 +45,8 @@ func (q *groupQueue) retryBatch(b *batch) {
 			return
 		}
 	}
-	if l.now-b.resendTime >= resendInterval {
-		b.outstanding, b.resendTime = 0, l.now
+	if q.now-b.resendTime >= resendInterval {
+		b.outstanding, b.resendTime = 0, q.now
 	}
 	// Only a batch that lacks a quorum bypasses a silent relay. Direct frames would add to the load of a late one.
 	for memberIndex := range (b.outstanding & b.relayed).All() {
@@ -59,10 +57,10 @@ func (q *groupQueue) retryBatch(b *batch) {
 	}
 	q.hedge(b)
 	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
-	b.retryTime = l.now + max(b.retryDelay, q.computeBackoffDelay(b))
-	if l.now-max(b.sendTime, l.refreshTime) >= cluster.RefreshInterval {
-		l.refreshTime = l.now
-		l.coordinator.client.StartRefresh(q.group.ID)
+	b.retryTime = q.now + max(b.retryDelay, q.computeBackoffDelay(b))
+	if q.now-max(b.sendTime, q.table.refreshTime) >= cluster.RefreshInterval {
+		q.table.refreshTime = q.now
+		q.client.StartRefresh(q.group.ID)
 	}
 }
 
@@ -75,14 +73,14 @@ func (q *groupQueue) computeBackoffDelay(b *batch) time.Duration {
 	if isAtLimit && b == batches[len(batches)-1] {
 		return 0
 	}
-	return min((q.loop.now-b.sendTime-DefaultTimeout)/2, maxBackoffDelay)
+	return min((q.now-b.sendTime-DefaultTimeout)/2, maxBackoffDelay)
 }
 
 // hedge sends b to every member from which it has no valid reply and expects none.
 func (q *groupQueue) hedge(b *batch) {
 	b.isHedged = true
 	if q.transmit(b, quorum.AllMembers&^b.outstanding&^b.round.Counted(), wire.FlagValues) {
-		q.loop.stats.HedgeCount++
+		q.stats.HedgeCount++
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// relayRoute is the way to one member through a relay. The member's own address remains the fallback.
+// relayRoute is the path to one member through a relay. The member's own address remains the fallback.
 type relayRoute struct {
 	// relay is nil unless the member, or another one on its host, has reported one.
 	relay *relayConnection
@@ -23,12 +23,12 @@ type relayRoute struct {
 // selectRelay reports whether a request with bodyBytes should go through the member's relay. If the route has failed,
 // it probes it for later requests.
 func (m *link) selectRelay(bodyBytes int) bool {
-	q, route, now := m.queue, &m.relayRoute, m.queue.loop.now
+	q, route, now := m.queue, &m.relayRoute, m.queue.now
 	if !q.isRelayable(bodyBytes) {
 		return false
 	}
 	if *route == (relayRoute{}) {
-		route.relay = q.loop.relays.findRelayOfHost(m.getAddress())
+		route.relay = q.table.relays.findRelayOfHost(m.getAddress())
 		route.isUsable = route.relay != nil // The relay refuses the request at once if the member is not its own.
 	}
 	switch {
@@ -44,21 +44,19 @@ func (m *link) selectRelay(bodyBytes int) bool {
 	return false
 }
 
-func (l *loop) usesRelays() bool { return len(l.routes.groups) >= l.config.MinRelayedGroupCount }
-
 // isRelayable reports whether a request with bodyBytes takes a relay where there is one.
 func (q *groupQueue) isRelayable(bodyBytes int) bool {
-	return q.loop.usesRelays() && !q.isBulk && bodyBytes <= maxRelayedBytes
+	return q.usesRelays() && !q.isBulk && bodyBytes <= maxRelayedBytes
 }
 
 // permitFallback reports whether a relayable request that no quorum needs may go to the member's own address.
 func (m *link) permitFallback() bool {
 	relay := m.relayRoute.relay
 	return relay == nil || relay.lastReplyTime == 0 || (m.direct.peer.IsOpen() && !m.isSilent()) ||
-		relay.permitProbe(m, m.queue.loop.now)
+		relay.permitProbe(m, m.queue.now)
 }
 
-// getEndpoint returns the way for a control call.
+// getEndpoint returns the destination of a control call. It uses the relay only if that saves a dial.
 func (m *link) getEndpoint() rpc.Endpoint {
 	if m.relayRoute.isUsable && !m.direct.peer.IsOpen() {
 		return rpc.Endpoint{Peer: m.relayRoute.relay.peer, Target: m.getTarget()}
@@ -68,23 +66,23 @@ func (m *link) getEndpoint() rpc.Endpoint {
 
 // startRelayDiscovery asks the member for its relay port, if that is due.
 func (m *link) startRelayDiscovery() {
-	l, route := m.queue.loop, &m.relayRoute
-	if l.now < route.discoveryTime {
+	q, route := m.queue, &m.relayRoute
+	if q.now < route.discoveryTime {
 		return
 	}
 	address, endpoint := m.getAddress(), m.getEndpoint()
 	route.discoveryTime = never
-	l.config.Runtime.Go(func() {
+	q.config.Runtime.Go(func() {
 		status, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
-		l.post(func() {
+		q.inbox.postEvent(func() {
 			switch {
 			case err != nil:
-				route.discoveryTime = min(route.discoveryTime, l.now+probeInterval)
+				route.discoveryTime = min(route.discoveryTime, q.now+probeInterval)
 			case address != m.getAddress():
 			case status.Message.RelayPort == 0:
 				m.setRelay(nil)
 			default:
-				m.setRelay(l.relays.getRelay(hostport.Format(getHost(address), status.Message.RelayPort)))
+				m.setRelay(q.table.relays.getRelay(hostport.Format(getHost(address), status.Message.RelayPort)))
 			}
 		})
 	})
@@ -101,7 +99,7 @@ func (m *link) setRelay(reported *relayConnection) {
 	if previous == nil || previous.peer.Err() == nil {
 		return
 	}
-	for member := range m.queue.loop.listMembers {
+	for member := range m.queue.table.listMembers {
 		if route := &member.relayRoute; route.relay == previous {
 			*route = relayRoute{relay: reported}
 		}
@@ -112,7 +110,7 @@ func (m *link) setRelay(reported *relayConnection) {
 func (m *link) recordRelayedReply(status wire.Status) bool {
 	route := &m.relayRoute
 	if route.relay != nil {
-		route.relay.lastReplyTime, route.relay.silenceStartTime, route.isUsable = m.queue.loop.now, 0, true
+		route.relay.lastReplyTime, route.relay.silenceStartTime, route.isUsable = m.queue.now, 0, true
 	}
 	if status == wire.StatusNoRoute || status == wire.StatusWrongTarget {
 		m.bypassRelay()
@@ -131,7 +129,7 @@ func (m *link) isRelayLate(b *batch) bool {
 func (m *link) hasRelayFailed() bool {
 	q, relay := m.queue, m.relayRoute.relay
 	return relay != nil && relay.silenceStartTime != 0 &&
-		q.loop.now-relay.silenceStartTime >= 2*q.getHedgeDelay(abd.PhaseQuery)
+		q.now-relay.silenceStartTime >= 2*q.getHedgeDelay(abd.PhaseQuery)
 }
 
 func (m *link) bypassRelay() {

@@ -1,10 +1,7 @@
 package coordinator
 
 import (
-	"slices"
-
 	"github.com/korimo/quoreg/internal/client/health"
-	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
@@ -85,53 +82,4 @@ func (c *Coordinator) updateRoutes(current *directory.Directory) {
 	for _, notified := range c.loops {
 		notified.signal.Notify()
 	}
-}
-
-// setRoutes makes the loop use routes, and repeats the phase of each operation whose placement has changed (R9).
-//
-// Invariant: every operation of the loop has the placement that loop.routes has for its name.
-func (l *loop) setRoutes(routes *routingTable) {
-	l.routes = routes
-	type reroutedTask struct {
-		task
-		source *groupQueue
-		action abd.Action
-	}
-	var tasks []reroutedTask
-	for _, queue := range l.openQueues {
-		queue.setGroup(routes.groups[queue.index/queuesPerGroup])
-		queue.removeTasks(func(t *task) bool {
-			if t.hasEnded() {
-				return true
-			}
-			action := t.operation.SetPlacement(routes.getRoute(t.operation).placement)
-			if action != abd.ActionNone {
-				tasks = append(tasks, reroutedTask{*t, queue, action})
-			}
-			return action != abd.ActionNone
-		})
-	}
-	for _, rerouted := range tasks {
-		rerouted.source.executeAction(&rerouted.task, rerouted.action)
-	}
-}
-
-// getQueue returns the queue for the operation's next request.
-func (l *loop) getQueue(operation *Operation) *groupQueue {
-	return l.getQueueOfGroup(l.routes.getRoute(operation).groupIndexes[operation.GroupIndex()], operation.IsBulk())
-}
-
-func (l *loop) getQueueOfGroup(groupIndex int, isBulk bool) *groupQueue {
-	index := queuesPerGroup * groupIndex
-	if isBulk {
-		index++
-	}
-	if index >= len(l.queues) {
-		l.queues = slices.Grow(l.queues, index+1-len(l.queues))[:index+1]
-	}
-	if l.queues[index] == nil {
-		l.queues[index] = newGroupQueue(l, index, isBulk)
-		l.openQueues = append(l.openQueues, l.queues[index])
-	}
-	return l.queues[index]
 }

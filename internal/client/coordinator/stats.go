@@ -85,7 +85,7 @@ type MemberStats struct {
 	Address string
 	// RoundTrip is the average time to answer a query over about the last second of use, or 0 before the first reply.
 	RoundTrip time.Duration
-	// HedgeCount counts the requests that the member did not answer in time, so that others answered in its place.
+	// HedgeCount counts the requests that the member did not answer in time, and that others answered instead.
 	HedgeCount uint64
 	// ErrorCount counts connection failures, dropped frames and refusals.
 	ErrorCount uint64
@@ -148,8 +148,13 @@ func (c *Coordinator) Stats() (total Stats) {
 func (l *loop) addStats(total *Stats) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	total.Add(&l.stats)
-	for _, queue := range l.openQueues {
+	total.Add(&l.context.stats)
+	l.queues.addGroupStats(total, l.slowMembers.isReporting)
+}
+
+// addGroupStats adds each queue to total. It sets RoundTrip and IsSlow of MemberStats only if includesDiagnosis.
+func (t *queueTable) addGroupStats(total *Stats, includesDiagnosis bool) {
+	for _, queue := range t.open {
 		group := GroupStats{
 			Group: queue.group.ID.String(), ReadLatency: queue.readLatency, WriteLatency: queue.writeLatency,
 		}
@@ -158,7 +163,7 @@ func (l *loop) addStats(total *Stats) {
 			*stats = MemberStats{
 				Address: member.getAddress(), HedgeCount: member.hedgeCount, ErrorCount: member.errorCount,
 			}
-			if l.index == 0 && !queue.isBulk { // The other loops are not always active.
+			if includesDiagnosis && !queue.isBulk {
 				stats.RoundTrip, stats.IsSlow = member.roundTrip.average, member.isSlow
 			}
 		}
@@ -170,21 +175,20 @@ func (l *loop) addStats(total *Stats) {
 
 // countResult counts the operation of t, which has ended.
 func (q *groupQueue) countResult(t *task) {
-	l := q.loop
-	switch err, latency := t.operation.Err, l.now-t.call.submitTime; {
+	switch err, latency := t.operation.Err, q.now-t.call.submitTime; {
 	case err == nil && t.operation.Kind.IsRead():
-		l.stats.ReadCount++
+		q.stats.ReadCount++
 		q.readLatency.record(latency)
 	case err == nil || errors.Is(err, register.ErrSuperseded):
-		l.stats.WriteCount++
+		q.stats.WriteCount++
 		q.writeLatency.record(latency)
 		if err != nil {
-			l.stats.SupersededCount++
+			q.stats.SupersededCount++
 		}
 	case errors.Is(err, register.ErrExpired):
-		l.stats.ExpiredCount++
-		l.stats.ErrorCount++
+		q.stats.ExpiredCount++
+		q.stats.ErrorCount++
 	case !errors.Is(err, ErrResultLimit):
-		l.stats.ErrorCount++
+		q.stats.ErrorCount++
 	}
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -27,7 +26,7 @@ type callProgress struct {
 
 // task is a loop's state of an Operation. Lists hold tasks by value, so that a pass over one reads adjacent memory.
 //
-// Invariant: a pending operation has exactly one valid task, which is in a list of loop.getQueue(operation).
+// Invariant: a pending operation has exactly one valid task, which is in a list of queueTable.getQueue(operation).
 type task struct {
 	operation *Operation
 	call      *Call
@@ -54,52 +53,11 @@ func measureQueuedBytes(operation *Operation) int {
 	return operationOverheadBytes + len(operation.Name)
 }
 
-// admitCalls queues the operations of calls, or refuses them.
-func (l *loop) admitCalls(calls []*Call) {
-	l.prefetchQueues(calls)
-	for index, call := range calls {
-		prefetchCalls(calls, index)
-		l.admitCall(call)
-	}
-}
-
-func (l *loop) admitCall(call *Call) {
-	operations, abortCount := call.Operations, call.abortCount.Load()
-	call.owner.Store(l)
-	call.index, call.remainingCount = len(l.calls), int32(len(operations))
-	call.firstSendTime, call.queryEndTime, call.abandonmentCheckTime = 0, 0, never
-	call.expiryTime = cmp.Or(call.Deadline, call.submitTime+l.config.Timeout)
-	l.calls = append(l.calls, call)
-	l.expiryTime = min(l.expiryTime, call.expiryTime)
-	for index := range operations {
-		prefetchLaterOperation(operations, index)
-		operation := &operations[index]
-		admitted := task{operation: operation, call: call, abortCount: abortCount, operationIndex: int32(index)}
-		if operation.Err != nil {
-			l.releaseTask(&admitted)
-			continue
-		}
-		current := l.routes.getRoute(operation)
-		operation.SetPlacement(current.placement)
-		queue := l.getQueueOfGroup(current.ownerIndex, operation.IsBulk())
-		if queue.queuedBytes >= l.routes.groupLimitBytes {
-			l.stats.OverloadCount++
-			operation.Fail(errQueueFull)
-			queue.countResult(&admitted)
-			l.releaseTask(&admitted)
-			continue
-		}
-		operation.IsPending = true
-		queue.addQueuedBytes(measureQueuedBytes(operation))
-		queue.addTask(&admitted)
-	}
-}
-
 // executeAction moves a task, which has left its list in q, to where the action of its operation needs it.
 func (q *groupQueue) executeAction(t *task, action abd.Action) {
 	switch queuedBytes := measureQueuedBytes(t.operation); action {
 	case abd.ActionSend:
-		next := q.loop.getQueue(t.operation)
+		next := q.table.getQueue(t.operation)
 		q.queuedBytes -= queuedBytes
 		next.queuedBytes += queuedBytes // A task that comes from another queue is never refused.
 		next.addTask(t)
@@ -108,42 +66,10 @@ func (q *groupQueue) executeAction(t *task, action abd.Action) {
 	case abd.ActionReturn:
 		q.addQueuedBytes(-queuedBytes)
 		q.countResult(t)
-		q.loop.releaseTask(t)
+		q.calls.releaseTask(t)
 	default:
 		panic(fmt.Sprintf("action %d would lose the operation on name %q", action, t.operation.Name))
 	}
-}
-
-// releaseTask returns the operation to its caller. The loop accesses only its IsPending afterwards.
-func (l *loop) releaseTask(t *task) {
-	t.operation.IsPending = false
-	if t.call.shared != nil {
-		l.completions = append(l.completions, completion{t.call, int(t.operationIndex)})
-	}
-	t.call.remainingCount--
-	if t.call.remainingCount == 0 {
-		l.finishCall(t.call)
-	}
-}
-
-func (l *loop) finishCall(finished *Call) {
-	finished.owner.Store(nil)
-	firstSendTime, queryEndTime := cmp.Or(finished.firstSendTime, l.now), cmp.Or(finished.queryEndTime, l.now)
-	finished.Trace = Trace{
-		Queue: firstSendTime - finished.submitTime, Query: queryEndTime - firstSendTime, Store: l.now - queryEndTime,
-		SlowestMember: l.replyAddress,
-	}
-	if trace := &finished.Trace; finished.queryEndTime != 0 && trace.Query > trace.Store {
-		trace.SlowestMember = finished.queryEndAddress
-	}
-	if finished.shared == nil {
-		l.completions = append(l.completions, completion{call: finished})
-	}
-
-	last := l.calls[len(l.calls)-1]
-	l.calls[finished.index], last.index = last, finished.index
-	l.calls[len(l.calls)-1] = nil
-	l.calls = l.calls[:len(l.calls)-1]
 }
 
 // reserveResult reports whether a value of valueLength bytes may become the result of t.

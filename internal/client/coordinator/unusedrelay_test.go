@@ -10,12 +10,12 @@ func TestRelayWithoutARouteIsForgotten(t *testing.T) {
 	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
 		n.submitCall(KindGet, 1, nil)
 		first := n.coordinator.loops[0]
-		first.post(func() {
+		first.inbox.postEvent(func() {
 			first.relays.getRelay("127.0.0.1:98")
-			first.openQueues[0].links[0].relayRoute.relay = first.relays.getRelay("127.0.0.1:99")
+			first.queues.open[0].links[0].relayRoute.relay = first.relays.getRelay("127.0.0.1:99")
 		})
 		time.Sleep(2 * diagnosisInterval)
-		first.post(func() {
+		first.inbox.postEvent(func() {
 			if relays := first.relays.connections; len(relays) != 1 || relays[0].address != "127.0.0.1:99" {
 				t.Errorf("the loop has %d relays, expected only 127.0.0.1:99", len(relays))
 			}
