@@ -32,7 +32,7 @@ const (
 	efficientBatchBytes = 256 << 10
 	// readSliceBytes is the size of one read of replay. Larger reads delay the commits of other nodes on the disk, and
 	// smaller ones make replay slow when wakeups are.
-	readSliceBytes = 256 << 10
+	readSliceBytes = bulkSliceBytes
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond
 

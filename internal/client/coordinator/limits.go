@@ -68,6 +68,8 @@ const (
 const (
 	// A request is overdue after minHedgeDelay plus twice the usual duration of its phase.
 	minHedgeDelay = 2 * time.Millisecond
+	// maxRetryDelay separates the attempts of a request that keeps failing. The delay of a batch doubles up to it, and
+	// a failed directory sync waits for all of it.
 	maxRetryDelay = 100 * time.Millisecond
 	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout.
 	maxBackoffDelay = 10 * time.Second
@@ -80,8 +82,6 @@ const (
 	relayProbeInterval = 250 * time.Millisecond
 	// minTimerInterval is the shortest flush interval that is worth a timer.
 	minTimerInterval = 5 * platform.TimerSlack
-	// syncRetryDelay separates a failed directory sync from the next.
-	syncRetryDelay = 100 * time.Millisecond
 	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.
 	syncWaitTimeout = 5 * time.Millisecond
 	// Two passes over the deadlines of all calls are separated by minExpirySpacing, plus expirySpacingPerCall, which

@@ -132,7 +132,7 @@ func (m *link) startSync() {
 		q.inbox.postEvent(func() {
 			m.nextSyncTime = q.now
 			if err != nil {
-				m.nextSyncTime += syncRetryDelay
+				m.nextSyncTime += maxRetryDelay
 			}
 			q.resumeDeferredTasks()
 		})
