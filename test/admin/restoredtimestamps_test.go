@@ -74,3 +74,15 @@ func TestRestoreOmitsFutureTimestamps(t *testing.T) {
 		c.requireExit(0, "", "put", name, "current", "--at", fmt.Sprint(time.Now().UnixMicro()))
 	}
 }
+
+func TestTimestampedValueIsRestoredOverACreate(t *testing.T) {
+	t.Parallel()
+	c, path := startCluster(t, localcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	saved := bulk.Record{Name: []byte("a"), Value: []byte("saved"), Timestamp: uint64(time.Now().UnixMicro())}
+	_, err := backup.Format2.Create(t.Context(), path,
+		func(_ context.Context, visit bulk.Visitor, _ func(float64)) error { return visit(saved) }, bulk.IgnoreProgress)
+	c.requireSuccess(err)
+	c.requireExit(0, "", "create", "a")
+	c.requireExit(0, "Restored 1 of 1 record", "restore", path)
+	c.requireRecords("", map[string]string{"a": "saved"})
+}

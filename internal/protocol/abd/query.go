@@ -140,7 +140,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 
 // finishQuery chooses what follows the query phase.
 func (o *Operation) finishQuery() Action {
-	o.Found = o.exists && o.Kind != KindRestore
+	o.Found = o.exists && !o.restoresValue()
 	switch {
 	case !o.overwrites(o.selection.Tag, o.exists):
 		return o.completeAsGet()
