@@ -40,7 +40,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	case c.DryRun:
 		return c.describeBackup(ctx, source.OmitTombstones(), result)
 	}
-	return c.restoreRecords(ctx, source, result)
+	return c.restoreRecords(ctx, source.DeferTombstones(), result)
 }
 
 func (c *restoreCommand) describeBackup(ctx context.Context, source bulk.Source, result restoreResult) (err error) {

@@ -35,6 +35,22 @@ func (s Source) OmitTombstones() Source {
 	return s.filterRecords(func(record Record) bool { return !record.IsTombstone })
 }
 
+// DeferTombstones returns the values of s, and then its tombstones. Restored tombstones can be old enough to start a
+// reclamation cycle at once, whose sweep would refuse the remaining values (R5).
+func (s Source) DeferTombstones() Source {
+	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
+		hasTombstone := false
+		values := s.filterRecords(func(record Record) bool {
+			hasTombstone = hasTombstone || record.IsTombstone
+			return !record.IsTombstone
+		})
+		if err := values(ctx, visit, onProgress); err != nil || !hasTombstone {
+			return err
+		}
+		return s.filterRecords(func(record Record) bool { return record.IsTombstone })(ctx, visit, IgnoreProgress)
+	}
+}
+
 func (s Source) filterRecords(isIncluded func(Record) bool) Source {
 	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
 		return s(ctx, func(record Record) error {

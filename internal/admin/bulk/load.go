@@ -9,6 +9,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -219,6 +220,8 @@ func (l *loader) countResults(operations []coordinator.Operation) error {
 		operation := &operations[index]
 		delete(l.pendingHashes, operation.Hash())
 		switch {
+		case operation.Kind == coordinator.KindDeleteAt && errors.Is(operation.Err, abd.ErrStaleWrite):
+			// The fence refuses every write that the tombstone would supersede.
 		case operation.Err != nil && !isTimestampRefused(operation):
 			return fmt.Errorf("write %q: %w", operation.Name, operation.Err)
 		case operation.Kind == coordinator.KindDeleteAt:

@@ -187,7 +187,7 @@ func (o *Operation) SetPlacement(current *directory.Placement) Action {
 	case o.phase != PhaseStore || o.selection.Mark >= current.Fence:
 		return ActionSend
 	case o.isSent:
-		return o.Fail(errStaleWrite)
+		return o.Fail(ErrStaleWrite)
 	}
 	return o.restartQuery()
 }

@@ -26,8 +26,8 @@ const (
 	minWriteSequence = 2
 )
 
-// errStaleWrite must not match register.ErrUnavailable, which promises that a write was not applied.
-var errStaleWrite = errors.New("tombstone reclamation raised the fence above the write while it was being stored")
+// ErrStaleWrite (R26) must not match register.ErrUnavailable, which promises that a write was not applied.
+var ErrStaleWrite = errors.New("tombstone reclamation raised the fence above the write while it was being stored")
 
 // Writer is the source of the unique tags of Puts and Deletes (R2).
 type Writer struct {
