@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/hostport"
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 // relayConnection carries the frames of all the members on one host.
@@ -28,12 +30,17 @@ func (r *relayConnection) permitProbe(member *link, now time.Duration) bool {
 		switch needsDial := !member.direct.peer.IsOpen(); {
 		case !needsDial && previous.lastReplyTime > r.probeTime && !isAwaited:
 			return true // The host runs, so its relay has failed.
-		case now-r.probeTime < relayProbeInterval || (needsDial && isAwaited):
+		case now-r.probeTime < relayProbeInterval || (needsDial && isAwaited && !r.isHostRunning()):
 			return false
 		}
 	}
 	r.probed, r.probeTime = member, now
 	return true
+}
+
+// isHostRunning reports whether the relay answers or refuses connections, so that a silent node has failed by itself.
+func (r *relayConnection) isHostRunning() bool {
+	return r.lastReplyTime > r.probeTime || errors.Is(r.peer.Err(), platform.ErrConnectionRefused)
 }
 
 // relayTable holds a loop's one connection to each relay.

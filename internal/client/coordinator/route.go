@@ -101,7 +101,7 @@ func (m *link) setRelay(reported *relayConnection) {
 	}
 	for member := range m.queue.table.listMembers {
 		if route := &member.relayRoute; route.relay == previous {
-			*route = relayRoute{relay: reported}
+			*route = relayRoute{relay: reported, probeTime: m.queue.now} // A zero route would guess previous.
 		}
 	}
 }
