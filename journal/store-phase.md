@@ -23,3 +23,8 @@ faults? One machine has no late hosts.
 
 Written before the run. With 100 gateways, direct probes of two paused zones doubled the packets, and writes took a second. Do probes
 per host end that? Does a flush at the end of the previous queries shorten writes, and how many Go clients can that network carry?
+
+## Fifth question for a fleet
+
+Written before the run. How does the result compare with 25c1f7f, alternately and through all faults, and does a wait that lasts until
+the first reply let 1,000 and 3,000 Go clients through? One machine saturates at three quarters of this load.
