@@ -38,10 +38,15 @@ func (m *link) selectRelay(bodyBytes int) bool {
 		route.relay.silenceStartTime = cmp.Or(route.relay.silenceStartTime, now)
 		return true
 	case route.relay != nil && now >= route.probeTime:
-		route.probeTime = now + relayProbeInterval
-		route.relay.send(m.newHeader(request{kind: wire.KindQuery, group: q.group}, true), nil)
+		m.probeRelay()
 	}
 	return false
+}
+
+// probeRelay sends an empty query, whose reply makes the route usable.
+func (m *link) probeRelay() {
+	m.relayRoute.probeTime = m.queue.now + relayProbeInterval
+	m.relayRoute.relay.send(m.newHeader(request{kind: wire.KindQuery, group: m.queue.group}, true), nil)
 }
 
 // isRelayable reports whether a request with bodyBytes takes a relay where there is one.
@@ -83,6 +88,7 @@ func (m *link) startRelayDiscovery() {
 				m.setRelay(nil)
 			default:
 				m.setRelay(q.table.relays.getRelay(hostport.Format(getHost(address), status.Message.RelayPort)))
+				m.probeRelay() // The next request to this host may be for another member.
 			}
 		})
 	})
