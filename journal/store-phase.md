@@ -28,3 +28,8 @@ per host end that? Does a flush at the end of the previous queries shorten write
 
 Written before the run. How does the result compare with 25c1f7f, alternately and through all faults, and does a wait that lasts until
 the first reply let 1,000 and 3,000 Go clients through? One machine saturates at three quarters of this load.
+
+## Sixth question for a fleet
+
+Written before the run. With two zones down, the busiest host sets the latency, and writes were no faster than in 25c1f7f. Does a
+relay that backs off further help there? The same fleet repeats the Go clients, whose relays were discovered but not probed.
