@@ -50,7 +50,7 @@ func (d *ClosedLoopDetector) ComputeExtension(interval time.Duration) time.Durat
 	if !d.ExpectsOtherCallers() || d.timeoutCallCounts[0] != d.timeoutCallCounts[1] {
 		return 0
 	}
-	return min(interval, maxFlushCost)
+	return min(interval, DefaultParameters.MaxCost)
 }
 
 // ExpectsOtherCallers reports whether a single call should wait for further ones.

@@ -5,9 +5,6 @@ import (
 )
 
 const (
-	// maxFlushCost bounds one sample of the duration of a flush. A longer one was preempted, or spent its time on
-	// bytes, which a longer interval does not save.
-	maxFlushCost = time.Millisecond
 	// unitGainSpacing is the time between two operations on a connection at which a sender waits for as long as the
 	// queue delays it. maxSpacing bounds that gain to 8.
 	unitGainSpacing = 100 * time.Microsecond
@@ -23,9 +20,9 @@ const (
 // thus makes every sender collect the same number of operations per write, however many senders share the load.
 type FlushPolicy struct {
 	Parameters
-	lastFlushTime, interval, queueWait, unboundedWait time.Duration
-	cost, spacing                                     MovingAverage
-	queue                                             queueEstimator
+	lastFlushTime, interval, queueWait time.Duration
+	cost, spacing                      MovingAverage
+	queue                              queueEstimator
 }
 
 // Flush describes one flush.
@@ -40,9 +37,9 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	elapsed := min(flush.StartTime-p.lastFlushTime, p.MaxWait)
 	spacing := elapsed * time.Duration(flush.ConnectionCount) / time.Duration(max(flush.OperationCount, 1))
 	p.spacing.AddSample(min(spacing, maxSpacing))
-	p.cost.AddSample(min(flush.EndTime-flush.StartTime, maxFlushCost))
+	p.cost.AddSample(min(flush.EndTime-flush.StartTime, p.MaxCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
-	p.queueWait, p.unboundedWait = p.computeQueueWait(&p.queue, gain), p.computeUnboundedWait(&p.queue, gain)
+	p.queueWait = p.computeQueueWait(&p.queue, gain)
 	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.queueWait
 	p.lastFlushTime = flush.StartTime
 }
@@ -58,22 +55,13 @@ func (p *FlushPolicy) Interval() time.Duration { return p.interval }
 // NextFlushTime returns the earliest start of the next flush. It is in the past after an idle period.
 func (p *FlushPolicy) NextFlushTime() time.Duration { return p.lastFlushTime + p.interval }
 
-// Progress tells how many of a sender's queries have been answered.
-type Progress uint8
-
-// Values of Progress.
-const (
-	AllAnswered Progress = iota
-	SomeAnswered
-	// NoneAnswered refers to the last flush that had queries.
-	NoneAnswered
-)
-
 // ComputeFlushTime is NextFlushTime for a sender that receives replies. Once it has them all, the queue holds nothing
 // of its own and its stores are ready, so the wait for the queue ends. Until then that wait lasts twice as long.
-func (p *FlushPolicy) ComputeFlushTime(progress Progress) time.Duration {
-	waits := [...]time.Duration{AllAnswered: 0, SomeAnswered: p.queueWait, NoneAnswered: p.unboundedWait}
-	return p.NextFlushTime() - p.queueWait + 2*waits[progress]
+func (p *FlushPolicy) ComputeFlushTime(hasQueryInFlight bool) time.Duration {
+	if hasQueryInFlight {
+		return p.NextFlushTime() + p.queueWait
+	}
+	return p.NextFlushTime() - p.queueWait
 }
 
 // StoreInterval returns the least time between two flushes with stores that no relay collects.

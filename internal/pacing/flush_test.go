@@ -20,25 +20,22 @@ func newQueuedPolicy(queueDelay time.Duration) *FlushPolicy {
 
 func TestRepliesEndTheWaitForAQueue(t *testing.T) {
 	for _, testCase := range []struct {
-		queueDelay   time.Duration
-		progress     Progress
-		expectedWait time.Duration
+		queueDelay       time.Duration
+		hasQueryInFlight bool
+		expectedWait     time.Duration
 	}{
-		{0, AllAnswered, 0},
-		{0, SomeAnswered, 0},
-		{0, NoneAnswered, 0},
-		{time.Millisecond, AllAnswered, 0},
-		{time.Millisecond, SomeAnswered, 16 * time.Millisecond},
-		{time.Millisecond, NoneAnswered, 16 * time.Millisecond},
-		{time.Minute, AllAnswered, 0},
-		{time.Minute, SomeAnswered, 2 * DefaultParameters.MaxWait},
+		{0, false, 0},
+		{0, true, 0},
+		{time.Millisecond, false, 0},
+		{time.Millisecond, true, 16 * time.Millisecond},
+		{time.Minute, false, 0},
 		// The wait is finite even if no reply ever arrives.
-		{time.Minute, NoneAnswered, 16 * (maxStandingDelay - DefaultParameters.Tolerance)},
+		{time.Minute, true, 2 * DefaultParameters.MaxWait},
 	} {
-		actual := newQueuedPolicy(testCase.queueDelay).ComputeFlushTime(testCase.progress) - lastFlushTime
+		actual := newQueuedPolicy(testCase.queueDelay).ComputeFlushTime(testCase.hasQueryInFlight) - lastFlushTime
 		if expected := 2*flushCost + testCase.expectedWait; actual.Round(flushCost/10) != expected {
-			t.Errorf("interval with queueDelay=%v and progress=%d = %v, expected %v",
-				testCase.queueDelay, testCase.progress, actual, expected)
+			t.Errorf("interval with queueDelay=%v and hasQueryInFlight=%t = %v, expected %v",
+				testCase.queueDelay, testCase.hasQueryInFlight, actual, expected)
 		}
 	}
 }

@@ -6,22 +6,26 @@ package pacing
 
 import "time"
 
-// Parameters are the constants of the policies. Only tests use others than DefaultParameters.
+// Parameters are the constants of the policies. Only tests use others than DefaultParameters and RelayParameters.
 type Parameters struct {
 	// CostFactor is the interval between flushes in units of their duration. It leaves the flushing task the remainder
 	// of its time for the replies.
 	CostFactor float64
+	// MaxCost bounds one sample of the duration of a flush. A longer one was preempted, or spent its time on bytes,
+	// which a longer interval does not save.
+	MaxCost time.Duration
 	// QueueFactor scales every wait for a standing queue.
 	QueueFactor float64
 	// Tolerance is the standing delay that does not count as a queue.
 	Tolerance time.Duration
-	// MaxWait bounds a wait for a standing queue, unless a reply can end that wait.
+	// MaxWait bounds every wait for a standing queue. A wait that a reply can end lasts up to twice as long.
 	MaxWait time.Duration
 }
 
-// DefaultParameters were chosen by the measurements of journal/pacing.md.
+// DefaultParameters were chosen by the measurements of journal/pacing.md and journal/store-phase.md.
 var DefaultParameters = Parameters{
 	CostFactor:  2,
+	MaxCost:     time.Millisecond,
 	QueueFactor: 1,
 	// On an idle machine, cold caches and sleeping processors keep every delay 0.1 to 0.3 ms above the lowest one.
 	Tolerance: 300 * time.Microsecond,
@@ -29,13 +33,14 @@ var DefaultParameters = Parameters{
 	MaxWait: 15 * time.Millisecond,
 }
 
+// RelayParameters give longer intervals, because each flush of requests makes every node of the host commit. Those nodes
+// preempt the relay on a busy host, so a long flush there shows a cost that a longer interval does save.
+var RelayParameters = Parameters{CostFactor: 4, MaxCost: 4 * time.Millisecond}
+
 // computeQueueWait returns the wait for the standing delay of queue, which gain multiplies.
 func (p Parameters) computeQueueWait(queue *queueEstimator, gain float64) time.Duration {
-	return min(p.computeUnboundedWait(queue, gain), p.MaxWait)
-}
-
-func (p Parameters) computeUnboundedWait(queue *queueEstimator, gain float64) time.Duration {
-	return scaleDuration(max(queue.standingDelay-p.Tolerance, 0), p.QueueFactor*gain)
+	excess := max(queue.standingDelay-p.Tolerance, 0)
+	return min(scaleDuration(excess, p.QueueFactor*gain), p.MaxWait)
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

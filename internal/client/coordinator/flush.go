@@ -81,13 +81,7 @@ func (f *flusher) flushQueues(pendingCallCount, completionCount int) (flushTime 
 }
 
 func (f *flusher) getNextFlushTime() time.Duration {
-	progress := pacing.SomeAnswered
-	if f.inFlightQueryCount == 0 {
-		progress = pacing.AllAnswered
-	} else if f.sampledFlushTime < f.lastSendTimes[abd.PhaseQuery] {
-		progress = pacing.NoneAnswered
-	}
-	return f.policy.ComputeFlushTime(progress) + f.inbox.closedLoop.ComputeExtension(f.policy.Interval())
+	return f.policy.ComputeFlushTime(f.inFlightQueryCount > 0) + f.inbox.closedLoop.ComputeExtension(f.policy.Interval())
 }
 
 // flushAllQueues sends the batches of all groups, and measures what that costs.

@@ -59,8 +59,7 @@ type flusher struct {
 
 func startFlusher(runtime platform.Runtime) *flusher {
 	f := &flusher{runtime: runtime, signal: runtime.NewSignal(), releaseTime: never, wakeTime: never}
-	f.policy.Parameters = pacing.DefaultParameters
-	f.policy.CostFactor *= 2 // Each flush of requests makes every node of the host commit.
+	f.policy.Parameters = pacing.RelayParameters
 	runtime.Go(f.run)
 	return f
 }
