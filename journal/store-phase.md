@@ -33,3 +33,8 @@ the first reply let 1,000 and 3,000 Go clients through? One machine saturates at
 
 Written before the run. With two zones down, the busiest host sets the latency, and writes were no faster than in 25c1f7f. Does a
 relay that backs off further help there? The same fleet repeats the Go clients, whose relays were discovered but not probed.
+
+## Question for 100 machines
+
+Written before the run. 1,000 nodes failed 1.8% of 10 million operations per second, and that run was not profiled (`mirror.md`). Were
+the direct frames the cause there too, and what does the profile show now? Twenty machines cannot carry five times the load.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -41,7 +42,7 @@ func (f *flusher) markReady(queue *groupQueue) {
 // flushQueues sends what is due, and returns the time of the next flush, or never if nothing waits for one.
 // pendingCallCount and completionCount are the lengths of callTable.pending and callTable.completions.
 func (f *flusher) flushQueues(pendingCallCount, completionCount int) (flushTime time.Duration) {
-	hasIntervalEnded, isLoaded := f.now >= f.getNextFlushTime(), f.policy.Interval() >= minTimerInterval
+	hasIntervalEnded, isLoaded := f.now >= f.getNextFlushTime(), f.policy.Interval() >= platform.TimerSlack
 	callCount := f.inbox.callCount.Load()
 	f.inbox.closedLoop.RecordState(f.now, callCount, hasIntervalEnded && f.inbox.isFlushScheduled, isLoaded)
 	// The callers of the calls that have ended in this iteration are about to return.

@@ -80,8 +80,6 @@ const (
 	probeInterval = 2 * time.Second
 	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
 	relayProbeInterval = 250 * time.Millisecond
-	// minTimerInterval is the shortest flush interval that is worth a timer.
-	minTimerInterval = 5 * platform.TimerSlack
 	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.
 	syncWaitTimeout = 5 * time.Millisecond
 	// Two passes over the deadlines of all calls are separated by minExpirySpacing, plus expirySpacingPerCall, which
