@@ -38,3 +38,8 @@ relay that backs off further help there? The same fleet repeats the Go clients, 
 
 Written before the run. 1,000 nodes failed 1.8% of 10 million operations per second, and that run was not profiled (`mirror.md`). Were
 the direct frames the cause there too, and what does the profile show now? Twenty machines cannot carry five times the load.
+
+## Last question for a fleet
+
+Written before the run. What are the final figures on 200 nodes, and how long does `replace --host` take under the full load, which
+one machine cannot carry? The previous fleets were all too noisy for the acceptance test.
