@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"github.com/korimo/quoreg/internal/xp"
 	"sync/atomic"
 	"time"
 )
@@ -48,13 +47,10 @@ func (d *ClosedLoopDetector) RecordState(now time.Duration, callCount int64, has
 // ComputeExtension returns the time by which the callers of a closed loop may exceed interval to wait for each other.
 // With an interval below the round trip, they would otherwise form two batches that take turns.
 func (d *ClosedLoopDetector) ComputeExtension(interval time.Duration) time.Duration {
-	if xp.K("full", 0) == 1 && d.ExpectsOtherCallers() && d.timeoutCallCounts[0] == d.timeoutCallCounts[1] {
-		return time.Millisecond
-	}
 	if !d.ExpectsOtherCallers() || d.timeoutCallCounts[0] != d.timeoutCallCounts[1] {
 		return 0
 	}
-	return min(interval*time.Duration(xp.K("ex", 1)), DefaultParameters.MaxCost)
+	return min(interval, DefaultParameters.MaxCost)
 }
 
 // ExpectsOtherCallers reports whether a single call should wait for further ones.

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"github.com/korimo/quoreg/internal/xp"
 	"time"
 )
 
@@ -39,8 +38,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	spacing := elapsed * time.Duration(flush.ConnectionCount) / time.Duration(max(flush.OperationCount, 1))
 	p.spacing.AddSample(min(spacing, maxSpacing))
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime, p.MaxCost))
-	gain := max(float64(p.spacing.Mean())/float64(unitGainSpacing), xp.K("mg", 0))
-	p.CostFactor = xp.K("cf", 2)
+	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
 	p.queueWait = p.computeQueueWait(&p.queue, gain)
 	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.queueWait
 	p.lastFlushTime = flush.StartTime

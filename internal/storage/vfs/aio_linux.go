@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"fmt"
-	"github.com/korimo/quoreg/internal/xp"
 	"io"
 	"os"
 	"sync"
@@ -148,10 +147,6 @@ func (c *asyncContext) poll(uintptr) (isDone bool) {
 // It therefore must not be a raw system call, which would keep its processor (journal/blocked-submissions.md).
 func (c *asyncContext) submitRequest() syscall.Errno {
 	request := &c.request
-	if xp.K("raw", 0) == 1 {
-		_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
-		return errno
-	}
 	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.contextID, 1, uintptr(unsafe.Pointer(&request)))
 	return errno
 }
