@@ -70,7 +70,7 @@ Unnamed factors, such as the doubling of a retry delay, are not counted either.
   `probeInterval`, `relayProbeInterval`, `syncWaitTimeout`, `minExpirySpacing`, `expirySpacingPerCall`
 - **Member health.** `avoidedScore`, `avoidancePenalty`, `penaltyFactor`, `maxPenalty`, `outageScore`, `maxScore`,
   `silenceTimeout`, `maxProbeInterval`
-- **Flush pacing.** `minTimerInterval`, `concurrencyLifetime`, `CostFactor`, `maxFlushCost`, `unitGainSpacing`,
+- **Flush pacing.** `concurrencyLifetime`, `CostFactor` and `MaxCost` (each with a second value for relays), `unitGainSpacing`,
   `maxSpacing`, `storeCostFactor`
 - **Queue estimation, for flushes and commits.** `QueueFactor`, `Tolerance`, `MaxWait`, `windowSampleCount`,
   `decaySampleCount`, `baselineLifetime`, `maxStandingDelay`
