@@ -119,3 +119,8 @@ need flush intervals of 75 ms on this network even afterward.
 1,000 nodes at 10 million operations per second took 27 / 87 at 18.9 us per operation, against 99 / 1,420 at 27 on another fleet before. The
 profiles are flat, with 29 to 42% in system calls. The only failures, 0.25%, were on the three workers that lost 2.6 or more of their six cores.
 Workers without steal took 14 to 20 / 44 to 74.
+
+## Question for one more fleet
+
+Written before the run. The fleet for the final figures had 13 to 23 stolen cores, two of its workers fell behind with both releases, and I lost
+the duration of `replace --host`. Does a quieter fleet pass the acceptance test, and how long does that command take?

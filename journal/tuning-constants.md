@@ -1,6 +1,6 @@
 # Tuning constants of the data path
 
-The goal was at most 40 tuning constants. **It is missed: 25c1f7f had 82, and main has 72.** 32 are gone and 22 are
+The goal was at most 40 tuning constants. **It is missed: 25c1f7f had 82, and main has 73.** 33 are gone and 24 are
 new, some of which replace an old one under another name.
 
 ## The rule
@@ -26,14 +26,14 @@ Unnamed factors, such as the doubling of a retry delay, are not counted either.
 | Coordinator: destinations | 4 | 3 |
 | Coordinator: retries and timers | 11 | 9 |
 | Member health | 8 | 8 |
-| Flush pacing | 8 | 7 |
+| Flush pacing | 8 | 8 |
 | Queue estimation, for flushes and commits | 0 | 7 |
 | Relay | 6 | 3 |
 | Committer and storage queue | 18 | 10 |
 | Gateway: dispatcher | 7 | 5 |
 | Gateway: batches of a connection | 4 | 6 |
 | Event loops and processors | 10 | 7 |
-| **Total** | **82** | **72** |
+| **Total** | **82** | **73** |
 
 ## The constants of 25c1f7f
 
