@@ -91,7 +91,8 @@ func (r *Replica) load() error {
 		}
 	})
 	damage := r.Store.Damage()
-	r.Store.Table().FinishReplay(damage == nil)
+	// An untrusted disk can lack a sweep, or the manifest that applies it, after the evidence of its damage is gone.
+	r.Store.Table().FinishReplay(damage == nil && metadata.IsTrusted)
 	if damage != nil {
 		r.Logger.Warn("disk is untrusted", "evidence", damage)
 	}

@@ -82,11 +82,11 @@ func (t *Table) deferConflict(first, second register.Record) register.Record {
 // FinishReplay frees the void records. The caller has passed the replayed sweeps to SetSweeps, and no other task uses
 // the table yet.
 //
-// If isLogIntact is set, it also merges the deferred records that are not void. They arise when a shard is dropped and
-// later returns with a lower mark, because drops are not logged. A damaged log may lack the sweep that voids them.
-func (t *Table) FinishReplay(isLogIntact bool) {
+// If hasAllSweeps is set, it also merges the deferred records that are not void. They arise when a shard is dropped and
+// later returns with a lower mark, because drops are not logged. Otherwise a missing sweep may void them.
+func (t *Table) FinishReplay(hasAllSweeps bool) {
 	for record := range register.Records(t.conflictingRecords) {
-		if key := t.makeKey(record); isLogIntact && !t.isVoid(record, key.Hash) {
+		if key := t.makeKey(record); hasAllSweeps && !t.isVoid(record, key.Hash) {
 			found, _ := t.getLeaf(key.Hash>>partitionShift, key.Hash).find(key, &t.arena)
 			t.mergeRecord(record, key.Hash, found.generation)
 			t.unloggedRecords = append(t.unloggedRecords, t.Find(key)...)
