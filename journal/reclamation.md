@@ -60,3 +60,17 @@ fence, and not that of the first query; its patch now removes both checks.
 On two cores with the data in memory, batches completed a median of 1,126,000 operations per second (967,000 to 1,229,000)
 before marks (0716ff6), and 1,179,000 (1,085,000 to 1,208,000) with marks and fences (2f15bb6), in six alternating runs each.
 No cost is visible, but the noise exceeds 3%, and other changes lie between the two commits.
+
+## A swept tombstone returned through an untrusted disk
+
+New routes changed every schedule of the simulator, and seeds 57871 and 97826 of 100,000 then lost a Create. I first suspected the mirror's
+new sequence counters. Printing each merge of the name showed a bug that 25c1f7f has too:
+
+1. A log holds a tombstone, its sweep, and a later Create with a lower tag and a higher mark.
+2. The node loses its metadata. The next start sees that damage, writes a new identity, and removes the evidence.
+3. It starts again before it rejoins. The log now counts as intact, but without a manifest no sweep applies. `FinishReplay` therefore gives
+   the tombstone the mark of the Create.
+4. That tombstone is no longer void, and repair spreads it.
+
+`FinishReplay` now combines records only on a trusted disk. Requiring just a manifest would leave a node that joins, and restarts before it has
+merged the directories. The same range had passed before, so one range of that size does not exclude a bug of this rarity.

@@ -1,0 +1,43 @@
+package replica_test
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/node/replica/replicatest"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// The first start replaces the metadata. The second finds no damage, but has no manifest with which to apply the sweep.
+func TestSweptTombstoneStaysVoidAfterTheLossOfTheMetadata(t *testing.T) {
+	const name, sweep = "driver/1", 10
+	disk := vfstest.NewMemoryDisk(1)
+	member := replicatest.Open(t, disk)
+	tombstone := register.AppendRecord(nil, name, register.Tag{Counter: sweep - 1}, register.FlagTombstone, nil)
+	testkit.RequireNoError(t, member.Commit(tombstone, nil))
+	testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
+	expected := register.Version{Tag: register.Tag{}.Successor(), Mark: sweep}
+	testkit.RequireNoError(t, member.Commit(register.AppendMarkedRecord(nil, name, expected, 0, nil), nil))
+	testkit.RequireNoError(t, member.Store.Close())
+	testkit.RequireNoError(t, disk.RemoveFile("/data/metadata"))
+
+	for startIndex := range 2 {
+		restarted, err := replica.Open(replica.Config{
+			Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
+			Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data", AfterCallbacks: func() {}},
+		})
+		testkit.RequireNoError(t, err)
+		testkit.RequireNoError(t, restarted.Store.Close())
+		record := restarted.Store.Table().Find(table.Key{Hash: register.HashNameString(name), Name: []byte(name)})
+		if actual := record.Version(); actual != expected {
+			t.Errorf("version after start %d = %v, expected %v", startIndex+1, actual, expected)
+		}
+	}
+}
