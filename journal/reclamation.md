@@ -67,10 +67,11 @@ New routes changed every schedule of the simulator, and seeds 57871 and 97826 of
 new sequence counters. Printing each merge of the name showed a bug that 25c1f7f has too:
 
 1. A log holds a tombstone, its sweep, and a later Create with a lower tag and a higher mark.
-2. The node loses its metadata. The next start sees that damage, writes a new identity, and removes the evidence.
-3. It starts again before it rejoins. The log now counts as intact, but without a manifest no sweep applies. `FinishReplay` therefore gives
+2. The node loses its metadata. The next start sees that damage, and writes a new identity. It crashes before it has compacted the log.
+3. It starts again. The log now counts as intact, but without a manifest no sweep applies. `FinishReplay` therefore gives
    the tombstone the mark of the Create.
 4. That tombstone is no longer void, and repair spreads it.
 
 `FinishReplay` now combines records only on a trusted disk. Requiring just a manifest would leave a node that joins, and restarts before it has
 merged the directories. The same range had passed before, so one range of that size does not exclude a bug of this rarity.
+My first regression test let the first start finish, so its mutation survived.

@@ -15,7 +15,8 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-// The first start replaces the metadata. The second finds no damage, but has no manifest with which to apply the sweep.
+// A start after that loss writes a new identity, and then compacts the log. After a crash between those steps, the next
+// start finds no damage, but has no manifest with which to apply the sweep.
 func TestSweptTombstoneStaysVoidAfterTheLossOfTheMetadata(t *testing.T) {
 	const name, sweep = "driver/1", 10
 	disk := vfstest.NewMemoryDisk(1)
@@ -25,19 +26,19 @@ func TestSweptTombstoneStaysVoidAfterTheLossOfTheMetadata(t *testing.T) {
 	testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
 	expected := register.Version{Tag: register.Tag{}.Successor(), Mark: sweep}
 	testkit.RequireNoError(t, member.Commit(register.AppendMarkedRecord(nil, name, expected, 0, nil), nil))
+	testkit.RequireNoError(t, member.UpdateMetadata(func(next *replica.Metadata) {
+		*next = replica.Metadata{NodeID: next.NodeID, Secret: next.Secret}
+	}))
 	testkit.RequireNoError(t, member.Store.Close())
-	testkit.RequireNoError(t, disk.RemoveFile("/data/metadata"))
 
-	for startIndex := range 2 {
-		restarted, err := replica.Open(replica.Config{
-			Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
-			Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data", AfterCallbacks: func() {}},
-		})
-		testkit.RequireNoError(t, err)
-		testkit.RequireNoError(t, restarted.Store.Close())
-		record := restarted.Store.Table().Find(table.Key{Hash: register.HashNameString(name), Name: []byte(name)})
-		if actual := record.Version(); actual != expected {
-			t.Errorf("version after start %d = %v, expected %v", startIndex+1, actual, expected)
-		}
+	restarted, err := replica.Open(replica.Config{
+		Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
+		Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data", AfterCallbacks: func() {}},
+	})
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, restarted.Store.Close())
+	record := restarted.Store.Table().Find(table.Key{Hash: register.HashNameString(name), Name: []byte(name)})
+	if actual := record.Version(); actual != expected {
+		t.Errorf("version after the restart = %v, expected %v", actual, expected)
 	}
 }
