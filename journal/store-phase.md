@@ -124,3 +124,19 @@ Workers without steal took 14 to 20 / 44 to 74.
 
 Written before the run. The fleet for the final figures had 13 to 23 stolen cores, two of its workers fell behind with both releases, and I lost
 the duration of `replace --host`. Does a quieter fleet pass the acceptance test, and how long does that command take?
+
+That fleet also repeated the simulator's seeds and the check of the promises after the last fix (`reclamation.md`).
+
+## Result
+
+These are medians of three alternating runs, with 25c1f7f in parentheses. The first fleet predates the relay's longer flushes.
+
+| Stolen cores | Steady | Paused | Killed |
+|---|---|---|---|
+| 7 to 14 | 12.6 / 31.5 (17.4 / 34.5) | 19.6 / 54 (25 / 55) | 16.6 / 43.5 (16.4 / 37) |
+| 10 to 23 | 15 / 40 (21 / 45) | 56 / 92 (430 / 112) | 21 / 56 (840 / 59) |
+| 13 to 23 | 13.8 / 37.5 (18.2 / 39) | 76 / 90 (108 / 81) | 32.5 / 78 (570 / 99) |
+
+Reads gained a quarter, and writes at most a tenth. Ten released nodes at 1% of the load took 18 to 28.5 ms per write on those fleets, which is
+already about half of the released latency or more. No fleet was quiet enough for the acceptance test. Its seven faults failed no operation on
+the first and the last.
