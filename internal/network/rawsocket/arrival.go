@@ -19,8 +19,11 @@ func EnableArrivalTimes(listener *net.TCPListener) error {
 	return errors.Join(controlErr, err)
 }
 
-// RecordArrivalTimes makes Read update the result of GetArrivalTime.
-func (s *Stream) RecordArrivalTimes() { s.socket.recordsArrivalTimes = true }
+// RecordArrivalTimes makes Read update the result of GetArrivalTime. It follows Handshake, which may have read input
+// ahead. Read returns that input without a system call, so it gets the current time.
+func (s *Stream) RecordArrivalTimes() {
+	s.socket.recordsArrivalTimes, s.socket.arrivalTime = true, uint64(time.Now().UnixMicro())
+}
 
 // GetArrivalTime returns the time, in Unix microseconds, at which the last input that was read reached the kernel. If
 // the kernel did not record it, as on macOS, the result is the time of the read.
