@@ -80,9 +80,12 @@ func (r *replayer) recycleUnusedFiles() error {
 	return store.maintainer.measureDisk()
 }
 
-// reportDamage keeps the first evidence.
+// ErrCopy matches the result of Damage if the data directory is a copy and shows no other damage.
+var ErrCopy = errors.New("segment is a copy")
+
+// reportDamage keeps the first evidence of lost data, or else the first ErrCopy.
 func (r *replayer) reportDamage(fileName string, evidence error) {
-	if r.store.damage == nil {
+	if r.store.damage == nil || (errors.Is(r.store.damage, ErrCopy) && !errors.Is(evidence, ErrCopy)) {
 		r.store.damage = fmt.Errorf("file %q: %w", r.directory.joinPath(fileName), evidence)
 		r.store.hasDamagedSegments = true
 	}
@@ -195,16 +198,13 @@ func (r *replayer) replaySegment(replayed *segment) error {
 			fmt.Errorf("segment header (generation %d) differs from the manifest entry (generation %d)",
 				header.generation, replayed.generation),
 		)
-	case !header.identity.IsSameFile(info.Identity):
-		r.reportDamage(
-			name,
-			fmt.Errorf("segment is a copy: identity is %+v, expected %+v", info.Identity, header.identity),
-		)
 	case info.Size < replayed.preparedBytes:
 		r.reportDamage(
 			name,
 			fmt.Errorf("segment is truncated to %d bytes, expected %d", info.Size, replayed.preparedBytes),
 		)
+	case !header.identity.IsSameFile(info.Identity):
+		r.reportDamage(name, fmt.Errorf("%w: identity is %+v, expected %+v", ErrCopy, info.Identity, header.identity))
 	}
 	for parsed := range replayed.parseBatches(content) {
 		// A lower sequence is no damage: after a batch was torn at the start of a segment, the next process can
