@@ -60,6 +60,9 @@ const (
 	_
 	// FlagFlushEnd marks a frame for the relay itself, which gets no reply. See AppendFlushEnd.
 	FlagFlushEnd
+	// FlagHasCapacity qualifies FlagNearLimit: the replica has nevertheless reserved RequestHeader.WriteBytes within its
+	// physical capacity. Nodes of release 0.3.0 never set it.
+	FlagHasCapacity
 )
 
 // AppendFlushEnd appends the body of a frame with FlagFlushEnd. For holdDuration, the relay may leave the replies of
