@@ -20,8 +20,6 @@ const (
 	maxCopyTasks      = 4
 	// maxStoreBytes bounds the records of one frame. It exceeds the largest record.
 	maxStoreBytes = 2 * register.MaxValueBytes
-	// spaceCheckDelay is the time after which a store without a quorum checks whether the destination is full.
-	spaceCheckDelay = 250 * time.Millisecond
 )
 
 // copier reads the shards of one run from every group of placement and stores them at destination (R11).
@@ -158,15 +156,13 @@ func splitIntoFrames(entries []transfer.Entry) (payloads [][]byte) {
 }
 
 func (c *copier) storeRecords(ctx context.Context, request wire.MoveRequest, records []byte) error {
-	err := transfer.StoreChunk(ctx, c.connection, c.destination, request, records, spaceCheckDelay)
-	if errors.Is(err, wire.StatusNoSpace) {
-		if err := c.checkSpace(ctx, c.destination); err != nil {
-			return err
+	checkFailures := func(failures error) error {
+		if !errors.Is(failures, wire.StatusNoSpace) {
+			return nil
 		}
+		return c.checkSpace(ctx, c.destination)
 	}
-	if errors.Is(err, register.ErrUnavailable) {
-		err = transfer.StoreChunk(ctx, c.connection, c.destination, request, records, c.config.Timeout)
-	}
+	err := transfer.StoreChunk(ctx, c.connection, c.destination, request, records, c.config.Timeout, checkFailures)
 	if errors.Is(err, wire.StatusNoSpace) {
 		return newNoSpaceError(c.destination)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/network/relay"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage/table"
@@ -18,6 +19,9 @@ type queryScratch struct {
 	answers []byte
 	// replacedBytes is the size of the records of the entries that need no value, as those of writes do not.
 	replacedBytes int
+	// isOutputFull reports that a large value was omitted, because output, which may be nil, would refuse the reply.
+	isOutputFull bool
+	output       platform.BoundedConn
 	// mirror is nil unless it receives the answers. mirrorGeneration precedes the state under which they are given.
 	mirror           *mirror.Writer
 	mirrorGeneration uint64
@@ -29,6 +33,8 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
 	scratch.answers, scratch.replacedBytes, scratch.mirror = scratch.answers[:0], 0, nil
+	scratch.isOutputFull = false
+	scratch.output, _ = r.conn.(platform.BoundedConn)
 	if n.mirror != nil && relay.IsRelayed(r.conn) {
 		scratch.mirror, scratch.mirrorGeneration = n.mirror, n.mirror.Generation()
 	}
@@ -50,6 +56,9 @@ func (n *Node) handleQuery(r request, body []byte) error {
 			scratch.keys[count] = table.Key{Hash: hasher.HashName(query.Name()), Name: query.Name()}
 		}
 		n.answerQueries(scratch, count, r.header.Flags)
+		if scratch.isOutputFull {
+			return errOutputFull
+		}
 		n.hotNames.sample(scratch.queries[:count], 1, snapshot.Directory, n.config.Runtime)
 	}
 	n.queryFrameCount.Add(1)
@@ -90,6 +99,8 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		case record == nil || !needsValues || !query.NeedsValue():
 		case len(record.Value()) > maxValueBytes || len(answers)+len(record.Value()) > wire.MaxReplyValueBytes:
 			valueFlag = wire.AnswerTooLarge
+		case len(record.Value()) > wire.MaxInlineValueBytes && !scratch.canSend(len(answers)+len(record.Value())):
+			scratch.isOutputFull = true
 		default:
 			valueFlag = wire.AnswerHasValue
 		}
@@ -99,4 +110,8 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		}
 	})
 	scratch.answers = answers
+}
+
+func (s *queryScratch) canSend(frameBytes int) bool {
+	return s.output == nil || s.output.CanSend(frameBytes)
 }

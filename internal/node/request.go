@@ -11,6 +11,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
+var errOutputFull = wire.StatusOverloaded.Refuse("its unsent replies are at their limit")
+
 // request is a received frame that awaits its reply.
 type request struct {
 	node   *Node
@@ -123,6 +125,9 @@ func (r request) reply(snapshot *replica.Snapshot, status wire.Status, body []by
 	buffer, _ := headerBufferPool.Get().(*[wire.ReplyHeaderBytes]byte)
 	if !r.conn.Send(header.Append(buffer[:0]), body) {
 		r.node.queueDropCount.Add(1)
+		if status == wire.StatusOK && (header.Kind == wire.KindQuery || header.Kind == wire.Transfer.Kind) {
+			r.refuse(errOutputFull) // These requests change nothing. If the refusal is dropped too, a barrier shows it.
+		}
 	}
 	headerBufferPool.Put(buffer)
 }

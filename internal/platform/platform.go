@@ -73,6 +73,21 @@ type AcknowledgedConn interface {
 	IsAcknowledged() bool
 }
 
+// MeteredConn is a Conn that can tell a slow transmission of large frames from one that has stopped.
+type MeteredConn interface {
+	Conn
+	// MeasureStall returns the time since a part of a large frame last arrived or a part of the pending output was last
+	// acknowledged, or NoTimeout. It detects the latter only between two calls.
+	MeasureStall() time.Duration
+}
+
+// BoundedConn is a Conn that predicts the result of Send, so that a large frame is not built in vain.
+type BoundedConn interface {
+	Conn
+	// CanSend reports whether the queue would now accept a frame of frameBytes.
+	CanSend(frameBytes int) bool
+}
+
 // Handler receives the events of connections. Calls for one Conn are sequential, and must not wait on a Signal.
 type Handler interface {
 	// HandleFrame processes frame, which is valid only during the call. An error closes conn. Frames that it sends

@@ -27,8 +27,12 @@ type Request[Result any] struct {
 	Timeout time.Duration
 	// IsHedged calls the three healthiest members at first, and the others only after a failure or a delay.
 	IsHedged bool
+	// IsBulk is for a CallMember that transmits a chunk of records. Timeout then bounds the time without progress.
+	IsBulk bool
 	// IsObsolete, if set, ends Gather with ErrObsolete as soon as it returns true.
 	IsObsolete func(current *directory.Directory) bool
+	// CheckFailures, if set, gets the members' last errors every RefreshInterval. An error of its own ends Gather.
+	CheckFailures func(failures error) error
 	// CallMember sends the request to one member. It is called concurrently, is repeated after a failure, and may
 	// still run after Gather has returned.
 	CallMember func(endpoint rpc.Endpoint) (Result, quorum.Stamp, error)
@@ -54,7 +58,9 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 		results     [quorum.MemberCount]Result
 		failures    [quorum.MemberCount]error
 		sendTimes   [quorum.MemberCount]time.Duration
+		progress    gatherProgress
 	)
+	defer progress.hasEnded.Store(true)
 	selected := quorum.AllMembers
 	if request.IsHedged {
 		selected = client.selectQuorum(request.Group)
@@ -66,19 +72,28 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 			return nil, ErrObsolete
 		case client.Pool.IsClosed():
 			return nil, register.ErrClosed
-		case ctx.Err() != nil || now-startTime >= request.Timeout:
+		case ctx.Err() != nil || now-max(startTime, progress.getTime()) >= request.Timeout:
 			elapsed := (now - startTime).Round(time.Millisecond)
 			summary := fmt.Errorf("%w: no quorum of group %v after %v", register.ErrUnavailable, request.Group, elapsed)
 			return nil, errors.Join(summary, ctx.Err(), errors.Join(failures[:]...))
 		case now-refreshTime >= RefreshInterval:
 			refreshTime = now
 			client.StartRefresh(request.Group)
+			if request.CheckFailures != nil {
+				if err := request.CheckFailures(errors.Join(failures[:]...)); err != nil {
+					return nil, err
+				}
+			}
 		}
 		for memberIndex := range (selected &^ outstanding &^ collector.Counted()).All() {
 			if now >= sendTimes[memberIndex] {
 				outstanding |= quorum.SetOf(memberIndex)
 				sendTimes[memberIndex] = now + min(max(now-startTime, pollInterval), RefreshInterval)
-				runtime.Go(func() { replies.Put(fetchReply(client, request, memberIndex)) })
+				endpoint := client.GetMemberEndpoint(request.Group, memberIndex)
+				if request.IsBulk {
+					progress.observeCall(runtime, &endpoint, request.Timeout)
+				}
+				runtime.Go(func() { replies.Put(fetchReply(client, request, endpoint)) })
 			}
 		}
 		for _, reply := range replies.Take(pollInterval) {
@@ -104,9 +119,8 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 }
 
 // fetchReply sends request to one member, and syncs the directory if the reply suggests that either side is stale.
-func fetchReply[Result any](client *Client, request Request[Result], memberIndex int) memberReply[Result] {
-	endpoint := client.GetMemberEndpoint(request.Group, memberIndex)
-	reply := memberReply[Result]{memberIndex: memberIndex}
+func fetchReply[Result any](client *Client, request Request[Result], endpoint rpc.Endpoint) memberReply[Result] {
+	reply := memberReply[Result]{memberIndex: endpoint.Target.MemberIndex}
 	reply.result, reply.stamp, reply.err = request.CallMember(endpoint)
 	_, isRefused := errors.AsType[*wire.RefusalError](reply.err)
 	if isRefused || (reply.err == nil && reply.stamp.View != client.Directory().GetGroup(request.Group).View) {

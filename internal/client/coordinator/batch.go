@@ -32,7 +32,8 @@ func (q *groupQueue) sendBatch(phase abd.Phase) {
 	}
 	prefetch.Value(b)
 	q.lastSequence = q.lastSequence%maxSequence + 1
-	b.delivery = delivery{sequence: q.lastSequence, phase: phase, group: q.group, sendTime: q.now, resendTime: q.now}
+	b.delivery = delivery{sequence: q.lastSequence, phase: phase, group: q.group, sendTime: q.now}
+	b.minTimeout = never
 	q.fillBatch(b)
 	if len(b.tasks) == 0 {
 		batchPools[phase].Put(b)
@@ -69,6 +70,7 @@ func (q *groupQueue) fillBatch(b *batch) {
 		if t.call.firstSendTime == 0 {
 			t.call.firstSendTime = q.now
 		}
+		b.minTimeout = min(b.minTimeout, t.call.getTimeout())
 		b.entryCount = q.table.builder.EntryCount()
 		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
 		if t.operation.Kind.HasInputValue() {

@@ -60,12 +60,12 @@ func (o *outbox) flushConnections() {
 // requestID tells the loop where a reply belongs, whichever connection carried it. From the lowest bit, it is encoded
 // as:
 //
-//	member index (3) | is relayed (1) | queue index (20) | sequence (40)
+//	member index (3) | is relayed (1) | is barrier (1) | queue index (19) | sequence (40)
 type requestID struct {
-	// sequence identifies a batch of the queue, or is 0 if nothing waits for the reply.
+	// sequence identifies a batch of the queue or a barrier, or is 0 if nothing waits for the reply.
 	sequence                uint64
 	queueIndex, memberIndex int
-	isRelayed               bool
+	isRelayed, isBarrier    bool
 }
 
 // maxSequence is reached after 3 years of 10,000 batches per second. No reply is that late, because a silent
@@ -73,16 +73,19 @@ type requestID struct {
 const maxSequence = 1<<40 - 1
 
 func (id requestID) encode() uint64 {
-	encoded := id.sequence<<24 | uint64(id.queueIndex)<<4 | uint64(id.memberIndex)
+	encoded := id.sequence<<24 | uint64(id.queueIndex)<<5 | uint64(id.memberIndex)
 	if id.isRelayed {
 		encoded |= 1 << 3
+	}
+	if id.isBarrier {
+		encoded |= 1 << 4
 	}
 	return encoded
 }
 
 func decodeRequestID(encoded uint64) requestID {
 	return requestID{
-		sequence: encoded >> 24, queueIndex: int(encoded >> 4 & (1<<20 - 1)),
-		memberIndex: int(encoded & 7), isRelayed: encoded&(1<<3) != 0,
+		sequence: encoded >> 24, queueIndex: int(encoded >> 5 & (1<<19 - 1)),
+		memberIndex: int(encoded & 7), isRelayed: encoded&(1<<3) != 0, isBarrier: encoded&(1<<4) != 0,
 	}
 }

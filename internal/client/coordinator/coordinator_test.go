@@ -24,6 +24,7 @@ func TestR15ResentBatchDoesNotCountAReplyUnderTheWrongView(t *testing.T) {
 		n.takeFrames(wire.KindQuery, quorum.AllMembers)
 		n.mergeRegister(directory.NewMemberRegister(group.ID, 0, register.Tag{Counter: 2}, group.Members[0]))
 		time.Sleep(resendInterval + maxRetryDelay)
+		n.answerAll(wire.KindQuery) // These are the barriers, which show that the queries were lost.
 
 		n.answerFrames(n.takeFrames(wire.KindQuery, quorum.SetOf(1)|quorum.SetOf(2)), nil)
 		call.checkDoneCount(t, 0)

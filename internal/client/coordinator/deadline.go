@@ -54,6 +54,9 @@ func (c *callTable) abortCall(aborted *Call, getCause func(*groupQueue, *Operati
 		if operation := &aborted.Operations[index]; operation.IsPending {
 			queue := c.queues.getQueue(operation)
 			queue.hasEndedTasks = true
+			if c.now >= aborted.expiryTime {
+				queue.recordTimeout(aborted, operation.Phase())
+			}
 			ended := task{operation: operation, call: aborted, operationIndex: int32(index)}
 			queue.executeAction(&ended, operation.Fail(getCause(queue, operation)))
 		}

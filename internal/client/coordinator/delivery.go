@@ -18,14 +18,20 @@ type delivery struct {
 	size int
 	// writeBytes is the size of the records of the operations that have an input value.
 	writeBytes int
+	// minTimeout is the shortest timeout of the calls of the batch.
+	minTimeout time.Duration
 	// outstanding members were sent the request and have not answered it. relayed ones got it only through a relay.
 	outstanding, relayed quorum.Set
+	// barrierCounts holds backlog.barrierCount of each member at the last transmission to it.
+	barrierCounts [quorum.MemberCount]uint64
+	// isOverloaded reports that a member has refused the request with wire.StatusOverloaded.
+	isOverloaded bool
 	// overdue members were outstanding at the first retry, and have not been penalized yet.
 	overdue             quorum.Set
 	isHedged, hasQuorum bool
 	retryCount          int
 
-	sendTime, resendTime, retryTime, retryDelay time.Duration
+	sendTime, retryTime, retryDelay time.Duration
 }
 
 // startDelivery sends b for the first time.
@@ -49,16 +55,26 @@ func (q *groupQueue) startDelivery(b *batch) {
 	q.table.scheduleTimer(b.retryTime)
 }
 
+func getRequestKind(phase abd.Phase) wire.Kind {
+	if phase == abd.PhaseStore {
+		return wire.KindStore
+	}
+	return wire.KindQuery
+}
+
+func (q *groupQueue) newRequest(b *batch, flags wire.Flags) request {
+	kind := getRequestKind(b.phase)
+	if q.isBulk || (q.config.IsBackground && kind == wire.KindStore) {
+		flags |= wire.FlagBulk
+	}
+	return request{
+		kind: kind, flags: flags, sequence: b.sequence, body: b.body, writeBytes: b.writeBytes, group: b.group,
+	}
+}
+
 // transmit queues b for members, and returns whether any of them accepted it.
 func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (isQueued bool) {
-	request := request{kind: wire.KindQuery, flags: flags, sequence: b.sequence, body: b.body, group: b.group}
-	request.writeBytes = b.writeBytes
-	if b.phase == abd.PhaseStore {
-		request.kind = wire.KindStore
-	}
-	if q.isBulk || (q.config.IsBackground && request.kind == wire.KindStore) {
-		request.flags |= wire.FlagBulk
-	}
+	request := q.newRequest(b, flags)
 	isNeeded := b.retryCount > 1 || (b.isHedged && !(b.outstanding | b.round.Counted()).IsQuorum())
 	for memberIndex := range members.All() {
 		member, link := quorum.SetOf(memberIndex), &q.links[memberIndex]
@@ -80,6 +96,7 @@ func (q *groupQueue) transmit(b *batch, members quorum.Set, flags wire.Flags) (i
 			b.relayed |= member
 		}
 		b.outstanding |= member
+		b.barrierCounts[memberIndex] = link.getBacklog(request.kind).barrierCount
 		isQueued = true
 	}
 	return isQueued

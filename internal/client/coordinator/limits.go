@@ -23,6 +23,8 @@ const (
 	operationOverheadBytes = 256
 	// maxInboxOperationCount bounds the operations that a loop has not yet put into a queue.
 	maxInboxOperationCount = maxQueuedBytes / operationOverheadBytes
+	// maxBacklogLength bounds a backlog to 16 KiB.
+	maxBacklogLength = 1024
 	// unmeteredValueBytes is the size up to which values are not passed to Call.ReserveResult.
 	unmeteredValueBytes = 1 << 10
 )
@@ -71,13 +73,24 @@ const (
 	// maxRetryDelay separates the attempts of a request that keeps failing. The delay of a batch doubles up to it, and
 	// a failed directory sync waits for all of it.
 	maxRetryDelay = 100 * time.Millisecond
-	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout.
-	maxBackoffDelay = 10 * time.Second
-	// resendInterval repeats a request that is still unanswered although its connection has not failed.
+	// A member is backlogged while a request has been unanswered for backlogTolerance beyond the hedge delay.
+	backlogTolerance = 100 * time.Millisecond
+	// While replies take longer than maxRetryDelay, a request is hedged only for a member that has been silent for
+	// congestedSilenceFactor times as long, or for half of the timeout.
+	congestedSilenceFactor = 3
+	// minCongestionDuration lets resumed members answer the requests of their pause before a backlog refuses calls.
+	minCongestionDuration = 500 * time.Millisecond
+	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout or was refused for overload.
+	// It bounds the time for which an operation overlooks that its quorum has returned.
+	maxBackoffDelay = 400 * time.Millisecond
+	// resendInterval separates the barriers that follow a request which is still unanswered on a live connection. The
+	// request is repeated when one of them is answered.
 	resendInterval = 400 * time.Millisecond
 	// probeInterval is the longest that queries leave a member unused. A hedge therefore finds its connection open, and
 	// its round trip is known.
 	probeInterval = 2 * time.Second
+	// Probes carry values, so they stop while queries take longer than maxProbedRoundTrip, as only queues make them.
+	maxProbedRoundTrip = 400 * time.Millisecond
 	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
 	relayProbeInterval = 250 * time.Millisecond
 	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.

@@ -25,6 +25,8 @@ type link struct {
 	nextSyncTime  time.Duration
 	lastReplyTime time.Duration
 
+	queryBacklog, storeBacklog backlog
+
 	hedgeCount, errorCount uint64
 	isSlow                 bool
 }
@@ -38,7 +40,8 @@ type request struct {
 	// writeBytes is wire.RequestHeader.WriteBytes.
 	writeBytes int
 	// group has the view that a reply without a stamp stands for. A batch keeps its own when it is sent again.
-	group *groupDescription
+	group     *groupDescription
+	isBarrier bool
 }
 
 func (m *link) initialize(q *groupQueue, memberIndex int) {
@@ -62,6 +65,7 @@ func (m *link) isSilent() bool {
 
 func (m *link) newHeader(r request, isRelayed bool) wire.RequestHeader {
 	id := requestID{sequence: r.sequence, queueIndex: m.queue.index, memberIndex: m.memberIndex, isRelayed: isRelayed}
+	id.isBarrier = r.isBarrier
 	return wire.RequestHeader{
 		Kind: r.kind, Flags: r.flags, ID: id.encode(), Target: m.getTarget(),
 		StampHash: r.group.stampHashes[m.memberIndex], WriteBytes: uint32(min(r.writeBytes, math.MaxUint32)),
@@ -77,6 +81,7 @@ func (m *link) send(r request, isRelayed bool) bool {
 		return false
 	}
 	m.health.RecordRequest(m.queue.now)
+	m.getBacklog(r.kind).recordRequest(r.sequence, m.queue.now)
 	if r.kind == wire.KindQuery {
 		m.roundTrip.recordRequest(r.sequence, m.queue.now)
 	}
@@ -84,10 +89,12 @@ func (m *link) send(r request, isRelayed bool) bool {
 }
 
 // recordReply updates the member's health, and starts a directory sync if its view differs from the cached one.
-func (m *link) recordReply(header *wire.ReplyHeader, sequence uint64) {
+func (m *link) recordReply(header *wire.ReplyHeader, id requestID) {
 	q := m.queue
 	m.health.RecordReply(q.now, q.getExpectedDelay())
-	m.roundTrip.recordReply(sequence, q.now)
+	if !id.isBarrier {
+		m.roundTrip.recordReply(id.sequence, q.now)
+	}
 	m.refusal, m.lastReplyTime = nil, q.now
 	if header.Status != wire.StatusOK {
 		m.recordFailure(header.Status)

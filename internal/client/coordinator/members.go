@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
@@ -22,6 +24,16 @@ type memberSelection struct {
 // that answers, also a late one, and three return values, so that any quorum decides them (journal/store-phase.md).
 func (q *groupQueue) selectMembers(b *batch) (selection memberSelection) {
 	order, availableCount := q.health.Rank(q.now, q.getExpectedDelay(), q.group.firstMemberIndex)
+	// A backlog drains only if new queries avoid it. Their hedges would otherwise take the capacity that it needs.
+	var backlogDelays [quorum.MemberCount]time.Duration
+	for memberIndex := range q.links {
+		backlogDelays[memberIndex] = q.links[memberIndex].getBacklogDelay(abd.PhaseQuery)
+	}
+	if backlogDelays != [quorum.MemberCount]time.Duration{} {
+		slices.SortStableFunc(order[:availableCount], func(a, b int) int {
+			return cmp.Compare(backlogDelays[a], backlogDelays[b])
+		})
+	}
 	queriedCount, sourceCount := quorum.Size, 1
 	if q.isRelayable(len(b.body)) && b.entryCount <= maxRedundantEntryCount {
 		queriedCount, sourceCount = max(availableCount, quorum.Size), quorum.Size
@@ -29,7 +41,7 @@ func (q *groupQueue) selectMembers(b *batch) (selection memberSelection) {
 	queried, zone := order[:queriedCount], q.config.Zone
 	for position, memberIndex := range queried {
 		selection.queried |= quorum.SetOf(memberIndex)
-		if zone != "" && zone == q.group.Members[memberIndex].Zone {
+		if zone != "" && zone == q.group.Members[memberIndex].Zone && backlogDelays[memberIndex] == 0 {
 			queried[0], queried[position] = memberIndex, queried[0]
 		}
 	}
@@ -79,7 +91,11 @@ func (q *groupQueue) getBroadcastMembers() quorum.Set {
 	})
 }
 
-// getProbedMembers returns the members whose round trip has not been measured for probeInterval.
+// getProbedMembers returns the members whose round trip has not been measured for probeInterval. A congested group
+// gets no probes.
 func (q *groupQueue) getProbedMembers() quorum.Set {
+	if q.now < q.congestion.endTime || q.congestion.queryDelay.Mean() > maxProbedRoundTrip {
+		return 0
+	}
 	return q.filterMembers(func(member *link) bool { return !q.isBulk && member.roundTrip.needsProbe(q.now) })
 }

@@ -40,6 +40,7 @@ type groupQueue struct {
 	lastSendTime time.Duration
 	// queryDuration and storeDuration are moving averages of the time from a request to its quorum.
 	queryDuration, storeDuration pacing.MovingAverage
+	congestion                   congestion
 	health                       health.Group
 	links                        [quorum.MemberCount]link
 	timeout                      timeoutErrors

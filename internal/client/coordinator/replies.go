@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -20,12 +22,21 @@ func (t *queueTable) handleReply(frame []byte) {
 	if id.isRelayed && !member.recordRelayedReply(header.Status) {
 		return
 	}
-	member.recordReply(header, id.sequence)
+	member.recordReply(header, id)
+	roundTrip := member.getBacklog(header.Kind).recordReply(id, q.now)
+	if id.isBarrier {
+		if header.Status == wire.StatusOK {
+			q.handleBarrierReply(id, header.Kind)
+		}
+		return
+	}
 	b := q.findBatch(id.sequence)
 	if b == nil {
+		q.recordUnusedReply(header.Kind, roundTrip)
 		return
 	}
 	b.outstanding &^= quorum.SetOf(id.memberIndex)
+	b.isOverloaded = b.isOverloaded || header.Status == wire.StatusOverloaded
 	if header.Status == wire.StatusOK {
 		if err := b.round.AddReply(id.memberIndex, header, body); err != nil {
 			member.recordFailure(err)
@@ -35,15 +46,18 @@ func (t *queueTable) handleReply(frame []byte) {
 		q.hedgeIfShort(b)
 		return
 	}
-	q.recordDuration(b)
+	q.recordDuration(b, roundTrip)
 	t.replyAddress = q.group.Members[id.memberIndex].Address
 	isHedgedQuery := b.phase == abd.PhaseQuery && b.isHedged
 	q.decideBatch(b, isHedgedQuery || b.outstanding == 0 || b.outstanding&q.getResponsiveMembers() == 0)
 	q.releaseFinishedBatches(b.phase)
 }
 
-// recordDuration updates the average duration of the phase when b first has a quorum.
-func (q *groupQueue) recordDuration(b *batch) {
+// recordDuration updates the averages of the phase when b first has a quorum, by a reply that took roundTrip.
+func (q *groupQueue) recordDuration(b *batch, roundTrip time.Duration) {
+	if !b.hasQuorum {
+		q.congestion.recordRoundTrip(getRequestKind(b.phase), roundTrip)
+	}
 	duration := min(q.now-b.sendTime, maxRetryDelay)
 	switch {
 	case b.hasQuorum:

@@ -45,9 +45,6 @@ func (q *groupQueue) retryBatch(b *batch) {
 			return
 		}
 	}
-	if q.now-b.resendTime >= resendInterval {
-		b.outstanding, b.resendTime = 0, q.now
-	}
 	// Only a batch that lacks a quorum bypasses a silent relay. Direct frames would add to the load of a late one.
 	for memberIndex := range (b.outstanding & b.relayed).All() {
 		if member := &q.links[memberIndex]; !member.relayRoute.isUsable || member.hasRelayFailed() {
@@ -55,7 +52,12 @@ func (q *groupQueue) retryBatch(b *batch) {
 			b.outstanding &^= quorum.SetOf(memberIndex)
 		}
 	}
-	q.hedge(b)
+	if q.now-b.sendTime >= resendInterval {
+		q.sendBarriers(b)
+	}
+	if !q.isHedgeFutile(b) {
+		q.hedge(b)
+	}
 	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
 	b.retryTime = q.now + max(b.retryDelay, q.computeBackoffDelay(b))
 	if q.now-max(b.sendTime, q.table.refreshTime) >= cluster.RefreshInterval {
@@ -72,6 +74,9 @@ func (q *groupQueue) computeBackoffDelay(b *batch) time.Duration {
 	isAtLimit := len(batches) >= maxInFlightBatches || q.inFlightBytes[b.phase] >= maxInFlightBytes
 	if isAtLimit && b == batches[len(batches)-1] {
 		return 0
+	}
+	if b.isOverloaded {
+		return min((q.now-b.sendTime)/2, maxBackoffDelay)
 	}
 	return min((q.now-b.sendTime-DefaultTimeout)/2, maxBackoffDelay)
 }
@@ -95,6 +100,7 @@ func (q *groupQueue) hedgeIfShort(b *batch) {
 // relay are repeated at the member's own address.
 func (q *groupQueue) handleLostRequests(memberIndex int, wereRelayed bool) {
 	member := quorum.SetOf(memberIndex)
+	q.links[memberIndex].queryBacklog.requests, q.links[memberIndex].storeBacklog.requests = nil, nil
 	for phase := range q.batches {
 		for _, b := range q.batches[phase] {
 			if b.outstanding&member == 0 || (b.relayed&member != 0) != wereRelayed {

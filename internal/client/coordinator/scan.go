@@ -3,11 +3,13 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -81,7 +83,7 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 		return transfer.Chunk{LastHash: request.Hashes.Last}, nil
 	}
 	request.Hashes = matching
-	for {
+	for startTime := c.config.Runtime.Now(); ; {
 		current := c.client.Directory()
 		shard := current.GetShard(request.Hashes.First)
 		runHashes := current.GetHashRange(shard, current.GetLastShardOfRun(shard))
@@ -93,7 +95,14 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 		if err == nil {
 			chunk.Entries, err = c.confirmEntries(ctx, chunk.Entries, request.OmitValues)
 		}
-		return chunk, err
+		if !errors.Is(err, register.ErrOverloaded) {
+			return chunk, err
+		}
+		if c.config.Runtime.Now()-startTime >= c.config.Timeout {
+			return chunk, fmt.Errorf("%w: the client's queue for a group was full for %v",
+				register.ErrUnavailable, c.config.Timeout)
+		}
+		platform.Sleep(c.config.Runtime, maxBackoffDelay)
 	}
 }
 

@@ -24,6 +24,8 @@ type callProgress struct {
 	shared *sharedCall
 }
 
+func (p *callProgress) getTimeout() time.Duration { return p.expiryTime - p.submitTime }
+
 // task is a loop's state of an Operation. Lists hold tasks by value, so that a pass over one reads adjacent memory.
 //
 // Invariant: a pending operation has exactly one valid task, which is in a list of queueTable.getQueue(operation).
@@ -65,6 +67,9 @@ func (q *groupQueue) executeAction(t *task, action abd.Action) {
 		q.deferTask(t)
 	case abd.ActionReturn:
 		q.addQueuedBytes(-queuedBytes)
+		if q.congestion.limitBytes != 0 && t.operation.Err == nil {
+			q.recordSuccess(t, queuedBytes)
+		}
 		q.countResult(t)
 		q.calls.releaseTask(t)
 	default:

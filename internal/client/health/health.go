@@ -66,7 +66,7 @@ func (m *Member) RecordReply(now, expectedDelay time.Duration) {
 	switch {
 	case m.HasOutage(now, expectedDelay):
 		m.recoveryTime = max(m.recoveryTime, now+outageScore)
-	case m.getSilence(now) > expectedDelay && m.isAvoided(now):
+	case m.GetSilence(now) > expectedDelay && m.isAvoided(now):
 		m.recoveryTime = max(m.recoveryTime, now+avoidedScore+avoidancePenalty)
 	case m.isOverdue:
 		m.addPenalty(now, penaltyFactor*(now-m.lateTime))
@@ -97,7 +97,8 @@ func (m *Member) RecordOverdue(now, sendTime time.Duration) {
 // RecordFailure records a connection failure, a dropped frame or a refusal.
 func (m *Member) RecordFailure() { m.isDown = true }
 
-func (m *Member) getSilence(now time.Duration) time.Duration {
+// GetSilence returns the time since the first request after the last reply, or 0.
+func (m *Member) GetSilence(now time.Duration) time.Duration {
 	return now - cmp.Or(m.silenceStartTime, now)
 }
 
@@ -106,7 +107,7 @@ func (m *Member) isAvoided(now time.Duration) bool { return m.recoveryTime-now >
 
 // IsSilent reports whether the member has not replied for silenceTimeout beyond expectedDelay.
 func (m *Member) IsSilent(now, expectedDelay time.Duration) bool {
-	return m.getSilence(now) >= silenceTimeout+expectedDelay
+	return m.GetSilence(now) >= silenceTimeout+expectedDelay
 }
 
 // HasOutage reports whether the member is down or silent.
@@ -124,7 +125,7 @@ func (m *Member) IsResponsive(now, expectedDelay time.Duration) bool {
 func (m *Member) IsProbeDue(now time.Duration) bool {
 	interval := silenceTimeout
 	if !m.isDown {
-		interval = min(max(m.getSilence(now)/2, silenceTimeout), maxProbeInterval)
+		interval = min(max(m.GetSilence(now)/2, silenceTimeout), maxProbeInterval)
 	}
 	return now-m.lastSendTime >= interval
 }

@@ -43,7 +43,7 @@ func ReadChunk(
 	var payloads replyPayloads
 	for _, group := range placement.Groups {
 		replies, err := cluster.Gather(ctx, client, cluster.Request[rpc.Reply[wire.TransferReply]]{
-			Group: group, Timeout: timeout, IsHedged: true,
+			Group: group, Timeout: timeout, IsHedged: true, IsBulk: true,
 			IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
 			CallMember: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
 				reply, err := fetchRecords(endpoint, request)
@@ -66,13 +66,14 @@ func ReadChunk(
 
 // StoreChunk stores records, which must fit in one frame, at a quorum of group as one chunk of a move (R11). It returns
 // cluster.ErrObsolete if the placement changes or group is no longer active. records must not be modified afterwards.
+// checkFailures is cluster.Request.CheckFailures.
 func StoreChunk(
 	ctx context.Context, client *cluster.Client, group directory.GroupID, request wire.MoveRequest, records []byte,
-	timeout time.Duration,
+	timeout time.Duration, checkFailures func(failures error) error,
 ) error {
 	hasPlacementChanged := newPlacementCheck(request.Hashes, request.Fingerprint)
 	_, err := cluster.Gather(ctx, client, cluster.Request[wire.Empty]{
-		Group: group, Timeout: timeout,
+		Group: group, Timeout: timeout, IsBulk: true, CheckFailures: checkFailures,
 		IsObsolete: func(current *directory.Directory) bool {
 			return hasPlacementChanged(current) || current.GetGroupState(group) != directory.GroupActive
 		},

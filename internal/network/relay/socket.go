@@ -18,6 +18,9 @@ import (
 // MaxSocketPathBytes is the longest path of a Unix socket on macOS. Linux allows 4 bytes more.
 const MaxSocketPathBytes = 103
 
+// writePollMilliseconds separates the attempts to write to a full socket, so that the transport can give up on it.
+const writePollMilliseconds = 250
+
 // splitConn is a connection between the relay and a node, with one Unix socket for each direction.
 //
 // Linux reports a Unix socket as writable each time that its peer has read from it, and Go polls every socket for that
@@ -55,7 +58,7 @@ func (c splitRawConn) Write(attempt func(descriptor uintptr) (isFinished bool)) 
 	return c.writer.Control(func(descriptor uintptr) {
 		for !attempt(descriptor) {
 			// The next attempt reports any error of the socket.
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, -1)
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, writePollMilliseconds)
 		}
 	})
 }

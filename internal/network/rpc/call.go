@@ -15,8 +15,13 @@ const DefaultTimeout = 2 * time.Second
 type Endpoint struct {
 	Peer   *Peer
 	Target wire.Target
-	// Timeout bounds each call. Zero means DefaultTimeout.
+	// Timeout bounds each call. Zero means DefaultTimeout. For wire.Transfer and wire.Move, which need a Peer without a
+	// Listener, it bounds the time without progress.
 	Timeout time.Duration
+	// OnProgress, if set, is called when one of those two calls restarts its timeout.
+	OnProgress func()
+	// IsCanceled, if set, reports that a transfer which still waits for earlier ones is no longer needed.
+	IsCanceled func() bool
 }
 
 // Reply is the successful result of a control call.
@@ -36,7 +41,7 @@ func Call[Request, Response wire.Message](
 		endpoint.Timeout = DefaultTimeout
 	}
 	requestHeader := wire.RequestHeader{Kind: method.Kind, Target: endpoint.Target}
-	header, body, err := endpoint.Peer.roundTrip(requestHeader, wire.EncodeControl(request, payload), endpoint.Timeout)
+	header, body, err := endpoint.Peer.roundTrip(endpoint, requestHeader, wire.EncodeControl(request, payload))
 	if err != nil {
 		return reply, err
 	}

@@ -59,6 +59,10 @@ type Peer struct {
 	lastCallID       uint64
 	calls            []*call
 	header           [wire.RequestHeaderBytes]byte
+
+	// The first maxTransferCount of transfers may be sent.
+	transfers         []*call
+	lastBulkReplyTime time.Duration
 }
 
 type call struct {
@@ -122,7 +126,22 @@ func (p *Peer) isSilenceTooLong(now time.Duration) bool {
 	if conn, isSupported := p.conn.(platform.AcknowledgedConn); isSupported && conn.IsAcknowledged() {
 		p.acknowledgedTime = now
 	}
-	return silence > pausedSilenceTimeout || now-max(p.silenceStartTime, p.acknowledgedTime) > p.silenceTimeout
+	startTime := max(p.silenceStartTime, p.getProgressTime(now))
+	return now-startTime > pausedSilenceTimeout || now-max(startTime, p.acknowledgedTime) > p.silenceTimeout
+}
+
+// GetProgressTime returns the last time at which the connection transmitted a part of a large frame, or 0.
+func (p *Peer) GetProgressTime(now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.getProgressTime(now)
+}
+
+func (p *Peer) getProgressTime(now time.Duration) time.Duration {
+	if conn, isSupported := p.conn.(platform.MeteredConn); isSupported {
+		return max(now-conn.MeasureStall(), 0)
+	}
+	return 0
 }
 
 // Flush starts the transmission of the queued frames.
@@ -181,6 +200,9 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 	if conn == p.conn {
 		p.silenceStartTime, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
 	}
+	if isBulk(header.Kind) && header.Status == wire.StatusOK {
+		p.lastBulkReplyTime = p.runtime.Now()
+	}
 	index := slices.IndexFunc(p.calls, func(pending *call) bool { return isControl && pending.id == header.ID })
 	if index >= 0 {
 		pending := p.calls[index]
@@ -191,6 +213,8 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 	p.mutex.Unlock()
 	if !isControl && p.listener != nil {
 		p.listener.HandleReply(frame)
+	} else if !isControl {
+		p.handleBarrierReply(&header)
 	}
 	return nil
 }
@@ -210,26 +234,16 @@ func (p *Peer) HandleClose(conn platform.Conn, cause error) {
 }
 
 // roundTrip sends one control request and waits for its reply. It dials at once; callers pace their own retries.
-func (p *Peer) roundTrip(
-	header wire.RequestHeader, body []byte, timeout time.Duration,
-) (wire.ReplyHeader, []byte, error) {
+func (p *Peer) roundTrip(endpoint Endpoint, header wire.RequestHeader, body []byte) (wire.ReplyHeader, []byte, error) {
 	p.mutex.Lock()
 	p.lastCallID++
 	header.ID = p.lastCallID
 	address, pending := p.address, &call{id: header.ID, signal: p.runtime.NewSignal()}
-	isSent := p.send(header, body, p.runtime.Now())
-	switch {
-	case isSent:
-		p.calls = append(p.calls, pending)
-	case p.isClosed:
-		pending.err = register.ErrClosed
-	default:
-		pending.err = errors.New("send queue is full")
-	}
 	p.mutex.Unlock()
-	if isSent {
-		p.Flush()
-		p.awaitReply(pending, timeout)
+	if isBulk(header.Kind) {
+		runBulkCall(endpoint, pending, header, body)
+	} else if p.startCall(pending, header, body) && !pending.signal.Wait(endpoint.Timeout) {
+		p.failCall(pending.id, newTimeoutError(endpoint.Timeout))
 	}
 	if pending.err == nil && pending.header.Status != wire.StatusOK {
 		pending.err = pending.header.Status.Refuse(string(pending.body))
@@ -240,14 +254,34 @@ func (p *Peer) roundTrip(
 	return pending.header, pending.body, nil
 }
 
-func (p *Peer) awaitReply(pending *call, timeout time.Duration) {
-	if pending.signal.Wait(timeout) {
-		return
+// startCall sends the request of pending, or sets its error.
+func (p *Peer) startCall(pending *call, header wire.RequestHeader, body []byte) (isSent bool) {
+	p.mutex.Lock()
+	isSent = p.send(header, body, p.runtime.Now())
+	switch {
+	case isSent:
+		p.calls = append(p.calls, pending)
+	case p.isClosed:
+		pending.err = register.ErrClosed
+	default:
+		pending.err = errors.New("send queue is full")
 	}
+	p.mutex.Unlock()
+	p.Flush()
+	return isSent
+}
+
+// failCall ends the call with id, unless it has ended.
+func (p *Peer) failCall(id uint64, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if index := slices.Index(p.calls, pending); index >= 0 {
+	if index := slices.IndexFunc(p.calls, func(pending *call) bool { return pending.id == id }); index >= 0 {
+		p.calls[index].err = cause
+		p.calls[index].signal.Notify()
 		p.calls = slices.Delete(p.calls, index, index+1)
-		pending.err = fmt.Errorf("%w within %v", ErrTimeout, timeout)
 	}
+}
+
+func newTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("%w within %v", ErrTimeout, timeout)
 }

@@ -22,17 +22,31 @@ func releaseBuffer(buffer *bytes.Buffer) {
 type sendBuffer struct {
 	mutex  sync.Mutex
 	buffer *bytes.Buffer
+	// budget is charged for each byte in append, and is credited by the caller of take.
+	budget   *outputBudget
+	isClosed bool
 }
 
-// append adds all parts, or none if the queue already holds maxBytes.
-func (b *sendBuffer) append(maxBytes int, parts ...[]byte) bool {
+// hasSpace reports whether append would accept byteCount bytes. The caller holds b.mutex.
+func (b *sendBuffer) hasSpace(byteCount int) bool {
+	queuedBytes := 0
+	if b.buffer != nil {
+		queuedBytes = b.buffer.Len()
+	}
+	return queuedBytes+byteCount <= reservedQueueBytes || (queuedBytes < maxQueueBytes && !b.budget.isExhausted())
+}
+
+// append adds all parts, which have byteCount bytes, or none if the queue is full. A closed queue discards them.
+func (b *sendBuffer) append(byteCount int, parts ...[]byte) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.isClosed || !b.hasSpace(byteCount) {
+		return b.isClosed
+	}
 	if b.buffer == nil {
 		b.buffer = acquireBuffer()
-	} else if b.buffer.Len() >= maxBytes {
-		return false
 	}
+	b.budget.addBytes(byteCount)
 	for _, part := range parts {
 		b.buffer.Write(part)
 	}
@@ -45,6 +59,17 @@ func (b *sendBuffer) take() (buffer *bytes.Buffer) {
 	defer b.mutex.Unlock()
 	buffer, b.buffer = b.buffer, nil
 	return buffer
+}
+
+// close discards the content and all later frames.
+func (b *sendBuffer) close() {
+	b.mutex.Lock()
+	b.isClosed = true
+	b.mutex.Unlock()
+	if buffer := b.take(); buffer != nil {
+		b.budget.addBytes(-buffer.Len())
+		releaseBuffer(buffer)
+	}
 }
 
 func (b *sendBuffer) isEmpty() bool {

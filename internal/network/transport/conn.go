@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -42,6 +43,7 @@ type conn struct {
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	queue    sendBuffer
+	progress progressMeter
 	// isWritable is a try-lock on the next three fields. It is false until the handshake ends and during a write.
 	isWritable atomic.Bool
 	// writeCallback writes unwritten and sets writeErr. It is created once, because a closure allocates.
@@ -69,7 +71,14 @@ func newConn(parent context.Context) *conn {
 func (c *conn) Send(header, body []byte) bool {
 	var length [lengthBytes]byte
 	binary.LittleEndian.PutUint32(length[:], uint32(len(header)+len(body)))
-	return c.queue.append(maxQueueBytes, length[:], header, body)
+	return c.queue.append(lengthBytes+len(header)+len(body), length[:], header, body)
+}
+
+// CanSend implements platform.BoundedConn.
+func (c *conn) CanSend(frameBytes int) bool {
+	c.queue.mutex.Lock()
+	defer c.queue.mutex.Unlock()
+	return c.queue.hasSpace(lengthBytes + frameBytes)
 }
 
 func (c *conn) Flush() {
@@ -86,29 +95,56 @@ func (c *conn) write(buffer *bytes.Buffer) (isComplete bool) {
 	c.unwritten = buffer.Bytes()
 	closedErr := c.raw.Write(c.writeCallback)
 	c.unwritten = nil
+	c.progress.writtenBytes.Add(int64(buffer.Len()))
+	defer c.queue.budget.addBytes(-buffer.Len())
 	releaseBuffer(buffer)
 	if err := cmp.Or(closedErr, c.writeErr); err != nil {
 		c.failWrite(err)
 		return false
 	}
-	if c.stream.BacklogBytes() > 0 {
-		go c.writeBacklog()
+	if backlogBytes := c.stream.BacklogBytes(); backlogBytes > 0 {
+		c.queue.budget.addBytes(backlogBytes)
+		go c.writeBacklog(backlogBytes)
 		return false
 	}
 	return true
 }
 
-func (c *conn) writeBacklog() {
-	closedErr := c.raw.Write(func(uintptr) (isFinished bool) {
-		c.writeErr = c.stream.Flush()
-		return c.writeErr != nil || c.stream.BacklogBytes() == 0
-	})
-	if err := cmp.Or(closedErr, c.writeErr); err != nil {
+// writeBacklog continues a write, whose remaining chargedBytes count toward the budget.
+func (c *conn) writeBacklog(chargedBytes int) {
+	if err := c.drainBacklog(chargedBytes); err != nil {
 		c.failWrite(err)
 		return
 	}
 	c.isWritable.Store(true)
 	c.Flush()
+}
+
+// drainBacklog waits until the kernel has accepted the backlog, and credits the budget with chargedBytes as it does.
+func (c *conn) drainBacklog(chargedBytes int) error {
+	budget, progressTime := c.queue.budget, time.Now()
+	defer func() { budget.addBytes(-chargedBytes) }()
+	flushBacklog := func(uintptr) (isFinished bool) {
+		c.writeErr = c.stream.Flush()
+		remainingBytes := c.stream.BacklogBytes()
+		if remainingBytes < chargedBytes {
+			budget.addBytes(remainingBytes - chargedBytes)
+			chargedBytes, progressTime = remainingBytes, time.Now()
+		} else if c.writeErr == nil && budget.isExhausted() && time.Since(progressTime) >= stalledOutputTimeout {
+			c.writeErr = fmt.Errorf("receiver has read nothing for %v, and unsent output is at its limit of %d bytes",
+				stalledOutputTimeout, maxServerOutputBytes)
+		}
+		return c.writeErr != nil || remainingBytes == 0
+	}
+	for {
+		err := c.connection.SetWriteDeadline(time.Now().Add(outputCheckInterval))
+		if err == nil {
+			err = c.raw.Write(flushBacklog)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return cmp.Or(err, c.writeErr, c.connection.SetWriteDeadline(time.Time{}))
+		}
+	}
 }
 
 // failWrite closes the connection, after a delay in which the reader may find a more specific cause.
@@ -179,5 +215,6 @@ func (c *conn) exchangeFrames(handler platform.Handler) error {
 // finish closes the connection and reports the first cause to handler.
 func (c *conn) finish(handler platform.Handler, cause error) {
 	c.cancel(cause)
+	c.queue.close()
 	handler.HandleClose(c, context.Cause(c.lifetime))
 }

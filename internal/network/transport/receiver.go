@@ -80,6 +80,9 @@ func (r *receiver) readFrames() error {
 	if err != nil {
 		return err
 	}
+	if frameBytes >= minMeteredFrameBytes {
+		r.conn.progress.recordProgress(platform.System{}.Now())
+	}
 	if frameBytes > maxReadAheadBytes {
 		r.largeFrame, r.largeFrameBytes = acquireBuffer(), frameBytes
 		r.largeFrame.Write(remaining)
@@ -99,6 +102,9 @@ func (r *receiver) readLargeFrame() error {
 	frame.Grow(byteCount)
 	input, readErr := r.readInto(frame.AvailableBuffer()[:0:byteCount])
 	frame.Write(input)
+	if len(input) > 0 {
+		r.conn.progress.recordProgress(platform.System{}.Now())
+	}
 	if frame.Len() < r.largeFrameBytes {
 		return readErr
 	}

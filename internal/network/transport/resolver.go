@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// attemptDelay is the time after which the next name server, or the next address of a host, is tried as well. It
 	// is the connection attempt delay of RFC 8305.
 	attemptDelay = 250 * time.Millisecond
+	// redialInterval is the longest time between two SYNs of a dial. It is a quarter of an operation's default timeout.
+	redialInterval = 500 * time.Millisecond
 	// maxNameServerCount is the number of name servers that resolv.conf can list.
 	maxNameServerCount = 3
 	// resolutionTimeout covers six search domains with a name server that answers just within its 5 s.
@@ -34,6 +37,7 @@ type hostDialer struct {
 	// resolver makes the first attempt of a lookup. The later attempts reach name servers through dialNameServer.
 	resolver       *net.Resolver
 	dialNameServer func(ctx context.Context, network, address string) (net.Conn, error)
+	socketDialer   net.Dialer
 
 	lookups singleflight.Group
 	mutex   sync.Mutex
@@ -45,10 +49,9 @@ var systemDialer = hostDialer{dialNameServer: new(net.Dialer).DialContext, dialC
 
 // dial connects to address. Successive dials of a host name begin with successive addresses of that host.
 func (d *hostDialer) dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
 	host, port, err := net.SplitHostPort(address)
 	if _, parseErr := netip.ParseAddr(host); err != nil || parseErr == nil {
-		return dialer.DialContext(ctx, "tcp", address)
+		return d.dialAddress(ctx, address)
 	}
 	// The lookup outlives ctx, so the dial that replaces a canceled one continues it and does not start over.
 	var result singleflight.Result
@@ -66,8 +69,36 @@ func (d *hostDialer) dial(ctx context.Context, address string) (net.Conn, error)
 	d.dialCounts[address]++
 	d.mutex.Unlock()
 	return raceAttempts(ctx, len(hosts), func(ctx context.Context, index int) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(hosts[(offset+index)%len(hosts)], port))
+		return d.dialAddress(ctx, net.JoinHostPort(hosts[(offset+index)%len(hosts)], port))
 	}, func(unused net.Conn) { _ = unused.Close() })
+}
+
+// dialAddress connects to an IP address and port. The kernel doubles the interval between the SYNs of an attempt,
+// which would leave a member unused for seconds after a partition. Short attempts therefore accompany a pending one.
+func (d *hostDialer) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	type dialResult struct {
+		connection net.Conn
+		err        error
+	}
+	// A refusal is a result too, so that it ends the race.
+	result, _ := raceAttempts(ctx, 2, func(ctx context.Context, index int) (dialResult, error) {
+		dialer := d.socketDialer
+		dialer.Timeout = time.Duration(index) * redialInterval
+		for {
+			connection, err := dialer.DialContext(ctx, "tcp", address)
+			isTimeout := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+			if !isTimeout || ctx.Err() != nil {
+				return dialResult{connection, err}, nil
+			}
+		}
+	}, func(unused dialResult) {
+		if unused.err == nil {
+			_ = unused.connection.Close()
+		}
+	})
+	return result.connection, result.err
 }
 
 // resolveHost returns the IP addresses of host. Each attempt skips one more name server than the previous one.

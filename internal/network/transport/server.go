@@ -21,6 +21,7 @@ type Server struct {
 	listener   net.Listener
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	budget     outputBudget
 }
 
 // Serve accepts connections in the background until Close. A tlsConfig other than nil must verify client certificates.
@@ -33,6 +34,7 @@ func Serve(listener net.Listener, tlsConfig *tls.Config, handler platform.Handle
 	}
 	serveConnection := func(connection net.Conn) {
 		c := newConn(ctx)
+		c.queue.budget = &server.budget
 		err := c.establish(connection, wrapTLS)
 		if err == nil {
 			err = c.exchangeFrames(handler)

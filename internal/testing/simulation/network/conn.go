@@ -28,6 +28,8 @@ type conn struct {
 	unflushed       [][]byte
 	queuedBytes     int
 	lastArrivalTime time.Duration
+	// progressTime is the last time at which a Link transmitted a part of a frame in either direction.
+	progressTime time.Duration
 }
 
 func (c *conn) Send(header, body []byte) bool {

@@ -45,6 +45,8 @@ type Network struct {
 	Stats  Stats
 	// IsSilent reports whether address, while no process listens there, ignores packets instead of refusing them.
 	IsSilent func(address string) bool
+	// SelectLink, if set, returns the Link that a frame needs, or nil for an unlimited bandwidth.
+	SelectLink func(*Packet) *Link
 	// OnArrival, if set, is called for each packet that reaches its destination.
 	OnArrival func(*Packet)
 
@@ -69,6 +71,17 @@ func (n *Network) transmit(packet *Packet) {
 			return
 		}
 	}
+	if n.SelectLink != nil && packet.Frame != nil {
+		if link := n.SelectLink(packet); link != nil {
+			link.addPacket(packet)
+			return
+		}
+	}
+	n.propagatePacket(packet)
+}
+
+// propagatePacket applies Conditions to a packet that has left its sender.
+func (n *Network) propagatePacket(packet *Packet) {
 	events, conditions, sender := n.scheduler, &n.Conditions, packet.sender
 	delay := events.DrawJitter(conditions.Latency)
 	drawExtraDelay := func() time.Duration { return events.DrawDuration(conditions.Latency, conditions.MaxDelay) }

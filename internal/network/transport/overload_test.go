@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// largeReplyHandler answers each frame with as many frames of 1 MiB as the connection accepts.
+type largeReplyHandler struct {
+	reply                                  []byte
+	acceptedBytes, frameCount, closedCount atomic.Int64
+}
+
+func (h *largeReplyHandler) HandleClose(platform.Conn, error) { h.closedCount.Add(1) }
+
+func (h *largeReplyHandler) HandleFrame(accepted platform.Conn, _ []byte) error {
+	defer h.frameCount.Add(1)
+	if err := accepted.(*conn).connection.(*net.TCPConn).SetWriteBuffer(64 << 10); err != nil {
+		return err
+	}
+	for accepted.Send(nil, h.reply) {
+		h.acceptedBytes.Add(int64(len(h.reply)))
+	}
+	return nil
+}
+
+func TestF95OutputOfAllConnectionsIsBounded(t *testing.T) {
+	const connectionCount = 2 * maxServerOutputBytes / maxQueueBytes
+	listener, handler := openListener(t), &largeReplyHandler{reply: make([]byte, 1<<20)}
+	server := Serve(listener, nil, handler, slog.New(slog.DiscardHandler))
+	defer server.Close()
+	for index := range int64(connectionCount) {
+		receiver, err := net.Dial("tcp", listener.Addr().String())
+		testkit.RequireNoError(t, err)
+		defer receiver.Close()
+		_, err = receiver.Write(make([]byte, lengthBytes))
+		testkit.RequireNoError(t, err)
+		testkit.WaitUntil(t, "the frame is handled", func() bool { return handler.frameCount.Load() > index })
+	}
+	// The kernel holds some output, and each closed connection has released its own.
+	acceptedBytes := handler.acceptedBytes.Load()
+	if limit := maxServerOutputBytes*5/4 + handler.closedCount.Load()*maxQueueBytes; acceptedBytes > limit {
+		t.Errorf("the server accepted %d bytes that nobody reads, expected at most %d", acceptedBytes, limit)
+	}
+	testkit.WaitUntil(t, "stalled receivers release the budget", func() bool { return !server.budget.isExhausted() })
+	server.Close()
+	testkit.WaitUntil(t, "the budget is unused", func() bool { return server.budget.usedBytes.Load() == 0 })
+}
+
+func TestF97PartsOfALargeFrameCountAsProgress(t *testing.T) {
+	for name, transmitPart := range map[string]func(remote net.Conn) error{
+		"input": func(remote net.Conn) error {
+			_, err := remote.Write([]byte{0, 0, 0x40, 0}) // The first part is the length of a frame of 4 MiB.
+			return err
+		},
+		"output": func(remote net.Conn) error {
+			_, err := io.CopyN(io.Discard, remote, 64<<10)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener := openListener(t)
+			dialed, _ := dialRecording(t, listener.Addr().String())
+			remote, err := listener.Accept()
+			testkit.RequireNoError(t, err)
+			defer remote.Close()
+			metered := dialed.(platform.MeteredConn)
+			if actual := metered.MeasureStall(); actual != platform.NoTimeout {
+				t.Errorf("MeasureStall() = %v on an unused connection, expected NoTimeout", actual)
+			}
+			if name == "output" {
+				dialed.Send(nil, make([]byte, maxQueueBytes))
+				dialed.Flush()
+			}
+			testkit.WaitUntil(t, "progress is reported", func() bool {
+				testkit.RequireNoError(t, transmitPart(remote))
+				return metered.MeasureStall() < time.Minute
+			})
+		})
+	}
+}
+
+// The first attempts stand for those whose SYNs a partition has dropped, and which the kernel repeats only much later.
+func TestF109DialDoesNotWaitForAPendingAttempt(t *testing.T) {
+	var attemptCount atomic.Int64
+	var dialer hostDialer
+	dialer.socketDialer.ControlContext = func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
+		if attemptCount.Add(1) <= 2 {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	connection, err := dialer.dial(t.Context(), openListener(t).Addr().String())
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, connection.Close())
+}
