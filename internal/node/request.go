@@ -119,8 +119,10 @@ func (r request) reply(snapshot *replica.Snapshot, status wire.Status, body []by
 	case status != wire.StatusWrongTarget:
 		header.Stamp.Incarnation, header.Stamp.View = snapshot.Stamp.Incarnation, current.Stamp.View
 	}
-	if r.lacksSpace || r.node.replica.Store.IsNearLimit() {
+	if r.lacksSpace {
 		header.Flags |= wire.FlagNearLimit
+	} else if r.node.replica.Store.IsNearLimit() {
+		header.Flags |= wire.FlagNearLimit | wire.FlagHasCapacity
 	}
 	buffer, _ := headerBufferPool.Get().(*[wire.ReplyHeaderBytes]byte)
 	if !r.conn.Send(header.Append(buffer[:0]), body) {

@@ -73,7 +73,7 @@ func (q *groupQueue) fillBatch(b *batch) {
 		b.minTimeout = min(b.minTimeout, t.call.getTimeout())
 		b.entryCount = q.table.builder.EntryCount()
 		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
-		if t.operation.Kind.HasInputValue() {
+		if !t.operation.Kind.IsRead() {
 			b.writeBytes += register.RecordHeaderBytes + len(t.operation.Name) + len(t.operation.Value)
 		}
 	}

@@ -16,7 +16,7 @@ type delivery struct {
 	entryCount int
 	// size is the bytes of the request, and of the values known to be in its reply.
 	size int
-	// writeBytes is the size of the records of the operations that have an input value.
+	// writeBytes is the size of the records that the writes would store.
 	writeBytes int
 	// minTimeout is the shortest timeout of the calls of the batch.
 	minTimeout time.Duration
