@@ -136,8 +136,8 @@ func (m *mover) storeRegisters(ctx context.Context, registers []directory.Regist
 }
 
 // sleepUntil returns at resumeTime, or when ctx ends.
-func (m *mover) sleepUntil(ctx context.Context, resumeTime time.Duration) {
-	for runtime := m.config.Runtime; ctx.Err() == nil && runtime.Now() < resumeTime; {
+func (c *Client) sleepUntil(ctx context.Context, resumeTime time.Duration) {
+	for runtime := c.config.Runtime; ctx.Err() == nil && runtime.Now() < resumeTime; {
 		platform.Sleep(runtime, min(resumeTime-runtime.Now(), cancellationInterval))
 	}
 }

@@ -34,34 +34,57 @@ type RecoverResult struct {
 // RecoverGroup makes a group without a quorum serve whatever its disks still hold (R19). Acknowledged writes may be
 // lost.
 func (c *Client) RecoverGroup(ctx context.Context, options RecoverOptions) (result RecoverResult, err error) {
-	s, err := c.probeCluster(ctx, c.getCallTimeout())
+	plan, err := c.planRecovery(ctx, options)
+	if err == nil && plan.isForced && !plan.hasServingGroup() {
+		// The remaining disks may not know of a group that has taken over their shards. That group contacts them (R19).
+		c.sleepUntil(ctx, c.config.Runtime.Now()+unknownGroupTimeout)
+		plan, err = c.planRecovery(ctx, options)
+	}
+	if err == nil && plan.isForced {
+		err = c.prepareForcedRecovery(ctx, plan)
+	}
+	if err == nil && plan.sources != nil {
+		err = c.restartMembers(ctx, plan.probeRound, plan.group, plan.sources, plan.isForced)
+	}
 	if err != nil {
 		return result, err
 	}
+	result.IsForced = plan.isForced
+	result.GroupMembers, err = c.announceMembers(ctx, plan.connection, plan.group)
+	return result, err
+}
+
+// recoveryPlan is what RecoverGroup has to do, given one probeRound.
+type recoveryPlan struct {
+	*probeRound
+	group    directory.GroupID
+	isForced bool
+	// sources is the result of listSources, or nil if no node has to join.
+	sources []wire.NodeStatus
+}
+
+func (c *Client) planRecovery(ctx context.Context, options RecoverOptions) (plan recoveryPlan, err error) {
+	s, err := c.probeCluster(ctx, c.getCallTimeout())
+	if err != nil {
+		return plan, err
+	}
 	if !slices.Contains(s.connection.Directory().ListLiveGroups(), options.Group) {
-		return result, newUnknownGroupError(options.Group)
+		return plan, newUnknownGroupError(options.Group)
 	}
 	listed, err := c.fetchCandidates(ctx, slices.Concat(options.EmptyAddresses, options.RetiredAddresses))
 	if err != nil {
-		return result, err
+		return plan, err
 	}
 	report, _ := s.describeGroup(options.Group)
-	result.IsForced = !report.HasQuorum
-	if result.IsForced || len(options.EmptyAddresses) > 0 {
-		members, err := s.assignMembers(options, listed[:len(options.EmptyAddresses)])
-		if err != nil {
-			return result, err
-		}
-		sources, err := s.listSources(options.Group, members, listed[len(options.EmptyAddresses):])
-		if err != nil {
-			return result, err
-		}
-		if err := c.restartMembers(ctx, s, options.Group, sources, result.IsForced); err != nil {
-			return result, err
-		}
+	plan = recoveryPlan{probeRound: s, group: options.Group, isForced: !report.HasQuorum}
+	if !plan.isForced && len(options.EmptyAddresses) == 0 {
+		return plan, nil
 	}
-	result.GroupMembers, err = c.announceMembers(ctx, s.connection, options.Group)
-	return result, err
+	members, err := s.assignMembers(options, listed[:len(options.EmptyAddresses)])
+	if err == nil {
+		plan.sources, err = s.listSources(options.Group, members, listed[len(options.EmptyAddresses):])
+	}
+	return plan, err
 }
 
 // assignMembers returns a running node for each member index: the one of substitutes that an earlier run has given

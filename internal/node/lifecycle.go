@@ -70,7 +70,7 @@ func (n *Node) runLifecycle() {
 			err := n.applyJoin(&join)
 			n.logJoin(&join, err)
 			if err == nil && join.Force != nil {
-				config.ForcedSources = join.Force
+				config.ForcedSources, config.ForcedDirectory = join.Force, join.directory
 			}
 			n.pendingJoinCount.Add(-1)
 			join.done(err)

@@ -28,12 +28,13 @@ func (s *gossipSchedule) advance(runtime platform.Runtime, directoryDigest uint6
 	return isDue
 }
 
-// runMaintenance starts the periodic tasks. A node talks to its four peers and to one other node at a time, so its
-// background traffic does not grow with the cluster.
+// runMaintenance starts the periodic tasks. A node talks to its four peers, to the next group and to one other node at
+// a time, so its background traffic does not grow with the cluster.
 func (n *Node) runMaintenance() {
 	runtime := n.config.Runtime
-	var isGossiping atomic.Bool
+	var isGossiping, isFreeing atomic.Bool
 	var wasRecovering bool
+	var monitor groupMonitor
 	schedule := gossipSchedule{interval: minGossipInterval}
 	schedule.dueTime = runtime.Now() + platform.AddJitter(runtime, minGossipInterval)
 	for !n.closeSignal.Wait(heartbeatInterval) {
@@ -55,10 +56,14 @@ func (n *Node) runMaintenance() {
 			n.clocks.takeSample(runtime, current.Target.MemberIndex)
 			n.startTask(&n.reclamation.isRunning, "reclamation", n.reclaimIfDue)
 		}
+		if current.State == wire.StateServing && n.replica.RetainsVoidRecords() {
+			n.startTask(&isFreeing, "free void records", n.freeVoidRecords)
+		}
 		if wasRecovering && !isRecovering && current.Directory.Digest() != n.discovery.startDigest {
 			n.startSeedCalls("gossip", n.syncDirectory) // Clients and other groups learn new addresses from the seeds.
 		}
 		wasRecovering = isRecovering
+		n.monitorNextGroup(&monitor, current)
 		if schedule.advance(runtime, current.Directory.Digest()) {
 			n.startTask(&isGossiping, "gossip", n.gossipDirectory)
 		}

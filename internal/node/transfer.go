@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 
+	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
@@ -36,9 +37,13 @@ func (n *Node) handleTransfer(call transferCall) error {
 
 func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, reply wire.TransferReply, err error) {
 	request := call.message
-	if request.IsReplication {
+	if request.IsReplication || request.IncludesVoid {
 		if err := cmp.Or(validateHashRange(request.Hashes), call.requireRole(platform.RoleNode)); err != nil {
 			return nil, reply, err
+		}
+		if request.IncludesVoid {
+			payload, reply = recovery.AppendDiskChunk(buffer, n.replica, request.Hashes)
+			return payload, reply, nil
 		}
 		return replication.AppendReply(buffer, n.replica, request, call.payload)
 	}

@@ -28,6 +28,8 @@ type Config struct {
 	GracePeriod time.Duration
 	// ForcedSources is wire.JoinRequest.Force. Answers from all of these nodes suffice, without trusted disks (R19).
 	ForcedSources []string
+	// ForcedDirectory is the directory that came with ForcedSources. Its floors are the marks of R19.
+	ForcedDirectory *directory.Directory
 	// IsInterrupted is polled while recovery waits for peers.
 	IsInterrupted func() bool
 	// GetAddress returns the latest known address of a member, which may be newer than the directory.
@@ -82,7 +84,7 @@ func Run(config Config) error {
 		a.newRound(nil).run,
 		a.persistIncarnation,
 		a.Replica.BeginTransfer,
-		a.newRound(replication.NewReceiver(a.Replica)).run,
+		a.mergeRecords,
 		a.Replica.Store.RemoveDamage,
 		a.markTrusted,
 		a.Replica.StartServing,
@@ -103,6 +105,19 @@ func (a *attempt) restoreOwnRegisters() error {
 	return a.Replica.MergeDirectory(a.start.Metadata.Group.Registers())
 }
 
+// mergeRecords is step 3 of R16.
+func (a *attempt) mergeRecords() error {
+	initial, transfer := a.Replica.Directory(), a.newRound(replication.NewReceiver(a.Replica))
+	err := transfer.run()
+	if err == nil && transfer.isForced {
+		err = transfer.markRecords()
+	}
+	if err != nil {
+		return err
+	}
+	return a.Replica.FreeVoidRecords(initial)
+}
+
 // persistIncarnation is step 2 of R16.
 func (a *attempt) persistIncarnation() error {
 	current, runtime := a.Replica.Snapshot(), a.Pool.Runtime
@@ -114,6 +129,10 @@ func (a *attempt) persistIncarnation() error {
 		incarnation.WriterID += 1 + runtime.Random()%maxRestartIncrement
 	} else {
 		counter := max(incarnation.Counter, current.Group.View[current.Target.MemberIndex].Counter) + 1
+		if a.ForcedSources != nil {
+			// The lost disks may have held higher incarnations, which coordinators and other groups still cache (R19).
+			counter = max(counter, platform.ReadUnixMicroseconds(runtime))
+		}
 		// The top bit of the writer ID is clear, so that restarts cannot overflow it.
 		incarnation = register.Tag{
 			Counter: counter, Sequence: runtime.WallClock(), WriterID: runtime.Random() >> 2 << 1,

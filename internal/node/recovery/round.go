@@ -19,6 +19,8 @@ type round struct {
 	receiver *replication.Receiver
 	// loggedBytes is ReceivedBytes at the last call of logProgress.
 	loggedBytes uint64
+	// isForced reports that run has returned without the answers of three trusted disks (R19).
+	isForced bool
 
 	// attempt.mutex guards the fields below and those of the sources.
 	sources []*source
@@ -52,6 +54,8 @@ func (r *round) run() error {
 		r.mutex.Lock()
 		own, now := r.Replica.Snapshot(), runtime.Now()
 		isComplete, observed, failures := r.checkQuorum(own, now), r.observed[own.Target.MemberIndex], r.joinFailures()
+		_, trusted := r.countAnswers(own)
+		hasIntactGroup := r.ForcedSources == nil || r.isGroupServing()
 		r.mutex.Unlock()
 		if err := r.checkRollback(observed); err != nil {
 			return err
@@ -61,7 +65,15 @@ func (r *round) run() error {
 			return ErrInterrupted
 		}
 		if isComplete {
+			r.isForced = r.ForcedSources != nil && !trusted.IsQuorum()
 			return nil
+		}
+		// Step 1 has found a quorum that holds every value, so void records need not delay its transfer (R28).
+		lacksSpace := r.Replica.Store.IsNearLimit() || errors.Is(failures, register.ErrNoSpace)
+		if r.receiver != nil && hasIntactGroup && lacksSpace {
+			if err := r.Replica.FreeVoidRecords(own.Directory); err != nil {
+				return err
+			}
 		}
 		if now-lastLogTime >= logInterval {
 			lastLogTime = now

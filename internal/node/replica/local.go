@@ -19,6 +19,8 @@ type localState struct {
 	Owner wire.Target `json:"owner"`
 	// Observed is the highest progress that each member has reported while serving (R18).
 	Observed [quorum.MemberCount]wire.Progress `json:"observed"`
+	// FreedSweeps holds the sweeps whose void records the node has freed (R28). Nil means all sweeps of its directory.
+	FreedSweeps *sweepRuns `json:"freed_sweeps,omitempty"`
 
 	tag register.Tag
 }
@@ -48,6 +50,11 @@ func (r *Replica) updateLocal(update func(*localState)) ([]byte, error) {
 	if r.local == previous {
 		return nil, nil
 	}
+	return r.encodeLocal()
+}
+
+// encodeLocal returns a new version of the local record. The caller holds the mutex.
+func (r *Replica) encodeLocal() ([]byte, error) {
 	r.local.tag.Counter++
 	value, err := json.Marshal(r.local)
 	return register.AppendRecord(nil, localRecordName, r.local.tag, register.FlagSystem, value), err

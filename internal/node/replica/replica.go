@@ -43,6 +43,8 @@ type Replica struct {
 
 	mutex sync.Mutex
 	local localState
+	// pendingSweepCount counts the directory merges with a sweep that have been neither published nor refused.
+	pendingSweepCount int
 }
 
 // Open replays the data directory and persists the untrusted mark if it shows evidence of damage (R18).
@@ -96,6 +98,7 @@ func (r *Replica) load() error {
 	if damage != nil {
 		r.Logger.Warn("disk is untrusted", "evidence", damage)
 	}
+	r.restoreFreedSweeps(false)
 	// A copy of a founder's empty directory must not start as trusted (R20), so it gets another node ID.
 	needsIdentity := metadata.Manifest == nil && (metadata.NodeID == 0 || damage != nil)
 	if needsIdentity {
@@ -181,10 +184,15 @@ func (r *Replica) StartDirectoryMerge(registers []directory.Register, done func(
 		done(nil)
 		return nil
 	}
+	registers = append(registers, r.newRetainingTargets(current, registers)...)
 	for index := range registers {
 		registers[index].Sign(current.Metadata.Secret)
 	}
-	return r.startCommit(directory.AppendRegisters(nil, registers), func() {
+	startCommit := r.startCommit
+	if slices.ContainsFunc(registers, isSweep) {
+		startCommit = r.startSweepCommit
+	}
+	return startCommit(directory.AppendRegisters(nil, registers), func() {
 		previous, next := r.publish(func(next *Snapshot) { next.Directory = next.Directory.Merge(registers) })
 		r.logDirectoryChanges(previous, next)
 		if !next.Directory.SharesPlacements(previous.Directory, next.Target.Group) {

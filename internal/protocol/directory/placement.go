@@ -115,6 +115,9 @@ func (d *Directory) GetLastShardOfRun(firstShard int) int {
 	return lastShard
 }
 
+// GetOwner returns the value of an owner register.
+func (r *Register) GetOwner() GroupID { return GroupID(binary.LittleEndian.Uint64([]byte(r.value))) }
+
 func (d *Directory) computePlacement(shard int) *Placement {
 	owner := d.GetRegister(Key{Kind: KindOwner, Index: shard})
 	highestTag := owner.Tag
@@ -132,8 +135,7 @@ func (d *Directory) computePlacement(shard int) *Placement {
 			targets = append(targets, Assignment{Group: target.Key.Group, Tag: target.Tag})
 		}
 	}
-	ownerGroup := GroupID(binary.LittleEndian.Uint64([]byte(owner.value)))
-	placement := newPlacement(Assignment{Group: ownerGroup, Tag: owner.Tag}, targets, highestTag)
+	placement := newPlacement(Assignment{Group: owner.GetOwner(), Tag: owner.Tag}, targets, highestTag)
 	return placement.withThresholds(d.placements[shard].Thresholds)
 }
 

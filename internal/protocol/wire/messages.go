@@ -167,6 +167,8 @@ type TransferRequest struct {
 	OmitValues    bool   `json:"omit_values,omitempty"`
 	// IsInspection makes a node list the range in any state and under any placement. It needs platform.RoleNode.
 	IsInspection bool `json:"is_inspection,omitempty"`
+	// IncludesVoid adds the void records that the node has not freed (R28) to an inspection.
+	IncludesVoid bool `json:"includes_void,omitempty"`
 	// IsSummary makes a replication request return the digests of the nonempty table partitions, and no records.
 	IsSummary bool `json:"is_summary,omitempty"`
 	// IsUsage makes a serving node return the output of EncodeShardUsage, and no records.
@@ -179,6 +181,9 @@ type TransferRequest struct {
 type TransferReply struct {
 	// LastHash ends the range that the chunk covers completely.
 	LastHash uint64 `json:"last_hash"`
+	// FreedSweep answers TransferRequest.IncludesVoid: the node has freed the records of the chunk's range whose marks
+	// are below it. Releases that free every void record omit it.
+	FreedSweep *uint64 `json:"freed_sweep,omitempty"`
 	// RecordBytes is the size of all the records in a summary.
 	RecordBytes int64 `json:"record_bytes,omitempty"`
 	// IsUsage confirms TransferRequest.IsUsage, which earlier releases ignore.

@@ -79,10 +79,10 @@ func (t *Table) deferConflict(first, second register.Record) register.Record {
 	return append(register.Record(nil), first...)
 }
 
-// FinishReplay frees the void records. The caller has passed the replayed sweeps to SetSweeps, and no other task uses
+// FinishReplay follows the last Replay. The caller has passed the replayed sweeps to SetSweeps, and no other task uses
 // the table yet.
 //
-// If hasAllSweeps is set, it also merges the deferred records that are not void. They arise when a shard is dropped and
+// If hasAllSweeps is set, it merges the deferred records that are not void. They arise when a shard is dropped and
 // later returns with a lower mark, because drops are not logged. Otherwise a missing sweep may void them.
 func (t *Table) FinishReplay(hasAllSweeps bool) {
 	for record := range register.Records(t.conflictingRecords) {
@@ -93,7 +93,4 @@ func (t *Table) FinishReplay(hasAllSweeps bool) {
 		}
 	}
 	t.conflictingRecords = nil
-	if t.highestSweep > 0 {
-		t.DropVoid(allHashes, func() {})
-	}
 }

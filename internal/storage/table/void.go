@@ -29,12 +29,47 @@ func (t *Table) isBelowSweep(record register.Record, hash uint64) bool {
 	return !record.IsSystem() && record.Mark() < t.sweeps.GetSweep(hash)
 }
 
-// DropVoid frees the void records with a hash in hashes. It takes the write lock for one nonempty leaf at a time, and
-// calls beforeStep without the lock before each. Any task may call it.
-func (t *Table) DropVoid(hashes register.HashRange, beforeStep func()) {
+// VisitVoid visits the void records with a hash in hashes, which VisitRange omits. The caller holds RLock.
+func (t *Table) VisitVoid(hashes register.HashRange, visit func(register.Record)) {
+	for leaf := range t.nonemptyLeaves(hashes) {
+		for index := range leaf.slots {
+			candidate := &leaf.slots[index]
+			if candidate.isEmpty() || !containsHash(hashes, candidate.hash) {
+				continue
+			}
+			if record := t.arena.getRecord(candidate); t.isVoid(record, candidate.hash) {
+				visit(record)
+			}
+		}
+	}
+}
+
+// HasVoidValue reports whether a void record with a hash in hashes is not a tombstone. It takes the read lock for one
+// nonempty leaf at a time, and calls afterStep without the lock after each.
+func (t *Table) HasVoidValue(hashes register.HashRange, afterStep func()) (hasValue bool) {
+	for {
+		t.RLock()
+		leaf, covered := t.findNonemptyLeaf(hashes)
+		if leaf != nil {
+			t.VisitVoid(hashes.Intersect(covered), func(record register.Record) {
+				hasValue = hasValue || !record.IsTombstone()
+			})
+		}
+		t.RUnlock()
+		afterStep()
+		if hasValue || leaf == nil || covered.Last >= hashes.Last {
+			return hasValue
+		}
+		hashes.First = covered.Last + 1
+	}
+}
+
+// DropVoid frees the void records with a hash in hashes and a mark below sweep. It takes the write lock for one
+// nonempty leaf at a time, and calls beforeStep without the lock before each. Any task may call it.
+func (t *Table) DropVoid(hashes register.HashRange, sweep uint64, beforeStep func()) {
 	shouldDrop := func(candidate *slot) bool {
 		record := t.arena.getRecord(candidate)
-		isDropped := t.isVoid(record, candidate.hash)
+		isDropped := t.isVoid(record, candidate.hash) && record.Mark() < sweep
 		if isDropped && record.IsTombstone() {
 			t.stats.ReclaimedTombstoneCount++
 		}

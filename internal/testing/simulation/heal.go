@@ -105,8 +105,11 @@ func (r *run) restoreGroups() {
 		r.isOver = true
 		return
 	}
+	var forced []directory.GroupID
 	for _, group := range current.ListLiveGroups() {
-		r.restoreQuorum(group, r.listMembers(current, group))
+		if r.restoreQuorum(group, r.listMembers(current, group)) {
+			forced = append(forced, group)
+		}
 	}
 	current = r.mergeRunningDirectories()
 	for _, group := range current.ListLiveGroups() {
@@ -116,7 +119,9 @@ func (r *run) restoreGroups() {
 			}
 		}
 	}
-	r.awaitProgress("every member to serve", r.hasRecovered)
+	if r.awaitProgress("every member to serve", r.hasRecovered) && len(forced) > 0 {
+		r.acceptDataLoss(forced)
+	}
 }
 
 // requireReplacement replaces old. The command must succeed, unless the node of an interrupted replace was still
@@ -137,7 +142,7 @@ func (r *run) requireReplacement(group directory.GroupID, memberIndex int, old *
 }
 
 // restoreQuorum runs group recover if group has no quorum, which only three untrusted disks may cause (R19).
-func (r *run) restoreQuorum(group directory.GroupID, members []*machine) {
+func (r *run) restoreQuorum(group directory.GroupID, members []*machine) (isForced bool) {
 	var serving quorum.Set
 	for memberIndex, member := range members {
 		if areServing(member) {
@@ -145,12 +150,12 @@ func (r *run) restoreQuorum(group directory.GroupID, members []*machine) {
 		}
 	}
 	if serving.IsQuorum() {
-		return
+		return false
 	}
 	if !findUntrustedMembers(members).IsQuorum() {
 		r.Fail(fmt.Errorf("%w: group %v has three trusted disks and no quorum; nodes:%s",
 			errNoProgress, group, r.describeMachines()))
-		return
+		return false
 	}
 	var emptyMachines []*machine
 	for _, member := range members {
@@ -159,17 +164,9 @@ func (r *run) restoreQuorum(group directory.GroupID, members []*machine) {
 		}
 	}
 	r.counts["outcome: group recover"]++
-	r.acceptDataLoss()
+	r.awaitProgress("the calls from before the loss", func() bool {
+		return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
+	})
 	r.requireCommand(newGroupRecover(group, emptyMachines...))
-}
-
-// acceptDataLoss checks and ends the history, and continues the workload on new names.
-func (r *run) acceptDataLoss() {
-	for _, caller := range r.clients {
-		caller.Crash()
-	}
-	r.Fail(r.checkHistory())
-	r.countOutcomes()
-	r.clients, r.recorder.operations = nil, nil
-	r.drawNames("recovered/")
+	return true
 }

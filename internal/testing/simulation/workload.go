@@ -91,9 +91,6 @@ func (r *run) startRandomCall() {
 	if r.DrawBool(scanProbability) {
 		r.counts["operation: Scan"]++
 		request := coordinator.ScanRequest{OmitValues: r.DrawBool(0.3), MinEntryCount: drawElement(r.Scheduler, 1, 100)}
-		if r.isHealed {
-			request.Prefix = r.workload.prefix // acceptDataLoss may have discarded the history of other names.
-		}
 		caller.startScan(request, func(error) {})
 		return
 	}

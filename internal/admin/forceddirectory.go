@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// unknownGroupTimeout covers two of the exchanges by which a group monitors the next one, which are 2 s apart.
+const unknownGroupTimeout = 5 * time.Second
+
+// hasServingGroup reports whether a group has a quorum. It then knows every group to which a shard has moved.
+func (s *probeRound) hasServingGroup() bool {
+	return slices.ContainsFunc(s.connection.Directory().ListLiveGroups(), func(group directory.GroupID) bool {
+		report, _ := s.describeGroup(group)
+		return report.HasQuorum
+	})
+}
+
+// prepareForcedRecovery completes the directory with which the members join, and adds the registers of R19. They
+// outrank what coordinators, commands and other groups may still hold from before the loss of the disks.
+func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan) error {
+	if err := c.syncOtherGroups(plan); err != nil {
+		return err
+	}
+	clock, err := c.fetchQuorumClock(ctx, plan.sources[:quorum.MemberCount])
+	if err != nil {
+		return err
+	}
+	current := plan.connection.Directory()
+	return plan.connection.MergeDirectory(
+		slices.Concat(newFenceRegisters(current, plan.group, clock), newReturnTargets(current, plan.group)))
+}
+
+// syncOtherGroups fails unless a member of every other group, in any state, has sent its directory. A silent group may
+// own shards that the remaining disks still count as their own.
+func (c *Client) syncOtherGroups(plan recoveryPlan) error {
+	current := plan.connection.Directory()
+	var moved quorum.Set
+	for memberIndex, member := range current.GetGroup(plan.group).Members {
+		if node := plan.sources[memberIndex]; !node.Incarnation.IsZero() && node.Address != member.Address {
+			moved |= quorum.SetOf(memberIndex)
+		}
+	}
+	// The directory of a cluster that has moved has no current address of another group. A group without disks has no
+	// stale directory, and must not wait for another such group.
+	if moved.IsQuorum() || !slices.ContainsFunc(plan.sources, isInitialized) {
+		return nil
+	}
+	groups := slices.DeleteFunc(current.ListLiveGroups(), func(id directory.GroupID) bool { return id == plan.group })
+	return c.runConcurrently(len(groups), func(index int) error {
+		addresses, isSynced := current.GetGroup(groups[index]).Addresses(), false
+		for _, answer := range plan.probes {
+			if answer.node.Target == getMemberTarget(current, groups[index], answer.node.MemberIndex) {
+				_, err := rpc.SyncDirectory(plan.connection.GetNodeEndpoint(answer.address), plan.connection)
+				isSynced = isSynced || err == nil
+			} else if answer.node.State == wire.StateUninitialized && slices.Contains(addresses, answer.address) {
+				isSynced = true // The member has lost its directory.
+			}
+		}
+		if isSynced {
+			return nil
+		}
+		return fmt.Errorf("%w: no member of group %v answers, and it may have taken over shards of group %v; "+
+			"start one and add it to --seeds, or recover that group first if it has lost all its disks",
+			register.ErrUnavailable, groups[index], plan.group)
+	})
+}
+
+// fetchQuorumClock returns the time in Unix microseconds that the clocks of three of members have reached.
+func (c *Client) fetchQuorumClock(ctx context.Context, members []wire.NodeStatus) (uint64, error) {
+	clocks := make([]uint64, len(members))
+	err := c.runConcurrently(len(members), func(index int) error {
+		return c.retryCall(ctx, func() error {
+			reply, err := rpc.Call(c.getEndpoint(members[index].Address), wire.GetStatus, wire.Empty{}, nil)
+			clocks[index] = reply.Clock
+			return err
+		})
+	})
+	slices.Sort(clocks)
+	return clocks[len(clocks)-quorum.Size], err
+}
+
+// newFenceRegisters raises the floor and the fence of the shards of group to clock. Every earlier cycle chose its F at
+// least the minimum age before that (R29).
+func newFenceRegisters(
+	current *directory.Directory, group directory.GroupID, clock uint64,
+) (registers []directory.Register) {
+	var runs []directory.Move
+	for shard := range current.Manifest.ShardCount {
+		if current.GetPlacement(shard).Contains(group) {
+			runs = directory.AppendMove(runs, directory.Move{FirstShard: shard, LastShard: shard})
+		}
+	}
+	for _, run := range runs {
+		fences := directory.NewThresholdRegisters(directory.KindFence, run.FirstShard, run.LastShard, clock)
+		registers = append(registers, fences...)
+	}
+	return registers
+}
+
+// newReturnTargets returns each unfinished move to group to its owner. A command that has copied the records to the
+// lost disks can still make group the owner, but the former owner then remains a target, and keeps its records.
+func newReturnTargets(current *directory.Directory, group directory.GroupID) (registers []directory.Register) {
+	for shard := range current.Manifest.ShardCount {
+		if placement := current.GetPlacement(shard); placement.Contains(group) && placement.Owner.Group != group {
+			target := directory.Assignment{
+				Group: placement.Owner.Group, Tag: register.Tag{Counter: placement.HighestTag.Counter + 1},
+			}
+			registers = append(registers, directory.NewTargetRegister(shard, target))
+		}
+	}
+	return registers
+}

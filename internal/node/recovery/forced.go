@@ -1,0 +1,149 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/node/replication"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// diskChunk is everything that one disk holds for a range of hashes.
+type diskChunk struct {
+	records []byte
+	wire.TransferReply
+}
+
+// AppendDiskChunk answers a request with IncludesVoid. All shards up to reply.LastHash have one freed sweep. records
+// may extend beyond that hash.
+func AppendDiskChunk(
+	records []byte, source *replica.Replica, hashes register.HashRange,
+) (_ []byte, reply wire.TransferReply) {
+	table, layout := source.Store.Table(), source.Directory()
+	table.RLock()
+	records, hashes.Last = replication.AppendRange(records, table, wire.TransferRequest{Hashes: hashes})
+	table.VisitVoid(hashes, func(record register.Record) { records = append(records, record...) })
+	table.RUnlock()
+	// The sweep is read after the records, so it covers every record that they lack.
+	sweep, lastShard := source.GetFreedSweep(layout.GetShard(hashes.First))
+	lastHash := min(hashes.Last, layout.GetHashRange(lastShard, lastShard).Last)
+	return records, wire.TransferReply{LastHash: lastHash, FreedSweep: &sweep}
+}
+
+// markRecords gives each name its newest version on any source, void or not, with the floor of the command as its mark
+// (R19). No sweep from before the command can then void it. Every member computes the same records, also from a source
+// that has already stored them and freed its void ones.
+func (r *round) markRecords() error {
+	for hashes := (register.HashRange{Last: math.MaxUint64}); ; {
+		if r.IsInterrupted() {
+			return ErrInterrupted
+		}
+		chunks, err := r.fetchDiskChunks(hashes)
+		if err != nil {
+			return err
+		}
+		covered := hashes
+		for _, chunk := range chunks {
+			covered.Last = min(covered.Last, chunk.LastHash)
+		}
+		if err := r.Replica.CommitFromPeer(r.mergeDiskChunks(chunks, covered)); err != nil || covered == hashes {
+			return err
+		}
+		hashes.First = covered.Last + 1
+	}
+}
+
+// fetchDiskChunks returns the first chunk of hashes on each disk, in the order of ForcedSources.
+func (r *round) fetchDiskChunks(hashes register.HashRange) (chunks []diskChunk, failures error) {
+	chunks = make([]diskChunk, len(r.ForcedSources))
+	results := platform.NewInbox[error](r.Pool.Runtime)
+	own := &chunks[r.start.Target.MemberIndex]
+	own.records, own.TransferReply = AppendDiskChunk(nil, r.Replica, hashes)
+	hashes.Last = own.LastHash
+	for _, peer := range r.sources {
+		r.Pool.Runtime.Go(func() {
+			var err error
+			chunks[peer.index], err = r.fetchDiskChunk(peer.getEndpoint(), hashes)
+			results.Put(err)
+		})
+	}
+	for pendingCount := len(r.sources); pendingCount > 0; {
+		for _, err := range results.Take(platform.NoTimeout) {
+			pendingCount, failures = pendingCount-1, errors.Join(failures, err)
+		}
+	}
+	return chunks, failures
+}
+
+func (r *round) fetchDiskChunk(endpoint rpc.Endpoint, hashes register.HashRange) (diskChunk, error) {
+	request := wire.TransferRequest{Hashes: hashes, IsInspection: true, IncludesVoid: true}
+	reply, err := rpc.Call(endpoint, wire.Transfer, request, nil)
+	if err != nil {
+		return diskChunk{}, err
+	}
+	r.ReceivedBytes.Add(uint64(len(reply.Payload)))
+	_, err = wire.ValidateUserRecords(reply.Payload)
+	if err := cmp.Or(err, transfer.ValidateLastHash(reply.Message.LastHash, hashes)); err != nil {
+		return diskChunk{}, err
+	}
+	// The directory is read after the records, so it has every sweep that they depend on (R28).
+	_, err = rpc.SyncDirectory(endpoint, r.Replica)
+	return diskChunk{records: reply.Payload, TransferReply: reply.Message}, err
+}
+
+// mergeDiskChunks returns the marked record of each name within hashes that the group keeps.
+func (r *round) mergeDiskChunks(chunks []diskChunk, hashes register.HashRange) (records []byte) {
+	current, versions := r.Replica.Directory(), make(map[string][]register.Record)
+	for _, chunk := range chunks {
+		for record := range register.Records(chunk.records) {
+			versions[string(record.Name())] = append(versions[string(record.Name())], record)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(versions)) {
+		hash := current.Manifest.Hasher.HashNameString(name)
+		shard := current.GetShard(hash)
+		placement := current.GetPlacement(shard)
+		if hash < hashes.First || hash > hashes.Last || !placement.Contains(r.start.Target.Group) {
+			continue
+		}
+		newest := mergeVersions(versions[name], placement.Sweep)
+		if newest.Mark() >= computeQuorumSweep(chunks, placement.Sweep) {
+			records = append(records, newest.WithMark(r.ForcedDirectory.GetPlacement(shard).Floor)...)
+		}
+	}
+	return records
+}
+
+// mergeVersions merges the records of one name. A void record yields to any record with a higher mark, because a
+// Create that follows a sweep has a lower tag than the swept tombstone.
+func mergeVersions(versions []register.Record, sweep uint64) register.Record {
+	merged := slices.MaxFunc(versions, func(a, b register.Record) int {
+		return cmp.Or(cmp.Compare(a.Mark(), b.Mark()), a.Tag().Compare(b.Tag()))
+	})
+	for _, version := range versions {
+		if version.Mark() >= sweep {
+			merged, _ = register.MergeRecords(merged, version)
+		}
+	}
+	return merged
+}
+
+// computeQuorumSweep returns the highest sweep, up to that of the shard, that three members have freed. One of them
+// holds each mark of its cycle, so a name without such a mark was deleted, and does not return from a stale disk.
+func computeQuorumSweep(chunks []diskChunk, shardSweep uint64) uint64 {
+	var sweeps [quorum.MemberCount]uint64
+	for memberIndex := range sweeps {
+		sweeps[memberIndex] = min(*cmp.Or(chunks[memberIndex].FreedSweep, &shardSweep), shardSweep)
+	}
+	slices.Sort(sweeps[:])
+	return sweeps[quorum.MemberCount-quorum.Size]
+}

@@ -1,0 +1,240 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/simulation/network"
+)
+
+const (
+	deletedName = "driver/deleted"
+	// gossipDuration exceeds the longest interval between a node's exchanges with another group.
+	gossipDuration = 2 * time.Minute
+)
+
+// restartWithDamage applies damage to the disks of members, and starts them once all have stopped.
+func restartWithDamage(damage func(*disk), members ...*machine) {
+	applyToAll(func(m *machine) { m.damageDisk(damage) }, members...)
+	applyToAll((*machine).start, members...)
+}
+
+func saveImages(members ...*machine) { applyToAll(func(m *machine) { m.disk.saveImage() }, members...) }
+
+// deleteAndReclaim runs a cycle that sweeps every shard.
+func (s *schedule) deleteAndReclaim(caller *client) {
+	s.t.Helper()
+	for shard := range s.config.shardCount {
+		s.runOperation(caller, coordinator.KindDelete, s.listNamesOfShard(shard, 2)[1])
+	}
+	s.reclaimTombstones()
+}
+
+func TestF79DisksThatMissedCycleKeepTheirValues(t *testing.T) {
+	pause, resume := func(m *machine) { m.host.Pause() }, func(m *machine) { m.host.Resume() }
+	for name, outage := range map[string]struct{ begin, end func(*machine) }{
+		"stopped": {(*machine).crash, (*machine).start}, "paused": {pause, resume},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, 2, func(s *schedule) {
+				a, b, c, d, e := s.getMembers()
+				caller := s.connectClient()
+				s.requireSuccess(caller, newOperations(coordinator.KindPut, s.listNamePerShard()))
+				s.RunFor(settleDuration)
+				applyToAll(outage.begin, d, e)
+				lost := s.holdPackets(isTo(d, e), hasFrame)
+				s.deleteAndReclaim(caller)
+				restartWithDamage((*disk).Wipe, a, b, c)
+				lost.Discard()
+				applyToAll(outage.end, d, e)
+				s.RunFor(gossipDuration)
+				if d.snapshot.Directory.GetHighestSweep() == 0 {
+					s.t.Fatal("D has no sweep, expected that of the other group")
+				}
+				d.restart()
+				s.RunFor(time.Second)
+				s.runCommand(newGroupRecover(getGroupID(s.groups[0])))
+				s.readAllNames()
+			})
+		})
+	}
+}
+
+func TestF79CachedSweepVoidsNothingAfterRecovery(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		stale := s.connectClient()
+		s.requireSuccess(stale, newOperations(coordinator.KindPut, s.listNamePerShard()))
+		s.RunFor(settleDuration)
+		saveImages(s.machines...)
+		delayed := s.newPutAt(0)
+		s.deleteAndReclaim(stale)
+		s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
+		s.RunFor(settleDuration)
+		restartWithDamage((*disk).restoreCopy, s.machines...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(s.machines)))
+
+		current := s.connectClient()
+		s.runOperation(current, coordinator.KindCreate, "driver/created")
+		current.submit(delayed) // The cached sweep would void it.
+		s.expectResult(register.ErrExpired, delayed)
+		s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
+		s.readAllNames()
+	})
+}
+
+func TestF79RetiredDiskKeepsItsValues(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamePerShard()))
+		s.RunFor(settleDuration)
+		a.crash()
+		replacement := s.replace(a)
+		a.start()
+		s.deleteAndReclaim(s.connectClient())
+		s.RunFor(heartbeatDuration)
+		restartWithDamage((*disk).Wipe, replacement, b, c, d, e)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(a.target.Group))
+		s.readAllNames()
+	})
+}
+
+func TestF79CompleteCopiesBringNoDeletedNameBack(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		_, _, _, d, e := s.getMembers()
+		caller := s.connectClient()
+		s.runOperation(caller, coordinator.KindPut, deletedName)
+		s.runOperation(caller, coordinator.KindDelete, testName)
+		s.RunFor(settleDuration)
+		applyToAll((*machine).crash, d, e)
+		s.runOperation(caller, coordinator.KindDelete, deletedName)
+		s.reclaimTombstones()
+		s.runOperation(caller, coordinator.KindCreate, testName) // Its tag is below that of the tombstone at D and E.
+		s.RunFor(settleDuration)
+		saveImages(s.machines...)
+		restartWithDamage((*disk).restoreCopy, s.machines...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(s.machines)))
+		s.readAllNames()
+	})
+}
+
+func TestF79CachedIncarnationsRetireNoRecoveredMember(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		founders := s.groups[0]
+		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+		s.RunFor(settleDuration)
+		saveImages(founders...)
+		for _, wiped := range slices.Repeat(founders[:3], 2) {
+			restartWithDamage((*disk).Wipe, wiped)
+			s.waitUntilServing(wiped)
+		}
+		stale := s.connectClient()
+		restartWithDamage((*disk).restoreCopy, founders...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(founders)))
+		s.runOperation(stale, coordinator.KindLookup, testName)
+		s.readAllNames()
+	})
+}
+
+func TestF79InterruptedMoveToLostDisksDropsNoRecord(t *testing.T) {
+	runSchedule(t, 2, func(s *schedule) {
+		destination := s.groups[1]
+		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])
+		acknowledgements := s.holdPackets(hasKind(wire.Move.Kind), isReply)
+		move := s.startCommand(newMove(0, getGroupID(destination)))
+		s.waitForPacket(acknowledgements)
+		s.RunFor(settleDuration)
+		owners := s.holdPackets(isFrom(move.Address))
+		acknowledgements.Release()
+		s.waitForPacket(owners)
+		move.Pause()
+
+		restartWithDamage((*disk).Wipe, destination...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(destination)))
+		owners.Release()
+		move.Resume()
+		s.waitUntil("the move to end", move.IsTerminated)
+		s.runCommand(newRebalance())
+		s.readAllNames()
+	})
+}
+
+// loseDisksThatKnowOfAddedGroup leaves the first group with two disks from before a group add, and returns the added
+// members. Clients and commands know only the first group.
+func (s *schedule) loseDisksThatKnowOfAddedGroup(beforeRestart func(added []*machine)) []*machine {
+	a, b, c, d, e := s.getMembers()
+	applyToAll((*machine).crash, d, e)
+	added := s.addMachines(len(s.groups[0]))
+	s.runCommand(newGroupAdd(added))
+	s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamesOfGroup(added)))
+	s.RunFor(gossipDuration)
+	s.seeds = listAddresses(s.groups[0])
+	beforeRestart(added)
+	restartWithDamage((*disk).Wipe, a, b, c)
+	applyToAll((*machine).start, d, e)
+	s.RunFor(10 * settleDuration)
+	return added
+}
+
+// listNamesOfGroup returns one name of each shard that the group of members owns.
+func (s *schedule) listNamesOfGroup(members []*machine) []string {
+	return slices.DeleteFunc(s.listNamePerShard(), func(name string) bool {
+		return s.versions.merged.GetPlacement(s.getShard(name)).Owner.Group != getGroupID(members)
+	})
+}
+
+func TestF80RecoveryLearnsOfUnknownGroup(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		s.loseDisksThatKnowOfAddedGroup(func([]*machine) {})
+		s.runCommand(newGroupRecover(getGroupID(s.groups[0])))
+		s.readAllNames()
+	})
+}
+
+func TestF80WritesSurviveTheReturnOfUnknownGroup(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		var partition *network.Rule
+		added := s.loseDisksThatKnowOfAddedGroup(func(added []*machine) {
+			partition = s.holdPackets(isFrom(listAddresses(added)...), isTo(s.groups[0]...))
+		})
+		s.runCommand(newGroupRecover(getGroupID(s.groups[0])))
+		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamesOfGroup(added)[:1]))
+		partition.Discard()
+		s.RunFor(gossipDuration)
+		s.readAllNames()
+		s.runCommand(newRebalance())
+		s.readAllNames()
+	})
+}
+
+func TestF80RecoveryNeedsOneMemberOfEveryGroup(t *testing.T) {
+	runSchedule(t, 2, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		applyToAll((*machine).crash, d, e)
+		s.runCommand(newMove(0, getGroupID(s.groups[1])))
+		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])
+		applyToAll((*machine).crash, s.groups[1]...)
+		restartWithDamage((*disk).Wipe, a, b, c)
+		applyToAll((*machine).start, d, e)
+		s.RunFor(time.Second)
+		refused := s.startCommand(newGroupRecover(a.target.Group))
+		if s.waitUntil("the command to end", refused.IsTerminated); !errors.Is(refused.err, register.ErrUnavailable) {
+			s.t.Fatalf("group recover without the other group = %v, expected %v", refused.err, register.ErrUnavailable)
+		}
+		s.groups[1][0].start()
+		s.RunFor(10 * settleDuration)
+		s.runCommand(refused.procedure)
+		applyToAll((*machine).start, s.groups[1]...)
+		s.waitUntilServing(s.machines...)
+		s.readAllNames()
+	})
+}
