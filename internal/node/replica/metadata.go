@@ -25,6 +25,8 @@ type Metadata struct {
 	// Incarnation is zero from an untrusted join until step 2 of R16.
 	Incarnation register.Tag `json:"incarnation"`
 	IsTrusted   bool         `json:"is_trusted"`
+	// IsIntactCopy reports that the latest damage was a complete copy of a trusted data directory.
+	IsIntactCopy bool `json:"is_intact_copy,omitempty"`
 	// IsReplacing lets the next incarnation supersede one that has another address.
 	IsReplacing bool `json:"is_replacing"`
 	// ReplacedAddress is the address that the member had before this node took it over.

@@ -93,18 +93,21 @@ func (r *Replica) load() error {
 		}
 	})
 	damage := r.Store.Damage()
+	hasLostData := damage != nil && !errors.Is(damage, storage.ErrCopy)
 	// An untrusted disk can lack a sweep, or the manifest that applies it, after the evidence of its damage is gone.
-	r.Store.Table().FinishReplay(damage == nil && metadata.IsTrusted)
+	// An intact copy may be old, but has every sweep that preceded its records.
+	hasAllSweeps := !hasLostData && (metadata.IsTrusted || metadata.IsIntactCopy)
+	r.Store.Table().FinishReplay(hasAllSweeps)
 	if damage != nil {
 		r.Logger.Warn("disk is untrusted", "evidence", damage)
 	}
-	r.restoreFreedSweeps(false)
+	r.restoreFreedSweeps(hasLostData)
 	// A copy of a founder's empty directory must not start as trusted (R20), so it gets another node ID.
 	needsIdentity := metadata.Manifest == nil && (metadata.NodeID == 0 || damage != nil)
 	if needsIdentity {
 		err = r.UpdateMetadata(func(next *Metadata) { *next = newMetadata(r.Runtime) })
 	} else if damage != nil {
-		err = r.UpdateMetadata(func(next *Metadata) { next.IsTrusted = false })
+		err = r.UpdateMetadata(func(next *Metadata) { next.IsTrusted, next.IsIntactCopy = false, hasAllSweeps })
 	}
 	if err != nil {
 		return err

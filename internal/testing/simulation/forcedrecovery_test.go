@@ -125,7 +125,7 @@ func TestF79CompleteCopiesBringNoDeletedNameBack(t *testing.T) {
 	})
 }
 
-func TestF79CachedIncarnationsRetireNoRecoveredMember(t *testing.T) {
+func TestF141CachedIncarnationsRetireNoRecoveredMember(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		founders := s.groups[0]
 		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
@@ -144,7 +144,7 @@ func TestF79CachedIncarnationsRetireNoRecoveredMember(t *testing.T) {
 	})
 }
 
-func TestF79InterruptedMoveToLostDisksDropsNoRecord(t *testing.T) {
+func TestF142InterruptedMoveToLostDisksDropsNoRecord(t *testing.T) {
 	runSchedule(t, 2, func(s *schedule) {
 		destination := s.groups[1]
 		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])
