@@ -19,6 +19,8 @@ import (
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/node/supervisor"
 	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
@@ -111,7 +113,10 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 			return fmt.Errorf("determine the default of --max-disk-bytes: %w", err)
 		}
 	}
-	children := c.describeNodes(nodes, global)
+	children, err := c.describeNodes(nodes, global)
+	if err != nil {
+		return err
+	}
 	if c.NoRelay {
 		return c.superviseChildren(ctx, logger, children, nodesOutput{Nodes: nodes})
 	}
@@ -235,11 +240,17 @@ func (c *nodesCommand) buildEnvironment(threadCount int) []string {
 	return process.BuildEnvironment(c.getFiles().Environment(), []string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)})
 }
 
-// describeNodes divides the resources of the host among the nodes that are not removed.
-func (c *nodesCommand) describeNodes(planned []localNode, global *commandLine) (children []supervisor.Child) {
+// describeNodes divides the resources of the host among the nodes that are not removed. It fails if a node would
+// refuse its flags.
+func (c *nodesCommand) describeNodes(planned []localNode, global *commandLine) (children []supervisor.Child, _ error) {
 	nodes := slices.DeleteFunc(slices.Clone(planned), func(node localNode) bool { return node.IsRemoved })
 	if len(nodes) == 0 {
-		return nil
+		return nil, nil
+	}
+	diskBytes := int64(c.MaxDiskBytes) / int64(len(nodes))
+	if diskBytes < storage.MinDiskBytes {
+		return nil, newUsageError("--max-disk-bytes=%d: expected at least %d for each of %d nodes",
+			c.MaxDiskBytes, storage.MinDiskBytes, len(nodes))
 	}
 	environment := append(c.buildEnvironment((runtime.GOMAXPROCS(0)+len(nodes)-1)/len(nodes)),
 		"QUOREG_SUPERVISOR_ADDRESS="+planned[0].Address, fmt.Sprintf("QUOREG_SUPERVISOR_NODE_COUNT=%d", c.Count))
@@ -247,19 +258,22 @@ func (c *nodesCommand) describeNodes(planned []localNode, global *commandLine) (
 		environment = append(environment, "QUOREG_SEEDS="+strings.Join(c.Seeds, ","))
 	}
 	for _, node := range nodes {
+		if err := (directory.Member{Address: node.Address, Zone: c.Zone, Host: c.Host}).Validate(); err != nil {
+			return nil, err
+		}
 		children = append(children, supervisor.Child{
 			Command: "node", Address: node.Address, Environment: environment, PIDFile: node.PIDFile,
 			DataDirectory: node.DataDir, ListenAddress: node.listenAddress,
 			Arguments: append(c.buildSharedArguments(node.listenAddress, node.HTTPAddress, global),
 				"--data-dir="+node.DataDir, "--advertise="+node.Address, "--zone="+c.Zone, "--host="+c.Host,
 				fmt.Sprintf("--max-memory-bytes=%d", int64(c.MaxMemoryBytes)/int64(len(nodes))),
-				fmt.Sprintf("--max-disk-bytes=%d", max(1, int64(c.MaxDiskBytes)/int64(len(nodes)))),
+				fmt.Sprintf("--max-disk-bytes=%d", diskBytes),
 				"--commit-interval="+c.CommitInterval.String(), fmt.Sprintf("--nodes-per-disk=%d", len(nodes)),
 				"--recovery-grace-period="+c.RecoveryGracePeriod.String(),
 			),
 		})
 	}
-	return children
+	return children, nil
 }
 
 func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global *commandLine) supervisor.Child {

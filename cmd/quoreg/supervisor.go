@@ -50,7 +50,7 @@ func (c *nodesCommand) superviseChildren(
 		return err
 	}
 	parent, err := supervisor.New(supervisor.Config{
-		Children: children, RestartDelay: c.RestartDelay, UsageExitCode: exitUsage,
+		Children: children, RestartDelay: c.RestartDelay,
 		Network: transport.Dialer{TLS: credentials.ClientConfig()}, Logger: logger,
 	})
 	if err != nil {

@@ -26,7 +26,7 @@ func (s *Supervisor) fetchStatuses() (statuses []*wire.NodeStatus) {
 		status.Address = child.Address
 		statuses = append(statuses, status)
 		calls.Go(func() {
-			endpoint := rpc.Endpoint{Peer: s.pool.GetPeer(child.ListenAddress), Timeout: statusTimeout}
+			endpoint := rpc.Endpoint{Peer: s.pool.GetPeer(getDialAddress(child.ListenAddress)), Timeout: statusTimeout}
 			if reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil); err == nil {
 				*status = reply.Message
 			} else {
@@ -36,6 +36,14 @@ func (s *Supervisor) fetchStatuses() (statuses []*wire.NodeStatus) {
 	}
 	calls.Wait()
 	return statuses
+}
+
+// getDialAddress returns the address at which this machine reaches a listener, whose host may be omitted.
+func getDialAddress(listenAddress string) string {
+	if strings.HasPrefix(listenAddress, ":") {
+		return "127.0.0.1" + listenAddress
+	}
+	return listenAddress
 }
 
 // CountNodes returns the number of nodes in each state. It omits those that stay stopped.

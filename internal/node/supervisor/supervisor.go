@@ -3,22 +3,19 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/process"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const (
@@ -62,8 +59,6 @@ type childState struct {
 type Config struct {
 	Children     []Child
 	RestartDelay time.Duration
-	// UsageExitCode is the exit code with which a child refuses its flags.
-	UsageExitCode int
 	// Network reaches Child.ListenAddress.
 	Network platform.Network
 	Logger  *slog.Logger
@@ -110,7 +105,7 @@ func findBinary() (string, error) {
 	return filepath.Abs(path)
 }
 
-// Run keeps the children running until ctx ends, and then drains them.
+// Run keeps the children running until ctx ends, and then drains them. No exit of one child stops another.
 func (s *Supervisor) Run(ctx context.Context) error {
 	defer s.pool.Close()
 	group, err := process.NewGroup()
@@ -118,42 +113,44 @@ func (s *Supervisor) Run(ctx context.Context) error {
 		return err
 	}
 	defer group.Close()
-	tasks, ctx := errgroup.WithContext(ctx)
+	var tasks sync.WaitGroup
 	for _, child := range s.children {
-		tasks.Go(func() error { return s.superviseChild(ctx, group, child) })
+		tasks.Go(func() { s.superviseChild(ctx, group, child) })
 	}
 	<-ctx.Done() // A service manager would restart a supervisor that exited because all its nodes are removed.
-	return tasks.Wait()
+	tasks.Wait()
+	return nil
 }
 
-func (s *Supervisor) superviseChild(ctx context.Context, group *process.Group, child *childState) error {
+func (s *Supervisor) superviseChild(ctx context.Context, group *process.Group, child *childState) {
 	for isFirstRun := true; ; isFirstRun = false {
 		if child.hasRecords(isFirstRun) {
 			s.pacer.WaitForTurn(ctx)
 		}
 		if ctx.Err() != nil {
-			return nil
+			return
 		}
+		uptimeTimer := time.AfterFunc(minUptime, func() { child.failedStartCount.Store(0) })
 		err := s.runChild(ctx, group, child)
-		exitErr, hasExitCode := errors.AsType[*exec.ExitError](err)
+		hasStartFailed := uptimeTimer.Stop()
 		switch {
-		case hasExitCode && exitErr.ExitCode() == s.config.UsageExitCode && isFirstRun:
-			return fmt.Errorf("%w: %s %s refused its flags", register.ErrInvalidArgument, child.Command, child.Address)
 		case child.isNode() && IsRemoved(child.DataDirectory):
 			child.isRemoved.Store(true)
 			s.config.Logger.Info("node stays stopped because its group is removed", "node", child.Address)
-			return nil
+			return
 		case err == nil && ctx.Err() != nil:
-			return nil
+			return
 		case err == nil:
 			err = os.ErrProcessDone
 		}
 		s.config.Logger.Warn(child.Command+" exited", child.Command, child.Address, "error", err)
 		child.lastExitErr.Store(&err)
-		child.failedStartCount.Add(1)
+		if hasStartFailed {
+			child.failedStartCount.Add(1)
+		}
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-time.After(s.config.RestartDelay):
 			child.restartCount.Add(1)
 		}
@@ -169,7 +166,6 @@ func (s *Supervisor) runChild(ctx context.Context, group *process.Group, child *
 	}
 	child.isRunning.Store(true)
 	defer child.isRunning.Store(false)
-	defer time.AfterFunc(minUptime, func() { child.failedStartCount.Store(0) }).Stop()
 	if err := os.WriteFile(child.PIDFile, fmt.Appendln(nil, started.PID()), 0o600); err != nil {
 		s.config.Logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
 	}
