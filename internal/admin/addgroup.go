@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,11 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if err != nil {
 		return result, err
 	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, describeGroupsInUse(s.connection.Directory(), nodes))
+		}
+	}()
 	if err := c.repairAbandonedGroups(ctx, s, nodes, options.DryRun); err != nil {
 		return result, err
 	}
@@ -72,6 +78,20 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	}
 	err = m.executePlan(ctx, plan)
 	return AddResult{Groups: result.Groups, MoveResult: m.result}, err
+}
+
+// describeGroupsInUse returns an error that names each group with shards that has a member at the address of one of
+// nodes, or nil. It keeps the operator from starting a failed AddGroup again with empty disks.
+func describeGroupsInUse(current *directory.Directory, nodes []wire.NodeStatus) error {
+	var warnings []error
+	isAdded := func(address string) bool { return findNodeIndex(nodes, address) >= 0 }
+	for _, id := range listPlacementGroups(current) {
+		if addresses := current.GetGroup(id).Addresses(); slices.ContainsFunc(addresses, isAdded) {
+			warnings = append(warnings, fmt.Errorf("group %v already holds shards; do not delete the data directories "+
+				"of %v before group remove has finished (if 3 are lost, see group recover)", id, addresses))
+		}
+	}
+	return errors.Join(warnings...)
 }
 
 // chooseGroups returns groups whose founders have exactly the addresses of nodes. It keeps each group that one of

@@ -68,22 +68,22 @@ func (z Zone) selectMembers(members []memberEntry) ([]memberEntry, error) {
 	})
 }
 
-// Host denotes a machine by its name, by the host part of its nodes' addresses, or by the address of one of them.
+// Host denotes a machine by its name, or by the address of one of its nodes, with or without the port. Each form selects
+// every member with the name of that machine, because its nodes can have different IP addresses.
 type Host string
 
 func (h Host) selectMembers(members []memberEntry) ([]memberEntry, error) {
 	text := strings.TrimFunc(string(h), hostport.IsBlank)
 	address, err := hostport.NormalizeDialAddress(text)
-	index := slices.IndexFunc(members, func(member memberEntry) bool { return member.Address == address })
-	if err == nil && index >= 0 {
-		name := members[index].Host
-		return filterMembers(members, "host", text, func(member memberEntry) bool {
-			return member.Host == name && getAddressHost(member.Address) == getAddressHost(address)
-		})
+	isSelected := make(map[string]bool)
+	for _, member := range members {
+		if member.Address != "" && (strings.EqualFold(member.Host, text) || (err == nil && member.Address == address) ||
+			strings.EqualFold(getAddressHost(member.Address), strings.Trim(text, "[]"))) {
+			isSelected[strings.ToLower(getHost(member.Member))] = true
+		}
 	}
 	return filterMembers(members, "host", text, func(member memberEntry) bool {
-		return strings.EqualFold(member.Host, text) ||
-			strings.EqualFold(getAddressHost(member.Address), strings.Trim(text, "[]"))
+		return isSelected[strings.ToLower(getHost(member.Member))]
 	})
 }
 

@@ -8,18 +8,18 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // RemoveGroup moves every shard away from group, and returns when its nodes can be shut down (R12).
 func (c *Client) RemoveGroup(ctx context.Context, group directory.GroupID, options MoveOptions) (MoveResult, error) {
-	connection, err := c.connectToAllGroups(ctx)
-	if err != nil {
-		return MoveResult{}, err
-	}
-	if connection.Directory().GetGroupState(group) == directory.GroupUnknown {
-		return MoveResult{}, newUnknownGroupError(group)
-	}
-	return c.newMover(connection, options).removeGroups(ctx, []directory.GroupID{group})
+	result, err := c.removeSelection(ctx, options, func(current *directory.Directory) ([]directory.GroupID, error) {
+		if current.GetGroupState(group) == directory.GroupUnknown {
+			return nil, newUnknownGroupError(group)
+		}
+		return []directory.GroupID{group}, nil
+	})
+	return result.MoveResult, err
 }
 
 // RemoveResult describes the groups that RemoveHost removed, and its moves.
@@ -29,21 +29,63 @@ type RemoveResult struct {
 }
 
 // RemoveHost is RemoveGroup for every group that has a member on host.
-func (c *Client) RemoveHost(ctx context.Context, host Host, options MoveOptions) (result RemoveResult, err error) {
+func (c *Client) RemoveHost(ctx context.Context, host Host, options MoveOptions) (RemoveResult, error) {
+	return c.removeSelection(ctx, options, func(current *directory.Directory) ([]directory.GroupID, error) {
+		members, err := host.selectMembers(listMembers(current))
+		if err != nil { // A repetition succeeds.
+			members, err = host.selectMembers(listMembers(current, listStoppableGroups(current)...))
+		}
+		return getGroupIDs(members), err
+	})
+}
+
+// listStoppableGroups returns the removed groups of which no address belongs to a member of a live group.
+func listStoppableGroups(current *directory.Directory) []directory.GroupID {
+	liveAddresses := getMemberAddresses(listMembers(current))
+	return slices.DeleteFunc(slices.Clone(current.ListGroups(directory.GroupRemoved)), func(id directory.GroupID) bool {
+		return slices.ContainsFunc(current.GetGroup(id).Addresses(), func(address string) bool {
+			return slices.Contains(liveAddresses, address)
+		})
+	})
+}
+
+type groupSelector func(*directory.Directory) ([]directory.GroupID, error)
+
+func (c *Client) removeSelection(
+	ctx context.Context, options MoveOptions, selectGroups groupSelector,
+) (result RemoveResult, err error) {
 	connection, err := c.connectToAllGroups(ctx)
+	if connection != nil && errors.Is(err, register.ErrUnavailable) && !options.DryRun &&
+		c.removeStoppedGroups(ctx, connection, selectGroups) {
+		err = c.syncAllGroups(ctx, connection)
+	}
 	if err != nil {
 		return result, err
 	}
-	// The removed groups are included, so that a repetition succeeds.
 	current := connection.Directory()
-	members, err := host.selectMembers(listMembers(current, current.ListGroups(directory.GroupRemoved)...))
+	groups, err := selectGroups(current)
 	if err != nil {
 		return result, err
 	}
-	groups := getGroupIDs(members)
 	result.Groups = describeMembers(current, groups)
 	result.MoveResult, err = c.newMover(connection, options).removeGroups(ctx, groups)
 	return result, err
+}
+
+// removeStoppedGroups removes the selected groups that hold no shard, without a quorum of them. An interrupted removal
+// may have stored the state removed only at their own members, which a supervisor then keeps stopped.
+func (c *Client) removeStoppedGroups(
+	ctx context.Context, connection *cluster.Client, selectGroups groupSelector,
+) (hasRemoved bool) {
+	syncPlacements := func() error { return c.syncGroups(ctx, connection, listPlacementGroups) }
+	groups, _ := selectGroups(connection.Directory()) // The caller reports the missing quorum instead.
+	for _, id := range groups {
+		isUnused := func() bool { return !slices.Contains(listPlacementGroups(connection.Directory()), id) }
+		if isUnused() && syncPlacements() == nil && isUnused() {
+			hasRemoved = removeUnusedGroup(connection, id, syncPlacements) == nil
+		}
+	}
+	return hasRemoved
 }
 
 // removeGroups makes all of groups draining before the first move, so that no shard moves from one of them to another.
