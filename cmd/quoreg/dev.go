@@ -24,7 +24,7 @@ type devCommand struct {
 	Groups        *int        `placeholder:"N" help:"Number of groups of 5 nodes (default: 1, or that of the previous run)."`
 	DataDir       string      `default:"quoreg-data" help:"Directory of the data and logs. Delete it to start over."`
 	Listen        dialAddress `placeholder:"ADDR" help:"Loopback address of the first node; the others take the next ports (default: ${default_node_address}, or that of the previous run)."`
-	GatewayListen dialAddress `default:"${default_gateway_address}" help:"Loopback address of the gateway."`
+	GatewayListen dialAddress `placeholder:"ADDR" help:"Loopback address of the gateway (default: ${default_gateway_address}, or that of the previous run)."`
 	HashTags      *bool       `help:"Keep the names with one hash tag in one shard (default: off, or the setting of the previous run)."`
 	outputFlags
 }
@@ -34,6 +34,8 @@ type devLayout struct {
 	GroupCount   int    `json:"group_count"`
 	FirstAddress string `json:"first_address"`
 	UsesHashTags bool   `json:"hash_tags"`
+	// GatewayAddress is the only field that a later run may change.
+	GatewayAddress string `json:"gateway_address"`
 }
 
 type devProcess struct {
@@ -96,9 +98,9 @@ func (c *devCommand) startCluster(ctx context.Context) (*localcluster.Cluster, e
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(addresses, string(c.GatewayListen)) {
+	if slices.Contains(addresses, layout.GatewayAddress) {
 		return nil, newUsageError("--gateway-listen=%s is among the addresses of the nodes, %s to %s",
-			c.GatewayListen, addresses[0], addresses[len(addresses)-1])
+			layout.GatewayAddress, addresses[0], addresses[len(addresses)-1])
 	}
 	binary, err := os.Executable()
 	if err != nil {
@@ -106,11 +108,11 @@ func (c *devCommand) startCluster(ctx context.Context) (*localcluster.Cluster, e
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: binary, Directory: c.DataDir, GroupCount: layout.GroupCount, GatewayCount: 1, SkipInit: isInitialized,
-		NodeAddresses: addresses, GatewayAddresses: []string{string(c.GatewayListen)},
+		NodeAddresses: addresses, GatewayAddresses: []string{layout.GatewayAddress},
 		InitFlags: []string{fmt.Sprintf("--hash-tags=%t", layout.UsesHashTags)},
 	})
-	if err != nil || isInitialized {
-		return cluster, err
+	if err != nil {
+		return nil, err
 	}
 	encoded, err := json.Marshal(layout)
 	if err == nil {
@@ -124,7 +126,7 @@ func (c *devCommand) startCluster(ctx context.Context) (*localcluster.Cluster, e
 
 // resolveLayout combines the flags with the layout of the previous run, which they must not contradict.
 func (c *devCommand) resolveLayout(path string) (layout devLayout, isInitialized bool, err error) {
-	previous := devLayout{GroupCount: 1, FirstAddress: defaultNodeAddress}
+	previous := devLayout{GroupCount: 1, FirstAddress: defaultNodeAddress, GatewayAddress: defaultGatewayAddress}
 	encoded, err := os.ReadFile(path)
 	if isInitialized = err == nil; isInitialized {
 		err = json.Unmarshal(encoded, &previous)
@@ -132,10 +134,12 @@ func (c *devCommand) resolveLayout(path string) (layout devLayout, isInitialized
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return layout, false, fmt.Errorf("read %q: %w", path, err)
 	}
+	previous.GatewayAddress = cmp.Or(string(c.GatewayListen), previous.GatewayAddress)
 	layout = devLayout{
-		GroupCount:   *cmp.Or(c.Groups, &previous.GroupCount),
-		FirstAddress: cmp.Or(string(c.Listen), previous.FirstAddress),
-		UsesHashTags: *cmp.Or(c.HashTags, &previous.UsesHashTags),
+		GroupCount:     *cmp.Or(c.Groups, &previous.GroupCount),
+		FirstAddress:   cmp.Or(string(c.Listen), previous.FirstAddress),
+		UsesHashTags:   *cmp.Or(c.HashTags, &previous.UsesHashTags),
+		GatewayAddress: previous.GatewayAddress,
 	}
 	if isInitialized && layout != previous {
 		return layout, true, newUsageError("--data-dir=%q holds a cluster with --groups=%d --listen=%s "+

@@ -1,5 +1,6 @@
 // Assigns each trip on stdin (one JSON object per line) to the nearest free driver.
 // This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
+// It first writes each assignment to driver/{<city>}/<first id>/intent, from which a replacement finishes it.
 
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -59,17 +60,32 @@ class Dispatcher {
   #prefix;
   #drivers;
   #assignments;
+  #intentName;
+  #intentTimestamp;
 
   constructor(gateways, city, drivers) {
     this.#gateways = gateways;
     this.#prefix = `driver/{${city}}`; // The hash tag keeps each MGET within one group.
     this.#drivers = drivers;
+    this.#intentName = `${this.#prefix}/${drivers[0]}/intent`;
+  }
+
+  /** Stores the assignment that the previous dispatcher may have sent, which could otherwise appear at any time. */
+  async recoverAssignments() {
+    // This process is their only writer, so it reads the assignments once.
+    this.#assignments = new Map(await this.#readRecords("assignment"));
+    const [value] = await this.#gateways.runRepeatableCommand("MGET", this.#intentName);
+    const { driver, assignment, timestamp } = JSON.parse(value ?? "{}");
+    this.#intentTimestamp = timestamp;
+    if (this.#drivers.includes(driver) && (this.#assignments.get(driver)?.timestamp ?? 0) < assignment.timestamp) {
+      // The original timestamp may have expired. The app ignores a repeated sequence.
+      await this.#storeAssignment(driver, { ...assignment, timestamp: advanceTimestamp(assignment.timestamp) });
+    }
+    await this.#storeIntent({}); // This supersedes an intent that is still in transit, whose assignment was never sent.
   }
 
   /** Returns the driver of trip, or null if no driver is free. Calls must not overlap. */
   async assignTrip(trip) {
-    // This process is their only writer, so it reads the assignments once.
-    this.#assignments ??= new Map(await this.#readRecords("assignment"));
     for (const [driver, assignment] of this.#assignments) {
       if (assignment.trip === trip.trip) return driver; // The trip was delivered twice.
     }
@@ -78,21 +94,29 @@ class Dispatcher {
       .sort(([, left], [, right]) => computeDistance(left, trip) - computeDistance(right, trip));
     if (candidates.length === 0) return null;
     const [driver, position] = candidates[0];
-    // The record holds its timestamp, so the next one is later even within a millisecond, or on a slower clock.
-    const timestamp = Math.max(Date.now() * 1000, (this.#assignments.get(driver)?.timestamp ?? 0) + 1);
+    const timestamp = advanceTimestamp(this.#assignments.get(driver)?.timestamp);
     const assignment = { trip: trip.trip, sequence: position.completed_sequence + 1, timestamp };
+    await this.#storeIntent({ driver, assignment });
     await this.#storeAssignment(driver, assignment);
     return driver;
   }
 
+  async #storeIntent(intent) {
+    this.#intentTimestamp = advanceTimestamp(this.#intentTimestamp);
+    await this.#storeRecord(this.#intentName, { ...intent, timestamp: this.#intentTimestamp });
+  }
+
   async #storeAssignment(driver, assignment) {
-    // A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
-    const name = `${this.#prefix}/${driver}/assignment`;
-    const { timestamp } = assignment;
-    if (!(await this.#gateways.runRepeatableCommand("QUOREG.SETAT", name, timestamp, JSON.stringify(assignment)))) {
+    await this.#storeRecord(`${this.#prefix}/${driver}/assignment`, assignment);
+    this.#assignments.set(driver, assignment);
+  }
+
+  async #storeRecord(name, record) {
+    // A failed attempt may still take effect, so every attempt has the same name, timestamp and value.
+    const { timestamp } = record;
+    if (!(await this.#gateways.runRepeatableCommand("QUOREG.SETAT", name, timestamp, JSON.stringify(record)))) {
       throw new Error(`${name} has a version above ${timestamp}: it has another writer`);
     }
-    this.#assignments.set(driver, assignment);
   }
 
   #isFree(driver, position) {
@@ -107,6 +131,11 @@ class Dispatcher {
     const values = await this.#gateways.runRepeatableCommand("MGET", ...names);
     return values.flatMap((value, index) => (value ? [[this.#drivers[index], JSON.parse(value)]] : []));
   }
+}
+
+/** Returns Unix microseconds above previous, even within one millisecond or on a slower clock. */
+function advanceTimestamp(previous = 0) {
+  return Math.max(Date.now() * 1000, previous + 1);
 }
 
 /** Returns the equirectangular distance in degrees of latitude. */
@@ -127,6 +156,7 @@ const firstDriver = Number(options["first-driver"]);
 const drivers = Array.from({ length: Number(options["driver-count"]) }, (_, index) => firstDriver + index);
 const gateways = new Gateways(options.gateways.split(","));
 const dispatcher = new Dispatcher(gateways, options.city, drivers);
+await dispatcher.recoverAssignments();
 for await (const line of createInterface({ input: process.stdin })) {
   if (line.trim() === "") continue;
   const trip = JSON.parse(line);

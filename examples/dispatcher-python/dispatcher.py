@@ -1,6 +1,7 @@
 """Assign each trip on stdin (one JSON object per line) to the nearest free driver.
 
 This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
+It first writes each assignment to driver/{<city>}/<first id>/intent, from which a replacement finishes it.
 """
 
 import argparse
@@ -59,6 +60,9 @@ class Dispatcher:
         self._drivers = drivers
         # This process is their only writer, so it reads the assignments once.
         self._assignments = self._read_records("assignment")
+        self._intent_name = f"{self._prefix}/{drivers.start}/intent"
+        self._intent_timestamp = 0
+        self._finish_previous_intent()
 
     def assign_trip(self, trip: dict) -> int | None:
         """Return the driver of trip, or None if no driver is free."""
@@ -70,19 +74,38 @@ class Dispatcher:
         if not free_drivers:
             return None
         driver = min(free_drivers, key=lambda candidate: compute_distance(positions[candidate], trip))
-        # The record holds its timestamp, so the next one is later even if the clock steps back.
-        timestamp = max(time.time_ns() // 1000, self._assignments.get(driver, {}).get("timestamp", 0) + 1)
+        timestamp = advance_timestamp(self._assignments.get(driver, {}).get("timestamp", 0))
         sequence = positions[driver]["completed_sequence"] + 1
         assignment = {"trip": trip["trip"], "sequence": sequence, "timestamp": timestamp}
+        self._store_intent({"driver": driver, "assignment": assignment})
         self._store_assignment(driver, assignment)
         return driver
 
+    def _finish_previous_intent(self) -> None:
+        """Store the assignment that the previous dispatcher may have sent, which could otherwise appear at any time."""
+        [value] = self._gateways.run_repeatable_command("MGET", self._intent_name)
+        intent = json.loads(value or "{}")
+        self._intent_timestamp = intent.get("timestamp", 0)
+        if (driver := intent.get("driver")) in self._drivers:
+            assignment = intent["assignment"]
+            if self._assignments.get(driver, {}).get("timestamp", 0) < assignment["timestamp"]:
+                # The original timestamp may have expired. The app ignores a repeated sequence.
+                self._store_assignment(driver, {**assignment, "timestamp": advance_timestamp(assignment["timestamp"])})
+        self._store_intent({})  # This supersedes an intent that is still in transit, whose assignment was never sent.
+
+    def _store_intent(self, intent: dict) -> None:
+        self._intent_timestamp = advance_timestamp(self._intent_timestamp)
+        self._store_record(self._intent_name, {**intent, "timestamp": self._intent_timestamp})
+
     def _store_assignment(self, driver: int, assignment: dict) -> None:
-        # A failed attempt may still take effect, so every attempt has the same driver, timestamp and value.
-        name, timestamp = f"{self._prefix}/{driver}/assignment", str(assignment["timestamp"])
-        if not self._gateways.run_repeatable_command("QUOREG.SETAT", name, timestamp, json.dumps(assignment)):
-            raise RuntimeError(f"{name} has a version above {timestamp}: it has another writer")
+        self._store_record(f"{self._prefix}/{driver}/assignment", assignment)
         self._assignments[driver] = assignment
+
+    def _store_record(self, name: str, record: dict) -> None:
+        # A failed attempt may still take effect, so every attempt has the same name, timestamp and value.
+        timestamp = str(record["timestamp"])
+        if not self._gateways.run_repeatable_command("QUOREG.SETAT", name, timestamp, json.dumps(record)):
+            raise RuntimeError(f"{name} has a version above {timestamp}: it has another writer")
 
     def _is_free(self, driver: int, position: dict) -> bool:
         assigned_sequence = self._assignments.get(driver, {}).get("sequence", 0)
@@ -93,6 +116,11 @@ class Dispatcher:
         names = [f"{self._prefix}/{driver}/{suffix}" for driver in self._drivers]
         values = self._gateways.run_repeatable_command("MGET", *names)
         return {driver: json.loads(value) for driver, value in zip(self._drivers, values) if value}
+
+
+def advance_timestamp(previous: int) -> int:
+    """Return Unix microseconds above previous, even if the clock steps back."""
+    return max(time.time_ns() // 1000, previous + 1)
 
 
 def compute_distance(position: dict, trip: dict) -> float:

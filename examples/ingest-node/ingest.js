@@ -7,6 +7,8 @@ import { parseArgs } from "node:util";
 import { Redis } from "ioredis";
 
 const MICROSECONDS_PER_SECOND = 1_000_000;
+// These errors concern one report, such as a very late one, and must not stop the others.
+const REPORT_ERROR_PREFIXES = /^(EXPIRED|ERR invalid argument)/;
 
 /** Returns false if the driver's position is from a later report. */
 async function storeReport(client, report) {
@@ -22,6 +24,11 @@ const { values: options } = parseArgs({ options: { gateway: { type: "string", de
 const client = new Redis(options.gateway, { password: process.env.QUOREG_PASSWORD });
 for await (const line of createInterface({ input: process.stdin })) {
   if (line.trim() === "") continue;
-  console.log((await storeReport(client, JSON.parse(line))) ? "stored" : "superseded");
+  try {
+    console.log((await storeReport(client, JSON.parse(line))) ? "stored" : "superseded");
+  } catch (error) {
+    if (!REPORT_ERROR_PREFIXES.test(error.message)) throw error;
+    console.log(`dropped: ${error.message}`);
+  }
 }
 client.disconnect();

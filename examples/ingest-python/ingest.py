@@ -12,6 +12,8 @@ import sys
 import redis
 
 MICROSECONDS_PER_SECOND = 1_000_000
+# These errors concern one report, such as a very late one, and must not stop the others.
+REPORT_ERROR_PREFIXES = ("EXPIRED", "invalid argument")
 
 
 def store_report(client: redis.Redis, report: dict) -> bool:
@@ -30,7 +32,12 @@ def main() -> None:
     parser.add_argument("--gateway", default="redis://127.0.0.1:7379", help="URL of a gateway or a load balancer")
     client = redis.Redis.from_url(parser.parse_args().gateway, password=os.environ.get("QUOREG_PASSWORD"))
     for line in filter(str.strip, sys.stdin):
-        print("stored" if store_report(client, json.loads(line)) else "superseded", flush=True)
+        try:
+            print("stored" if store_report(client, json.loads(line)) else "superseded", flush=True)
+        except redis.ResponseError as error:
+            if not str(error).startswith(REPORT_ERROR_PREFIXES):
+                raise
+            print(f"dropped: {error}", flush=True)
 
 
 if __name__ == "__main__":

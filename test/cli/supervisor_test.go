@@ -112,3 +112,21 @@ func TestNodesDividesLimitsAndRestartsAKilledNode(t *testing.T) {
 		}
 	}
 }
+
+func TestF128DevKeepsTheAddressOfItsGateway(t *testing.T) {
+	nodePorts, gatewayPorts := reservePorts(t, 5), []localcluster.Reservation{reservePorts(t, 1), reservePorts(t, 1)}
+	s := newShell(t)
+	s.expectExit(0, "", "version") // Builds the binary while the ports are reserved.
+	nodePorts.Release()            // The dev command reserves them itself.
+	for _, port := range gatewayPorts {
+		port.Release()
+		for _, flags := range [][]string{{"--listen", nodePorts.Address, "--gateway-listen", port.Address}, nil} {
+			dev, output := startServer[devOutput](s, append([]string{"dev"}, flags...)...)
+			if actual := output.Processes[5].Address; actual != port.Address {
+				t.Errorf("gateway of dev %q listens at %s, expected %s", flags, actual, port.Address)
+			}
+			testkit.RequireNoError(t, dev.Signal(os.Interrupt))
+			testkit.RequireNoError(t, dev.Wait())
+		}
+	}
+}

@@ -3,11 +3,15 @@
 package clients
 
 import (
+	"fmt"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestF53GoIngestExampleStoresAfterItsDeletes(t *testing.T) {
@@ -18,5 +22,27 @@ func TestF53GoIngestExampleStoresAfterItsDeletes(t *testing.T) {
 			"--seeds", strings.Join(cluster.Seeds(), ","), "--round-count=3", "--interval=0", step.flag)
 		expectTexts(t, output, strings.Repeat("stored 20 of 20 positions\n", 3))
 		expectTexts(t, client.RunCommand("EXISTS", "driver/{helsinki}/19/position"), step.expected)
+	}
+}
+
+func TestF128IngestExamplesContinueAfterARefusedReport(t *testing.T) {
+	t.Parallel()
+	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1, InitFlags: []string{"--shard-count=1"}})
+	client, now := resptest.Dial(t, cluster.Gateways[0].Address), time.Now().Unix()
+	expectTexts(t, client.RunCommand("QUOREG.DELAT", "offline", fmt.Sprint(now*1e6)), ":1")
+	testkit.PollUntil(t, time.Second, "the tombstone is reclaimed", func() bool {
+		output, _ := cluster.RunCommand(t.Context(), "reclaim", "--min-age=10s")
+		return strings.Contains(output.Stdout, "Reclaimed 1 tombstone")
+	})
+	var reports string
+	for driver, reportTime := range []int64{now - 4, now + 3600, 1, now + 10} {
+		reports += fmt.Sprintf(`{"home_city":"espoo","driver":%d,"reported_at":%d}`+"\n", driver, reportTime)
+	}
+	expected := regexp.MustCompile(`^dropped: EXPIRED.*\n(dropped: .*timestamp.*\n){2}stored\n$`)
+	for interpreter, script := range listIngestScripts(t) {
+		output := runProgram(t, reports, interpreter, script, "--gateway", "redis://"+cluster.Gateways[0].Address)
+		if !expected.MatchString(output) {
+			t.Errorf("%s printed %q, expected %q", script, output, expected)
+		}
 	}
 }
