@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/korimo/quoreg/internal/gateway"
@@ -67,6 +68,9 @@ func (s userSource) reloadOnChange(ctx context.Context, server *gateway.Server, 
 		var users *acl.Users
 		if err == nil {
 			users, err = s.parse(text)
+		}
+		if errors.Is(err, acl.ErrNoUser) { // The last user was removed.
+			users, err = acl.NewEmptyUsers(), nil
 		}
 		if err != nil {
 			logger.Error("reload failed; the previous users stay in effect", "path", s.path, "error", err)

@@ -106,3 +106,26 @@ func TestClientListAndKill(t *testing.T) {
 		client.ExpectEOF()
 	}
 }
+
+func TestF117EverySpellingOfASubcommandNeedsItsRight(t *testing.T) {
+	users := parseUsers(t, "user default on nopass +@all -@admin -command|info -cluster|slots")
+	checkPipeline(t, Config{Users: users}, []exchange{
+		{"SLOWLOG re\u017fet", "-NOPERM "},
+		{"COMMAND \u0131nfo get", "-NOPERM "},
+		{"CLUSTER \u017flots", "-NOPERM "},
+		{"CLIENT \u212aill ID 1", "-NOPERM "},
+	})
+}
+
+func TestF123PatternsAreThoseOfValkey(t *testing.T) {
+	checkPipeline(t, Config{Users: parseUsers(t, "user default on nopass +@all %W~a* ~b\u3000*")}, []exchange{
+		{"EXISTS a1", ":0"},
+		{"STRLEN a1", ":0"},
+		{"TYPE a1", "+none"},
+		{"GET a1", "-NOPERM "},
+		{"TTL a1", "-NOPERM "},
+		{"EXISTS c1", "-NOPERM "},
+		{"GET b\u30001", "$-1"},
+		{"GET b", "-NOPERM "},
+	})
+}

@@ -100,3 +100,29 @@ func TestUserCertificates(t *testing.T) {
 	connectUser().ExpectEOF()
 	waitForLogText(t, gateway, "is off or not in --users-file")
 }
+
+func TestF116RemovingTheLastUserRevokesItsAccess(t *testing.T) {
+	cluster, rewrite := startWithFile(t, false, "--users-file", "user ingest on >leaked ~* +@all")
+	client := connectClient(t, cluster)
+	client.SendBytes("AUTH ingest leaked\n")
+	client.ExpectReplies(resp.OK)
+	rewrite("# user ingest on >leaked ~* +@all\n")
+	waitForLogText(t, cluster.Gateways[0], "removed=[ingest]")
+	client.ExpectEOF()
+	client = connectClient(t, cluster)
+	client.SendBytes("AUTH ingest leaked\nGET a\n")
+	client.ExpectReplies("-WRONGPASS ", "-NOAUTH ")
+	rewrite("user ingest on >next ~* +@all")
+	waitForLogText(t, cluster.Gateways[0], "added=[ingest]")
+}
+
+func TestF117UserCertificateDoesNotReplaceThePassword(t *testing.T) {
+	cluster, _ := startWithFile(t, true, "--password-file", "secret")
+	_, err := cluster.RunCommand(t.Context(), "certs", "--output-dir", cluster.CertificateDirectory(), "user-default")
+	testkit.RequireNoError(t, err)
+	credentials, err := security.Load(cluster.GetTLSFiles("user-default"))
+	testkit.RequireNoError(t, err)
+	if tryWrite(t, cluster.Gateways[0], credentials.GatewayClientConfig(), "", "a") {
+		t.Error("a write succeeded without the password")
+	}
+}

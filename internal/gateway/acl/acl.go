@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -55,8 +56,30 @@ func (u *User) CanAccess(command *Command, name string) bool {
 	return false
 }
 
+// FindDeniedName returns -1 if one selector of u permits command on all of names. Otherwise it returns the index of the
+// first name that is denied by the selector that permits the longest prefix of names.
+func (u *User) FindDeniedName(command *Command, names [][]byte) (deniedIndex int) {
+	for index := range u.selectors {
+		firstDeniedIndex := slices.IndexFunc(names, func(name []byte) bool {
+			// The name is not copied, because this runs for every name of every command.
+			return !u.selectors[index].canAccess(command, unsafe.String(unsafe.SliceData(name), len(name)))
+		})
+		if firstDeniedIndex < 0 {
+			return -1
+		}
+		deniedIndex = max(deniedIndex, firstDeniedIndex)
+	}
+	return deniedIndex
+}
+
 // Users is an immutable set of enabled users.
-type Users struct{ byName map[string]*User }
+type Users struct {
+	byName              map[string]*User
+	acceptsCertificates bool
+}
+
+// NewEmptyUsers returns a set with which no client can authenticate.
+func NewEmptyUsers() *Users { return &Users{byName: make(map[string]*User)} }
 
 // NewOpenUsers returns a default user that has all rights and needs no password.
 func NewOpenUsers() *Users { return newDefaultUser() }
@@ -73,6 +96,14 @@ func newDefaultUser(passwordHashes ...passwordHash) *Users {
 
 // Find returns nil if the user called name is absent or off.
 func (s *Users) Find(name string) *User { return s.byName[name] }
+
+// FindCertificateUser is Find for the name in a certificate, which can denote only a user of an ACL file.
+func (s *Users) FindCertificateUser(name string) *User {
+	if !s.acceptsCertificates {
+		return nil
+	}
+	return s.Find(name)
+}
 
 // FindAnonymous returns the default user if it needs no password, and otherwise nil.
 func (s *Users) FindAnonymous() *User {

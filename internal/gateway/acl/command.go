@@ -19,6 +19,8 @@ type Command struct {
 	hasSubcommands bool
 	isRead         bool
 	isWrite        bool
+	// readsOnlyMetadata is true if a pattern for writing also permits the command.
+	readsOnlyMetadata bool
 }
 
 var commandsByName = parseCommandList()
@@ -40,6 +42,9 @@ func parseCommandList() map[string]*Command {
 		if parent, _, isSubcommand := strings.Cut(name, "|"); isSubcommand {
 			byName[parent].hasSubcommands = true
 		}
+	}
+	for _, name := range []string{"exists", "strlen", "type"} {
+		byName[name].readsOnlyMetadata = true
 	}
 	for name, equivalent := range equivalentCommands {
 		command := *byName[equivalent]
@@ -63,12 +68,13 @@ func MustFindCommand(name string) *Command {
 	return command
 }
 
-// ResolveSubcommand returns the subcommand of c that arguments begin with, or else c.
+// ResolveSubcommand returns the subcommand of c that arguments begin with, or else c. It accepts every spelling that
+// strings.ToUpper, strings.ToLower or strings.EqualFold equates with a subcommand, such as U+017F for "s".
 func (c *Command) ResolveSubcommand(arguments [][]byte) *Command {
 	if !c.hasSubcommands || len(arguments) == 0 {
 		return c
 	}
-	return cmp.Or(commandsByName[c.Name+"|"+strings.ToLower(string(arguments[0]))], c)
+	return cmp.Or(commandsByName[c.Name+"|"+strings.ToLower(strings.ToUpper(string(arguments[0])))], c)
 }
 
 // GetRule returns a rule that grants c.

@@ -8,7 +8,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 )
+
+// ErrNoUser is the error of ParseUsers for a text that has only comments and empty lines.
+var ErrNoUser = errors.New(`no user is defined, expected lines of the form "user NAME RULE..."`)
 
 // ParsePassword returns a default user that has all rights, and text without its line ending as its password. An empty
 // password is an error, so that a missing secret cannot turn authentication off.
@@ -36,7 +40,7 @@ func hashPassword(password string) (passwordHash, error) {
 func ParseUsers(text string) (*Users, error) {
 	byName := make(map[string]*User)
 	for index, line := range strings.Split(text, "\n") {
-		fields := strings.Fields(line)
+		fields := strings.FieldsFunc(line, isSeparator)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
@@ -50,10 +54,15 @@ func ParseUsers(text string) (*Users, error) {
 		byName[user.Name] = user
 	}
 	if len(byName) == 0 {
-		return nil, errors.New(`no user is defined, expected lines of the form "user NAME RULE..."`)
+		return nil, ErrNoUser
 	}
 	maps.DeleteFunc(byName, func(_ string, user *User) bool { return !user.isEnabled })
-	return &Users{byName: byName}, nil
+	return &Users{byName: byName, acceptsCertificates: true}, nil
+}
+
+// isSeparator accepts only ASCII white space, because any other character can be part of a pattern or a password.
+func isSeparator(character rune) bool {
+	return character <= unicode.MaxASCII && unicode.IsSpace(character)
 }
 
 func parseUser(fields []string) (*User, error) {

@@ -13,6 +13,8 @@ type patternSet struct {
 	globPatterns  []string
 }
 
+func (s *patternSet) containsName(name string) bool { return s.hasAllNames || s.matchName(name) }
+
 func (s *patternSet) matchName(name string) bool {
 	nameHead := loadHead(name)
 	for index := range s.affixPatterns {

@@ -50,7 +50,8 @@ func (s *selector) canAccess(command *Command, name string) bool {
 	if command.isWrite {
 		patterns = &s.writable
 	}
-	return s.canRun(command) && (patterns.hasAllNames || patterns.matchName(name))
+	return s.canRun(command) &&
+		(patterns.containsName(name) || (command.readsOnlyMetadata && s.writable.containsName(name)))
 }
 
 func (s *selector) setPermission(target string, isPermitted bool) (isKnown bool) {
