@@ -47,7 +47,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 		status := c.config.Credentials.Status()
 		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Expiry of the certificate in use.",
 			float64(status.CertificateExpiry.Unix()))
-		s.addGauge("tls_ca_expiry_timestamp_seconds", "Latest expiry in the CA bundle in use.",
+		s.addGauge("tls_ca_expiry_timestamp_seconds", "Expiry of the CA of the certificate in use.",
 			float64(status.CAExpiry.Unix()))
 		s.addGauge("tls_reload_failed", "1 while the TLS files are invalid and older content is in use.",
 			convertBool(status.ReloadError != nil))

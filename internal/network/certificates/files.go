@@ -1,7 +1,7 @@
 package certificates
 
 import (
-	"crypto/tls"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,8 +55,14 @@ func Generate(directory string, requests ...Request) error {
 	if err != nil {
 		return fmt.Errorf("open CA in %q: %w", directory, err)
 	}
+	requests = slices.Clone(requests)
+	for index, request := range requests {
+		requests[index].Hosts, err = inheritHosts(request.Hosts, GetFiles(directory, request.Name).Certificate)
+		if err != nil {
+			return err
+		}
+	}
 	for _, request := range requests {
-		request.Hosts = inheritHosts(request.Hosts, GetFiles(directory, request.Name))
 		keyPair, err := authority.Issue(request)
 		if err != nil {
 			return err
@@ -70,20 +76,27 @@ func Generate(directory string, requests ...Request) error {
 
 // inheritHosts returns the hosts of the certificate being renewed if hosts has only loopback names, so that a renewal
 // without hosts does not break the clients of a gateway.
-func inheritHosts(hosts []string, files security.Files) []string {
+func inheritHosts(hosts []string, path string) ([]string, error) {
 	isExplicit := func(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() }
-	previous, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
-	if err != nil || len(hosts) == 0 || slices.ContainsFunc(hosts, isExplicit) {
-		return hosts
+	if len(hosts) == 0 || slices.ContainsFunc(hosts, isExplicit) {
+		return hosts, nil
 	}
-	inherited := previous.Leaf.DNSNames
-	for _, address := range previous.Leaf.IPAddresses {
+	text, err := security.ReadPEMFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return hosts, nil
+	}
+	chain, parseErr := security.ParseCertificates(text)
+	if err := cmp.Or(err, parseErr); err != nil {
+		return nil, fmt.Errorf("read the hosts of %q, which --hosts would replace: %w", path, err)
+	}
+	inherited := chain[0].DNSNames
+	for _, address := range chain[0].IPAddresses {
 		inherited = append(inherited, address.String())
 	}
 	if len(inherited) == 0 { // The previous certificate was not that of a server.
-		return hosts
+		return hosts, nil
 	}
-	return inherited
+	return inherited, nil
 }
 
 func openAuthority(directory string) (*Authority, error) {

@@ -45,7 +45,10 @@ type snapshot struct {
 	contents    [3]string // Certificate, key and CA bundle.
 	certificate tls.Certificate
 	authorities *x509.CertPool
-	caExpiry    time.Time
+	// hasIssuer reports that the bundle has a CA of certificate. caExpiry is the time until which those CAs validate
+	// it, or without one the latest expiry in the bundle.
+	hasIssuer bool
+	caExpiry  time.Time
 }
 
 // Load reads and parses files.
@@ -100,11 +103,14 @@ func (c *Credentials) readSnapshot() (*snapshot, error) {
 	if err != nil {
 		return c.current, fmt.Errorf("load certificate %q with key %q: %w", c.files.Certificate, c.files.Key, err)
 	}
-	authorities, caExpiry, err := parseBundle(contents[2])
+	bundle, err := ParseCertificates(contents[2])
 	if err != nil {
 		return c.current, fmt.Errorf("load CA bundle %q: %w", c.files.CA, err)
 	}
-	next := &snapshot{contents: contents, certificate: certificate, authorities: authorities, caExpiry: caExpiry}
+	next := &snapshot{contents: contents, certificate: certificate, authorities: x509.NewCertPool()}
+	if err := next.addAuthorities(bundle); err != nil {
+		return c.current, fmt.Errorf("load certificate %q: %w", c.files.Certificate, err)
+	}
 	if c.current != nil && c.current.checkValidity() == nil {
 		if err := next.checkReplacementOf(c.current, c.isServer.Load()); err != nil {
 			return c.current, fmt.Errorf("load %q with CA bundle %q: %w", c.files.Certificate, c.files.CA, err)
@@ -125,33 +131,26 @@ func (c *Credentials) getSnapshot() *snapshot {
 	return current
 }
 
-// parseBundle returns the certificates of bundle and the latest of their expiry times. Unlike
-// x509.CertPool.AppendCertsFromPEM it rejects a partly written bundle, which would lock out the peers of one CA.
-func parseBundle(bundle string) (*x509.CertPool, time.Time, error) {
-	pool := x509.NewCertPool()
-	var expiry time.Time
-	blockCount := 0
-	for block, rest := pem.Decode([]byte(bundle)); block != nil; block, rest = pem.Decode(rest) {
-		blockCount++
+// ParseCertificates returns the one or more certificates of a PEM text. Unlike x509.CertPool.AppendCertsFromPEM it
+// rejects a partly written bundle, which would lock out the peers of one CA.
+func ParseCertificates(text string) (certificates []*x509.Certificate, _ error) {
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
-			return nil, expiry, fmt.Errorf("PEM block %d of type %q: %w", blockCount, block.Type, err)
+			return nil, fmt.Errorf("PEM block %d of type %q: %w", len(certificates)+1, block.Type, err)
 		}
-		pool.AddCert(certificate)
-		if certificate.NotAfter.After(expiry) {
-			expiry = certificate.NotAfter
-		}
+		certificates = append(certificates, certificate)
 	}
-	if blockCount == 0 || blockCount != strings.Count(bundle, "-----BEGIN") {
-		return nil, expiry, errors.New("expected one or more complete PEM certificates")
+	if len(certificates) == 0 || len(certificates) != strings.Count(text, "-----BEGIN") {
+		return nil, errors.New("expected one or more complete PEM certificates")
 	}
-	return pool, expiry, nil
+	return certificates, nil
 }
 
 // Status describes the credentials that a handshake would use now.
 type Status struct {
 	CertificateExpiry time.Time
-	CAExpiry          time.Time // The latest expiry in the bundle.
+	CAExpiry          time.Time // The expiry of the certificate's CA, or else the latest one in the bundle.
 	ReloadError       error     // Not nil while the files are invalid and older content is in use.
 }
 

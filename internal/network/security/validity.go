@@ -18,6 +18,31 @@ func (c *Credentials) CheckValidity() error {
 	return c.getSnapshot().checkValidity()
 }
 
+// addAuthorities fills s.authorities, and sets s.hasIssuer and s.caExpiry. Unlike x509.Certificate.Verify it also finds
+// an issuer that has expired.
+func (s *snapshot) addAuthorities(bundle []*x509.Certificate) error {
+	chain, err := x509.ParseCertificates(slices.Concat(s.certificate.Certificate...))
+	if err != nil {
+		return err
+	}
+	compareExpiry := func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }
+	var firstToExpire []*x509.Certificate // It has one element per path from the certificate to the bundle.
+	for _, authority := range bundle {
+		s.authorities.AddCert(authority)
+		for index, certificate := range chain {
+			if certificate.CheckSignatureFrom(authority) == nil {
+				issuers := append(slices.Clone(chain[1:index+1]), authority)
+				firstToExpire = append(firstToExpire, slices.MinFunc(issuers, compareExpiry))
+			}
+		}
+	}
+	s.hasIssuer, s.caExpiry = len(firstToExpire) > 0, slices.MaxFunc(bundle, compareExpiry).NotAfter
+	if s.hasIssuer {
+		s.caExpiry = slices.MaxFunc(firstToExpire, compareExpiry).NotAfter
+	}
+	return nil
+}
+
 func (s *snapshot) checkValidity() error {
 	switch now, leaf := time.Now(), s.certificate.Leaf; {
 	case now.Before(leaf.NotBefore):
@@ -25,7 +50,7 @@ func (s *snapshot) checkValidity() error {
 	case now.After(leaf.NotAfter):
 		return fmt.Errorf("certificate %q expired at %v", leaf.Subject.CommonName, leaf.NotAfter)
 	case now.After(s.caExpiry):
-		return fmt.Errorf("the CA bundle expired at %v", s.caExpiry)
+		return fmt.Errorf("the CA in use expired at %v", s.caExpiry)
 	}
 	return nil
 }
@@ -41,6 +66,8 @@ func (s *snapshot) checkReplacementOf(previous *snapshot, isServer bool) error {
 		return fmt.Errorf("certificate %q has role %v, expected node", leaf.Subject.CommonName, role)
 	case isServer && canAuthenticateServer(previousLeaf) && !canAuthenticateServer(leaf):
 		return fmt.Errorf("certificate %q lacks the extended key usage serverAuth", leaf.Subject.CommonName)
+	case isServer && previous.hasIssuer && !s.hasIssuer:
+		return fmt.Errorf("no CA of the bundle has signed certificate %q", leaf.Subject.CommonName)
 	}
 	return s.checkValidity()
 }
