@@ -2,19 +2,26 @@ package quoreg
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// putWindowBytes bounds the values that one PutMany has in flight, so that it cannot fill the queue by itself.
-const putWindowBytes = 4 << 20
+// One PutMany has at most putWindowBytes of values in flight for a group, and movingWindowBytes for the shards that
+// move from one group to another, so that it cannot fill a queue by itself.
+const (
+	putWindowBytes    = 4 << 20
+	movingWindowBytes = 256 << 10
+)
 
 var errEntryNotSent = fmt.Errorf("%w: PutMany timed out or was canceled before the entry was sent", ErrUnavailable)
 
@@ -56,19 +63,79 @@ func (c *Client) PutMany(ctx context.Context, entries []Entry) []error {
 			plan.pending = append(plan.pending, index)
 		}
 	}
-	for len(plan.pending) > 0 {
-		request := plan.buildRequest(entries)
-		request.Deadline = deadline
-		c.run(ctx, request)
-		for _, covered := range plan.covered {
-			failures[covered.entryIndex] = request.Operations[covered.operationIndex].Err
-		}
-		if len(plan.pending) > 0 && (ctx.Err() != nil || platform.System{}.Now() >= request.Deadline) {
-			plan.failPendingEntries(failures, attachContextError(ctx, errEntryNotSent))
-		}
-		request.release()
+	call := putCall{client: c, entries: entries, failures: failures, deadline: deadline}
+	request := plan.buildRequest(entries, putWindowBytes)
+	if len(plan.pending) == 0 {
+		call.runRequest(ctx, plan, request)
+		call.runPlan(ctx, plan, putWindowBytes)
+		return failures
 	}
+	request.release()
+	plan.pending = plan.pending[:0]
+	call.runPerGroup(ctx)
 	return failures
+}
+
+// putCall holds the arguments and the results of one PutMany.
+type putCall struct {
+	client   *Client
+	entries  []Entry
+	failures []error
+	deadline time.Duration
+}
+
+// runPerGroup writes the valid entries with one concurrent plan per group, so that no request waits for another group.
+func (c putCall) runPerGroup(ctx context.Context) {
+	// The two groups differ for a shard that is moving.
+	type groupPair struct{ owner, target directory.GroupID }
+	current, plans := c.client.coordinator.Cluster().Directory(), make(map[groupPair]*putPlan)
+	for index, entry := range c.entries {
+		groups := current.GetPlacement(current.GetShard(current.Manifest.Hasher.HashNameString(entry.Name))).Groups
+		key := groupPair{groups[0], groups[len(groups)-1]}
+		if plans[key] == nil {
+			plans[key], _ = putPlanPool.Get().(*putPlan)
+		}
+		if c.failures[index] == nil {
+			plans[key].pending = append(plans[key].pending, index)
+		}
+	}
+	var tasks sync.WaitGroup
+	for key, plan := range plans {
+		windowBytes := putWindowBytes
+		if key.owner != key.target {
+			windowBytes = movingWindowBytes
+		}
+		tasks.Go(func() {
+			c.runPlan(ctx, plan, windowBytes)
+			putPlanPool.Put(plan)
+		})
+	}
+	tasks.Wait()
+}
+
+func (c putCall) runPlan(ctx context.Context, plan *putPlan, windowBytes int) {
+	for len(plan.pending) > 0 {
+		c.runRequest(ctx, plan, plan.buildRequest(c.entries, windowBytes))
+	}
+}
+
+// runRequest runs and releases the current request of plan.
+func (c putCall) runRequest(ctx context.Context, plan *putPlan, request *request) {
+	defer request.release()
+	request.Deadline = c.deadline
+	c.client.run(ctx, request)
+	for _, covered := range plan.covered {
+		operation := &request.Operations[covered.operationIndex]
+		c.failures[covered.entryIndex] = operation.Err
+		// A full group that refuses a Put may accept a smaller one that was combined with it.
+		if errors.Is(operation.Err, ErrNoSpace) && len(c.entries[covered.entryIndex].Value) < len(operation.Value) {
+			plan.pending = append(plan.pending, covered.entryIndex)
+		}
+	}
+	slices.Sort(plan.pending)
+	if len(plan.pending) > 0 && (ctx.Err() != nil || platform.System{}.Now() >= request.Deadline) {
+		plan.failPendingEntries(c.failures, attachContextError(ctx, errEntryNotSent))
+	}
 }
 
 // failPendingEntries makes err the element of failures for each entry that no request has covered.
@@ -81,12 +148,12 @@ func (p *putPlan) failPendingEntries(failures []error, err error) {
 
 // buildRequest covers the first pending entries of each name. A Put takes effect immediately before the next Put of
 // its name, so only the later one is sent. The result of a PutAt depends on the state, so it is never combined (R7).
-func (p *putPlan) buildRequest(entries []Entry) *request {
+func (p *putPlan) buildRequest(entries []Entry, windowBytes int) *request {
 	request, postponed, valueBytes := acquireRequest(len(p.pending)), p.pending[:0], 0
 	p.names = append(p.names[:0], make([]plannedName, 2<<bits.Len(uint(len(p.pending))))...)
 	p.covered = p.covered[:0]
 	for position, entryIndex := range p.pending {
-		if valueBytes >= putWindowBytes {
+		if valueBytes >= windowBytes {
 			postponed = append(postponed, p.pending[position:]...)
 			break
 		}
