@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -136,11 +137,21 @@ func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
 	if current.State != wire.StateServing || current.Group.State == directory.GroupRemoved {
 		return nil
 	}
+	// A stale record of a host name can lead to an empty node that is meant for another group.
+	invited := rpc.Endpoint{Peer: endpoint.Peer}
+	status, err := rpc.Call(invited, wire.GetStatus, wire.Empty{}, nil)
+	if err != nil {
+		return err
+	}
+	if address := current.Group.Members[endpoint.Target.MemberIndex].Address; status.Message.Address != address {
+		return fmt.Errorf("the empty node at %s advertises the address %s", address, status.Message.Address)
+	}
 	invitation := wire.JoinRequest{
 		Group: current.Metadata.Group, MemberIndex: endpoint.Target.MemberIndex, Secret: current.Metadata.Secret,
+		StartID: status.Message.StartID,
 	}
 	payload := wire.EncodeDirectory(current.Directory)
-	_, err := rpc.Call(rpc.Endpoint{Peer: endpoint.Peer}, wire.Join, invitation, payload)
+	_, err = rpc.Call(invited, wire.Join, invitation, payload)
 	return err
 }
 

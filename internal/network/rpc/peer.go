@@ -26,6 +26,11 @@ const (
 	// pausedSilenceTimeout applies while the other host acknowledges the requests. If paused nodes lost their
 	// connections, all the TLS handshakes at their resumption would stall a gateway for 3 ms per node.
 	pausedSilenceTimeout = 15 * time.Second
+	// An address may denote another process than it did at the dial, as when a host name was resolved from a stale
+	// record. A connection is replaced if it reaches another node or an empty one after misdirectedLifetime, or a
+	// member that does not serve, such as a retired one, after notServingLifetime.
+	misdirectedLifetime = time.Second
+	notServingLifetime  = 15 * time.Second
 )
 
 // ErrTimeout is matched by the error of a call that got no reply in time.
@@ -49,6 +54,8 @@ type Peer struct {
 	address          string
 	conn             platform.Conn
 	isClosed         bool
+	dialTime         time.Duration
+	needsRedial      bool // The next request replaces conn, unless a call is using it.
 	lastError        error
 	redialTime       time.Duration
 	redialDelay      time.Duration
@@ -106,8 +113,11 @@ func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) b
 		p.disconnect(fmt.Errorf("%w within %v", ErrTimeout, p.silenceTimeout))
 		p.silenceTimeout = maxSilenceTimeout
 	}
+	if p.needsRedial && len(p.calls) == 0 {
+		p.disconnect(nil)
+	}
 	if p.conn == nil {
-		p.conn = p.network.Dial(p.address, p)
+		p.conn, p.dialTime = p.network.Dial(p.address, p), now
 	}
 	p.lastSendTime = now
 	if p.silenceStartTime == 0 {
@@ -185,7 +195,7 @@ func (p *Peer) disconnect(cause error) {
 		pending.err = cause
 		pending.signal.Notify()
 	}
-	p.conn, p.calls, p.silenceStartTime, p.lastError = nil, nil, 0, cause
+	p.conn, p.calls, p.silenceStartTime, p.needsRedial, p.lastError = nil, nil, 0, false, cause
 }
 
 // HandleFrame implements platform.Handler.
@@ -199,6 +209,7 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 	p.mutex.Lock()
 	if conn == p.conn {
 		p.silenceStartTime, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
+		p.needsRedial = p.needsRedial || p.isConnectionStale(header.Status)
 	}
 	if isBulk(header.Kind) && header.Status == wire.StatusOK {
 		p.lastBulkReplyTime = p.runtime.Now()
@@ -217,6 +228,18 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 		p.handleBarrierReply(&header)
 	}
 	return nil
+}
+
+// isConnectionStale reports whether a reply with status calls for a new connection. The caller holds p.mutex.
+func (p *Peer) isConnectionStale(status wire.Status) bool {
+	switch status {
+	case wire.StatusWrongTarget, wire.StatusUninitialized:
+		return p.runtime.Now()-p.dialTime >= misdirectedLifetime
+	case wire.StatusNotServing:
+		return p.runtime.Now()-p.dialTime >= notServingLifetime
+	default:
+		return false
+	}
 }
 
 // HandleClose implements platform.Handler.
