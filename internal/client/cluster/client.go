@@ -33,6 +33,7 @@ type Client struct {
 
 	seeds         []string
 	isTryingSeeds atomic.Bool
+	refreshTime   atomic.Int64 // The last refresh that refreshAfterTimeout started.
 	directory     atomic.Pointer[directory.Directory]
 	mutex         sync.Mutex
 	health        map[directory.GroupID]health.Group // It covers the requests with IsHedged.
@@ -61,6 +62,7 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, erro
 		timeout = max(timeout, time.Until(deadline)+timeout)
 	}
 	var failures []error
+	startTime := pool.Runtime.Now()
 	for startedCount := 0; len(failures) < len(seeds) && ctx.Err() == nil; {
 		for limit := min(2*startedCount+1, len(seeds)); startedCount < limit; startedCount++ {
 			address := seeds[(offset+startedCount)%len(seeds)]
@@ -68,7 +70,7 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, erro
 		}
 		for _, result := range attempts.Take(4 * pollInterval) {
 			if result.err == nil {
-				if err := result.client.checkSeeds(ctx, offset); err != nil {
+				if err := result.client.checkSeeds(ctx, offset, pool.Runtime.Now()-startTime); err != nil {
 					return nil, err
 				}
 				return result.client, nil
@@ -109,15 +111,23 @@ func (c *Client) GetNodeEndpoint(address string) rpc.Endpoint {
 func (c *Client) StartRefresh(unresponsiveGroup directory.GroupID) {
 	runtime := c.Pool.Runtime
 	firstIndex := int(runtime.Random() % uint64(len(c.seeds)))
-	runtime.Go(func() { c.syncWithSeeds(firstIndex) })
+	runtime.Go(func() { c.syncWithSeeds(firstIndex, unresponsiveGroup) })
 	if address, exists := c.Directory().SelectAddress(runtime.Random(), unresponsiveGroup); exists {
 		runtime.Go(func() { c.trySync(address) })
 	}
 }
 
-// syncWithSeeds tries the seeds in turn until one answers. Only one task at a time continues past its first seed, so
-// that an outage does not multiply the requests.
-func (c *Client) syncWithSeeds(firstIndex int) {
+// refreshAfterTimeout serves the callers whose deadlines are shorter than RefreshInterval.
+func (c *Client) refreshAfterTimeout(group directory.GroupID) {
+	now, previous := int64(c.Pool.Runtime.Now()), c.refreshTime.Load()
+	if time.Duration(now-previous) >= RefreshInterval && c.refreshTime.CompareAndSwap(previous, now) {
+		c.StartRefresh(group)
+	}
+}
+
+// syncWithSeeds tries the seeds in turn until one answers, and then the nodes that may have retired. Only one task at a
+// time continues past its first seed, so that an outage does not multiply the requests.
+func (c *Client) syncWithSeeds(firstIndex int, unresponsiveGroup directory.GroupID) {
 	if c.trySync(c.seeds[firstIndex]) || c.isTryingSeeds.Swap(true) {
 		return
 	}
@@ -125,6 +135,17 @@ func (c *Client) syncWithSeeds(firstIndex int) {
 	for offset := 1; offset < len(c.seeds); offset++ {
 		if c.trySync(c.seeds[(firstIndex+offset)%len(c.seeds)]) {
 			return
+		}
+	}
+	current, groups := c.Directory(), []directory.GroupID{unresponsiveGroup}
+	if removed := current.ListGroups(directory.GroupRemoved); len(removed) > 0 {
+		groups = append(groups, removed[c.Pool.Runtime.Random()%uint64(len(removed))])
+	}
+	for _, group := range groups {
+		for _, address := range current.GetGroup(group).Addresses() {
+			if address != "" && c.trySync(address) {
+				break
+			}
 		}
 	}
 }

@@ -73,6 +73,7 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 		case client.Pool.IsClosed():
 			return nil, register.ErrClosed
 		case ctx.Err() != nil || now-max(startTime, progress.getTime()) >= request.Timeout:
+			client.refreshAfterTimeout(request.Group)
 			elapsed := (now - startTime).Round(time.Millisecond)
 			summary := fmt.Errorf("%w: no quorum of group %v after %v", register.ErrUnavailable, request.Group, elapsed)
 			return nil, errors.Join(summary, ctx.Err(), errors.Join(failures[:]...))

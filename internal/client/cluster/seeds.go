@@ -20,6 +20,10 @@ const (
 	seedCheckTimeout = time.Second
 	// maxCheckedSeeds bounds the connections that Connect opens if a long list has other spellings than the directory.
 	maxCheckedSeeds = 32
+	// maxCheckedMembers bounds the further connections to seeds that the directory lists. A silent one delays Connect by
+	// at least minMemberCheckTimeout.
+	maxCheckedMembers     = 5
+	minMemberCheckTimeout = 100 * time.Millisecond
 	// A host name may denote several nodes, and each dial begins with the next one. A seed with a host name gets up to
 	// maxSeedDials connections. The delay between them doubles from minSeedDialDelay, because a seed may just be slow.
 	maxSeedDials     = 5
@@ -85,9 +89,10 @@ func CheckSameCluster(current *directory.Directory, address string, node wire.No
 		register.ErrInvalidArgument, address, node.Cluster, current.Manifest.ClusterID)
 }
 
-// checkSeeds fails if a seed answers for another cluster. It asks only the seeds that the directory does not list,
-// from firstIndex on, so that a paused member does not delay Connect.
-func (c *Client) checkSeeds(ctx context.Context, firstIndex int) error {
+// checkSeeds fails if a seed answers for another cluster. It asks the seeds from firstIndex on. Another
+// cluster may have taken over the addresses of members, so it also asks some that the directory lists. For those it
+// waits only as long as readDuration, in which a seed returned the directory, so that a paused member costs little.
+func (c *Client) checkSeeds(ctx context.Context, firstIndex int, readDuration time.Duration) error {
 	current, runtime := c.Directory(), c.Pool.Runtime
 	isMember := make(map[string]bool)
 	for _, id := range current.ListLiveGroups() {
@@ -95,16 +100,25 @@ func (c *Client) checkSeeds(ctx context.Context, firstIndex int) error {
 			isMember[address] = true
 		}
 	}
-	unlisted := slices.Concat(c.seeds[firstIndex:], c.seeds[:firstIndex])
-	unlisted = slices.DeleteFunc(unlisted, func(address string) bool { return isMember[address] })
+	var listed, unlisted []string
+	for _, address := range slices.Concat(c.seeds[firstIndex:], c.seeds[:firstIndex]) {
+		if isMember[address] && len(listed) < maxCheckedMembers {
+			listed = append(listed, address)
+		} else if !isMember[address] && len(unlisted) < maxCheckedSeeds {
+			unlisted = append(unlisted, address)
+		}
+	}
 	timeout := seedCheckTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, max(time.Until(deadline)/2, time.Millisecond))
 	}
-	results, pendingCount := platform.NewInbox[error](runtime), min(len(unlisted), maxCheckedSeeds)
-	for _, address := range unlisted[:pendingCount] {
+	results, pendingCount := platform.NewInbox[error](runtime), len(listed)+len(unlisted)
+	for _, address := range slices.Concat(listed, unlisted) {
 		runtime.Go(func() {
 			endpoint := rpc.Endpoint{Peer: c.Pool.GetPeer(address), Timeout: timeout}
+			if isMember[address] {
+				endpoint.Timeout = min(timeout, max(readDuration, minMemberCheckTimeout))
+			}
 			reply, _ := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil) // A seed may be stopped.
 			results.Put(CheckSameCluster(current, address, reply.Message))
 		})

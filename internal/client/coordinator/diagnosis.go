@@ -52,6 +52,10 @@ func (d *slowMemberDetector) diagnoseMembers() {
 		}
 	}
 	for member := range d.queues.listMembers {
+		if !member.queue.group.hasShards { // No request would show that the member has recovered.
+			member.isSlow, member.roundTrip = false, roundTripMeter{}
+			continue
+		}
 		limit := slowRoundTrip + slowFactor*fastest
 		if member.isSlow {
 			limit /= 2

@@ -60,7 +60,9 @@ func (q *groupQueue) retryBatch(b *batch) {
 	}
 	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
 	b.retryTime = q.now + max(b.retryDelay, q.computeBackoffDelay(b))
-	if q.now-max(b.sendTime, q.table.refreshTime) >= cluster.RefreshInterval {
+	// An outage outlasts the batches of calls with short deadlines.
+	if q.now-q.table.refreshTime >= cluster.RefreshInterval &&
+		(q.now-b.sendTime >= cluster.RefreshInterval || q.hasOutage()) {
 		q.table.refreshTime = q.now
 		q.client.StartRefresh(q.group.ID)
 	}

@@ -30,6 +30,8 @@ type groupDescription struct {
 	stampHashes [quorum.MemberCount]uint64
 	// firstMemberIndex starts the preferred quorum. It depends only on the group, so all coordinators agree on it.
 	firstMemberIndex int
+	// hasShards reports that a placement names the group, so that operations can need it.
+	hasShards bool
 }
 
 func (t *routingTable) getRoute(operation *Operation) *route { return t.byHash.Get(operation.Hash()) }
@@ -56,6 +58,7 @@ func (t *routingTable) update(current *directory.Directory) *routingTable {
 			shared = &route{placement: placement}
 			for _, group := range placement.Groups {
 				shared.groupIndexes = append(shared.groupIndexes, getGroupIndex(group))
+				next.groups[getGroupIndex(group)].hasShards = true
 			}
 			shared.ownerIndex = shared.groupIndexes[0]
 			byFingerprint[placement.Fingerprint], owners[placement.Owner.Group] = shared, true

@@ -26,6 +26,10 @@ type ScanRequest struct {
 	CursorZeroBits int
 }
 
+func (r ScanRequest) alignCursor(cursor uint64) uint64 {
+	return cursor >> r.CursorZeroBits << r.CursorZeroBits
+}
+
 // ScanPage is a part of a scan.
 type ScanPage struct {
 	// Entries holds no tombstone.
@@ -42,8 +46,13 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 	for chunkCount := 1; ; chunkCount++ {
 		listing.Hashes = register.HashRange{First: page.NextCursor, Last: math.MaxUint64}
 		chunk, err := c.ReadChunk(ctx, listing)
-		if err != nil {
-			return ScanPage{}, err
+		if alignedCursor := request.alignCursor(page.NextCursor); err != nil {
+			// The deadline shortens the page, because a repetition would read the same chunks and end no sooner.
+			if !errors.Is(ctx.Err(), context.DeadlineExceeded) || alignedCursor <= request.Cursor {
+				return ScanPage{}, err
+			}
+			page.truncateAt(alignedCursor)
+			return page, nil
 		}
 		page.Entries = slices.Grow(page.Entries, len(chunk.Entries))
 		for _, entry := range chunk.Entries {
@@ -57,7 +66,7 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 			return page, nil
 		}
 		isFull := len(page.Entries) >= max(request.MinEntryCount, 1) || pageBytes >= maxPageBytes
-		alignedCursor := page.NextCursor >> request.CursorZeroBits << request.CursorZeroBits
+		alignedCursor := request.alignCursor(page.NextCursor)
 		if (isFull || chunkCount >= maxPageChunkCount) && alignedCursor > request.Cursor {
 			page.truncateAt(alignedCursor)
 			return page, nil
