@@ -123,6 +123,7 @@ func (c *gatewayCommand) startServer(
 	if users != nil && !c.RequireClientCert {
 		clientAuth = tls.VerifyClientCertIfGiven
 	}
+	listenTime := time.Now()
 	listener, err := security.Listen(string(c.Listen), credentials != nil || c.Insecure)
 	if err != nil {
 		return nil, err
@@ -133,7 +134,7 @@ func (c *gatewayCommand) startServer(
 		Backend: backend, TLS: credentials.ServerConfig(clientAuth), Users: users, Timeout: c.Timeout,
 		MaxConnectionCount: c.MaxConnections, MaxOutputBytes: int(c.MaxOutputBytes),
 		AdvertisedAddress: string(c.Advertise), SlowLogThreshold: c.SlowlogThreshold,
-		Version: getVersion(), Logger: logger,
+		ListenTime: listenTime, Version: getVersion(), Logger: logger,
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,12 +19,13 @@ type acceptQueue struct {
 	lastEmpty arrivalBound
 }
 
-func newAcceptQueue(listener *net.TCPListener) (*acceptQueue, error) {
+func newAcceptQueue(listener *net.TCPListener, listenTime time.Time) (*acceptQueue, error) {
 	raw, err := listener.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	return &acceptQueue{listener: raw, wakeups: make(chan uint64, 1)}, nil
+	lastEmpty := arrivalBound{earliestTime: uint64(listenTime.UnixMicro())}
+	return &acceptQueue{listener: raw, wakeups: make(chan uint64, 1), lastEmpty: lastEmpty}, nil
 }
 
 // addToPoller makes sockets report each new connection.

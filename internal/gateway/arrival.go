@@ -1,13 +1,12 @@
 package gateway
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // The times in this file are in Unix microseconds, because R2 and R24 compare them with the counters of tags.
 
 func readWallClock() uint64 { return uint64(time.Now().UnixMicro()) }
+
+func toMicroseconds(duration time.Duration) uint64 { return uint64(duration.Microseconds()) }
 
 // arrivalBound is the earliest moment at which some input may have reached the gateway's machine (R24).
 type arrivalBound struct {
@@ -31,74 +30,48 @@ func (c *pollClock) recordPoll(startTime uint64, eventCount int) {
 	}
 }
 
-// arrivalClock bounds the arrival of the commands of one connection from both sides. The kernel's timestamp is only
-// the upper bound, because Linux gives coalesced segments the timestamp of the last one, which may be a FIN.
-type arrivalClock struct {
-	emptyTime uint64 // emptyTime is the last time at which the socket is known to have had no input.
-	// The input of the latest read arrived between earliestTime and latestTime.
+// arrivalInterval bounds the arrival of some input from both sides. The kernel's timestamp is only the upper bound,
+// because Linux gives coalesced segments the timestamp of the last one, which may be a FIN.
+type arrivalInterval struct {
 	earliestTime, latestTime uint64
-	invocationTime           uint64 // invocationTime is the latest result of advanceInvocationTime.
+	// isFromBacklog is true if the client may have closed at any time since earliestTime. See socketReader.
+	isFromBacklog bool
 }
 
-func (c *arrivalClock) recordEmptySocket(emptyTime uint64) { c.emptyTime = max(c.emptyTime, emptyTime) }
-
-// recordRead follows a read whose last byte has the kernel's timestamp arrivalTime.
-func (c *arrivalClock) recordRead(arrivalTime uint64, isDrained bool) {
-	c.emptyTime = min(c.emptyTime, arrivalTime) // The wall clock may have been set back.
-	c.earliestTime, c.latestTime = c.emptyTime, arrivalTime
-	if isDrained {
-		c.emptyTime = arrivalTime
-	}
+// extendTo makes a cover the input that follows it.
+func (a *arrivalInterval) extendTo(next arrivalInterval) {
+	a.earliestTime, a.latestTime = min(a.earliestTime, next.earliestTime), next.latestTime
+	a.isFromBacklog = a.isFromBacklog || next.isFromBacklog
 }
 
-// advanceInvocationTime returns the clock of R2 for a new batch. Unless the wall clock was set back, it increases with
-// each batch.
-func (c *arrivalClock) advanceInvocationTime() uint64 {
-	c.invocationTime = min(max(c.latestTime, c.invocationTime+1), c.latestTime+uint64(maxWriteDelay.Microseconds()))
-	return c.invocationTime
-}
-
-// inputTiming tells when the input of a connection arrived, and whether a pause delayed it. The receiver updates it,
-// and the batchBuilder applies it to the commands.
-type inputTiming struct {
-	readTime time.Duration // readTime is the start of the last turn that read input, on the monotonic clock.
-	arrivals arrivalClock
-	delayed  delayedInput
-}
-
-// stampBatch sets the times of opened, whose commands come from the input that was read last.
-func (t *inputTiming) stampBatch(opened *batch) {
-	opened.readTime = t.readTime
-	opened.arrival = arrivalBound{earliestTime: t.arrivals.earliestTime, pauseCount: t.delayed.pauseCount}
-	opened.invocationTime = t.arrivals.advanceInvocationTime()
-}
-
-// counterSet holds the counters that the writes of one connection have stored, which R24 does not take for the later
-// write of another client. The writes of a batch usually share one counter.
+// computeClock returns the clock of R2, which is latestTime unless the client may have given up before that.
 //
-// The highest counter alone would not do: the connection's write of one name would hide a later write of another.
-type counterSet struct {
-	counters []uint64
-	// maxEvicted is the highest counter that did not fit. The set contains every counter up to it.
-	maxEvicted uint64
+// In that case, a newer write may be in flight, where no query finds it. It began within timeout, or will not be
+// acknowledged. A write that timed out before this input was sent began over timeout ago. The result is between them.
+func (a *arrivalInterval) computeClock(timeout time.Duration) uint64 {
+	abandonmentTime := a.earliestTime
+	if !a.isFromBacklog {
+		abandonmentTime += toMicroseconds(timeout)
+	}
+	if a.latestTime <= abandonmentTime {
+		return a.latestTime
+	}
+	return min(a.latestTime, max(abandonmentTime, readWallClock()-toMicroseconds(timeout)))
 }
 
-// addCounter may forget the counters up to earliestTime, which bounds the arrival of all unanswered commands.
-func (s *counterSet) addCounter(counter, earliestTime uint64) {
-	if counter <= earliestTime || (len(s.counters) > 0 && s.counters[len(s.counters)-1] == counter) {
-		return
-	}
-	if len(s.counters) == cap(s.counters) {
-		s.counters = slices.DeleteFunc(s.counters, func(stored uint64) bool { return stored <= earliestTime })
-		if evictedCount := len(s.counters) - maxOwnCounterCount; evictedCount > 0 {
-			s.maxEvicted = max(s.maxEvicted, slices.Max(s.counters[:evictedCount]))
-			s.counters = slices.Delete(s.counters, 0, evictedCount)
-		}
-		s.counters = slices.Grow(s.counters, len(s.counters))
-	}
-	s.counters = append(s.counters, counter)
+// inputTiming tells when the input that is being parsed arrived, and whether a pause delayed it. The receiver updates
+// it, and the batchBuilder applies it to the commands.
+type inputTiming struct {
+	readTime       time.Duration // readTime is the start of the last turn that took input, on the monotonic clock.
+	arrival        arrivalInterval
+	invocationTime uint64 // invocationTime is that of the latest batch.
+	delayed        delayedInput
 }
 
-func (s *counterSet) containsCounter(counter uint64) bool {
-	return counter <= s.maxEvicted || slices.Contains(s.counters, counter)
+// stampBatch sets the times of opened. Unless the wall clock was set back, invocationTime increases with each batch.
+func (t *inputTiming) stampBatch(opened *batch, timeout time.Duration) {
+	t.invocationTime = min(
+		max(t.arrival.computeClock(timeout), t.invocationTime+1), t.arrival.latestTime+toMicroseconds(maxWriteDelay))
+	opened.readTime, opened.invocationTime = t.readTime, t.invocationTime
+	opened.arrival = arrivalBound{earliestTime: t.arrival.earliestTime, pauseCount: t.delayed.pauseCount}
 }

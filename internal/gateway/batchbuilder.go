@@ -74,7 +74,7 @@ func (b *batchBuilder) openNewBatch(class sizeClass) {
 	opened.sizeClass = class
 	opened.prefetchForCommands()
 	opened.deadline, opened.timeoutCount = b.clock.computeDeadline(), b.throttle.timeoutCount
-	b.timing.stampBatch(opened)
+	b.timing.stampBatch(opened, b.clock.timeout)
 	b.openBatch = opened
 }
 

@@ -57,6 +57,8 @@ func (b *budget) addUsage(deltaBytes int) {
 	}
 }
 
+func (b *budget) hasRoom(level priority) bool { return b.usedBytes.Load() < b.getLimit(level) }
+
 func (b *budget) isExhausted() bool { return b.usedBytes.Load() >= b.limitBytes }
 
 func (b *budget) newError() error {

@@ -46,7 +46,7 @@ func newCall(options callOptions, expectedRunCount int) *call {
 	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
 		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyOwner, c.checkAbandoned, c.reserveResult
 	}
-	c.callOptions, c.Deadline = options, options.fullDeadline
+	c.callOptions, c.Deadline, c.Writer = options, options.fullDeadline, options.owner.writer
 	return c
 }
 

@@ -3,6 +3,8 @@ package gateway
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
 )
 
 // callSet groups the operations of one connection into calls, submits them, and collects the calls that have ended.
@@ -12,6 +14,7 @@ type callSet struct {
 	socket   *clientSocket
 	throttle *throttle
 	results  *resultMeter
+	writer   *coordinator.Writer
 
 	openCalls        []*call              // openCalls holds the calls that are not yet submitted.
 	submittedCount   int                  // submittedCount counts the calls that are submitted and not yet released.
@@ -21,11 +24,7 @@ type callSet struct {
 
 // getOpenCall keeps reads and writes in separate calls, so that the successor of a read does not wait for a sync.
 func (s *callSet) getOpenCall(first *access, deadline time.Duration) *call {
-	return s.getCallWithArrival(first, deadline, first.batch.arrival)
-}
-
-func (s *callSet) getCallWithArrival(first *access, deadline time.Duration, arrival arrivalBound) *call {
-	isWrite := isWriteKind(first.kind)
+	isWrite, arrival := isWriteKind(first.kind), first.batch.arrival
 	for _, open := range s.openCalls {
 		hasMatchingAge := !isWrite || (open.readTime == first.batch.readTime && open.arrival == arrival)
 		if open.isWrite == isWrite && open.fullDeadline == deadline && hasMatchingAge {

@@ -5,7 +5,9 @@ import (
 	"net"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 // connectionPhase is the stage in the life of a connection. It only increases.
@@ -53,9 +55,7 @@ func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arr
 	c.linkParts()
 	c.socket.stream = rawsocket.NewStream(handshakeSocket{Conn: accepted, pauses: &server.pauses},
 		server.config.MaxOutputBytes+2*chunkBytes)
-	c.receiver.timing = inputTiming{
-		arrivals: arrivalClock{emptyTime: arrival.earliestTime}, delayed: delayedInput{pauseCount: arrival.pauseCount},
-	}
+	c.receiver.reader.emptyTime, c.receiver.timing.delayed.pauseCount = arrival.earliestTime, arrival.pauseCount
 	c.session = session{
 		server: server, id: id, remoteAddress: accepted.RemoteAddr(), localAddress: accepted.LocalAddr(),
 		abortConnection: c.abort,
@@ -74,6 +74,7 @@ func (c *connection) linkParts() {
 	c.results = resultMeter{budget: &budgets.results}
 	c.receiver = receiver{
 		budget: &budgets.input, notifier: &c.notifier, clock: &c.clock, socket: &c.socket, executor: &c.executor,
+		reader: socketReader{budget: &budgets.input, clock: &c.clock, socket: &c.socket},
 	}
 	c.executor = executor{server: server, notifier: &c.notifier, session: &c.session, builder: batchBuilder{
 		budget: &budgets.commands, clock: &c.clock, timing: &c.receiver.timing, throttle: &c.throttle,
@@ -83,6 +84,7 @@ func (c *connection) linkParts() {
 		clock: &c.clock, throttle: &c.throttle, batches: &c.batches, results: &c.results,
 		calls: callSet{
 			server: server, notifier: &c.notifier, socket: &c.socket, throttle: &c.throttle, results: &c.results,
+			writer: coordinator.NewWriter(platform.System{}.Random()),
 		},
 	}
 	c.responder = responder{
@@ -147,12 +149,15 @@ func (c *connection) applyEvents(events eventSet, emptyTime uint64) {
 	}
 }
 
-// receiveCommands submits the commands of at most one read, and reports whether it has added a batch.
+// receiveCommands submits the commands of at most one segment, and reports whether it has added a batch.
 func (c *connection) receiveCommands() bool {
 	previousBatchCount := c.batches.count
 	c.executor.finishBlockingTask()
 	if c.phase == phaseOpen && (c.receiver.receiveCommands() || c.session.isQuitting) {
 		c.phase = phaseAnswering
+	}
+	if c.phase == phaseAnswering {
+		c.receiver.skipInput()
 	}
 	if c.batches.count == 0 {
 		c.executor.startBlockingTask()

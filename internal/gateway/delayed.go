@@ -10,48 +10,58 @@ import (
 var errDelayed = fmt.Errorf("%w: the write was not applied, because a pause of the gateway for over %v delayed it",
 	register.ErrUnavailable, maxWriteDelay)
 
+// errAbandoned does not wrap register.ErrUnavailable, because the group has answered.
+const errAbandoned = codedError("UNAVAILABLE the write was not applied, because it was delayed, its client may have " +
+	"given up, and it could replace a newer write of another connection")
+
 // delayedInput tracks which input of a connection a pause of the gateway may have delayed (R24). That is all input
 // until the socket is empty. If the socket had filled, it also includes what waited in the client's send buffer.
 type delayedInput struct {
 	pauseCount          uint64 // pauseCount is the number of pauses that the other fields account for.
 	isActive            bool
 	includesNextCommand bool // includesNextCommand is true if the next command began while isActive was true.
-	mayHaveBlocked      bool // mayHaveBlocked is true if the client may have been unable to send during the pause.
-	byteCount           int
+	catchUpMeter
+}
+
+// catchUpMeter tells when a client has sent all that it could not send while the gateway did not read.
+type catchUpMeter struct {
+	mayHaveBlocked bool // mayHaveBlocked is true if the socket may have been full.
+	byteCount      int
 	// waitStartTime is the time of the last read if that emptied the socket, and otherwise 0.
 	waitStartTime time.Duration
 	totalWaitTime time.Duration
 }
 
 // recordRead accounts for a read of byteCount bytes.
-func (d *delayedInput) recordRead(byteCount int, isDrained bool, now time.Duration) {
-	d.byteCount += byteCount
-	d.mayHaveBlocked = d.mayHaveBlocked || d.byteCount >= minReceiveWindowBytes
-	if d.waitStartTime != 0 {
-		waitTime := now - d.waitStartTime
+func (m *catchUpMeter) recordRead(byteCount int, isDrained bool, now time.Duration) {
+	m.byteCount += byteCount
+	m.mayHaveBlocked = m.mayHaveBlocked || m.byteCount >= minReceiveWindowBytes
+	if m.waitStartTime != 0 {
+		waitTime := now - m.waitStartTime
 		if !isDrained || byteCount >= minReceiveWindowBytes {
 			waitTime = min(waitTime, maxBusyWaitTime)
 		}
-		d.totalWaitTime += waitTime
+		m.totalWaitTime += waitTime
 	}
-	d.waitStartTime = 0
+	m.waitStartTime = 0
 	if isDrained {
-		d.waitStartTime = now
+		m.waitStartTime = now
 	}
 }
 
-// hasCaughtUp reports whether all input from before the end of the pause has been read. It adds up the waits and does
+// hasCaughtUp reports whether all input that the gateway has delayed has been read. It adds up the waits and does
 // not require one long wait, which a client that sends continuously would never allow.
-func (d *delayedInput) hasCaughtUp(roundTrip time.Duration) bool {
-	isSenderEmpty := !d.mayHaveBlocked || d.totalWaitTime >= catchUpTime+catchUpRoundTripCount*roundTrip
-	return (d.waitStartTime != 0 && isSenderEmpty) || d.byteCount > maxDelayedBytes
+func (m *catchUpMeter) hasCaughtUp(roundTrip time.Duration) bool {
+	isSenderEmpty := !m.mayHaveBlocked || m.totalWaitTime >= catchUpTime+catchUpRoundTripCount*roundTrip
+	return (m.waitStartTime != 0 && isSenderEmpty) || m.byteCount > maxDelayedBytes
 }
 
 // recordPauseCount starts a new period of delayed input if pauseCount has increased. A client cannot send the commands
 // that it has queued until its handshake ends, so isAfterHandshake implies that it may have blocked.
 func (d *delayedInput) recordPauseCount(pauseCount uint64, isAfterHandshake bool) {
 	if pauseCount != d.pauseCount {
-		*d = delayedInput{pauseCount: pauseCount, isActive: true, mayHaveBlocked: d.mayHaveBlocked || isAfterHandshake}
+		meter := catchUpMeter{mayHaveBlocked: d.mayHaveBlocked || isAfterHandshake}
+		*d = delayedInput{pauseCount: pauseCount, isActive: true, catchUpMeter: meter}
 	}
 }
 
@@ -76,8 +86,15 @@ func (d *delayedInput) refuseDelayedWrites(accesses []access) {
 // checkAbandoned is the coordinator.Call.IsAbandoned of c. It runs on a goroutine of the coordinator.
 func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 	now, pauseCount := c.owner.server.pauses.observeTime()
-	isAbandoned := pauseCount != c.arrival.pauseCount ||
+	isAbandoned := pauseCount != c.arrival.pauseCount || (hasLaterWrite && c.mayBeSilentlyAbandoned()) ||
 		((hasLaterWrite || now-c.readTime > maxWriteDelay) && c.owner.socket.checkDisconnected(now))
 	c.wasAbandoned = c.wasAbandoned || isAbandoned
 	return isAbandoned
+}
+
+// mayBeSilentlyAbandoned reports whether the client may have given up although its connection looks open: its FIN may
+// wait behind a backlog, or its own timeout, which exceeds Config.Timeout, may have expired.
+func (c *call) mayBeSilentlyAbandoned() bool {
+	return c.owner.socket.hasBacklog.Load() ||
+		readWallClock() > c.arrival.earliestTime+toMicroseconds(c.owner.server.config.Timeout)
 }

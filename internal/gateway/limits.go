@@ -11,7 +11,7 @@ import (
 
 // Limits of one connection.
 const (
-	// maxQueuedBatchCount is the number of unanswered batches at which a connection stops reading.
+	// maxQueuedBatchCount is the number of unanswered batches at which a connection stops parsing.
 	maxQueuedBatchCount = 8
 	// maxBatchLength is the number of commands or accesses at which a batch is submitted without waiting for more.
 	maxBatchLength = 2048
@@ -110,9 +110,9 @@ const (
 	// disconnectionPollInterval is how long the kernel's report of an open connection stays valid. A client needs
 	// longer to close its connection and complete a write elsewhere.
 	disconnectionPollInterval = 50 * time.Microsecond
-	// maxOwnCounterCount is the number of its own counters that a connection remembers exactly. At one counter per
-	// read, it covers 32 MiB of input during which the socket is never empty.
-	maxOwnCounterCount = 512
+	// maxReadAheadBytes is the input that a connection holds ahead of its parser. It is the largest send buffer of
+	// Linux.
+	maxReadAheadBytes = 4 << 20
 	// minReceiveWindowBytes is a quarter of the initial TCP window. Less unread input cannot have blocked the sender.
 	minReceiveWindowBytes = 16 << 10
 	// maxDelayedBytes exceeds the largest socket buffers of Linux, 4 MiB to send and 32 MiB to receive.

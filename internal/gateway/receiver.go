@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
-	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 // input is the parsing state. A connection holds one only while it parses or has unparsed bytes.
@@ -28,7 +26,7 @@ type receiver struct {
 	socket   *clientSocket
 	executor *executor
 
-	isReadable          bool
+	reader              socketReader
 	hasUnparsedCommands bool // hasUnparsedCommands is true if parsing stopped at a limit before the end of the input.
 	input               *input
 	inputBytes          int // inputBytes is the usage of budget.
@@ -37,20 +35,10 @@ type receiver struct {
 
 // applyEvents takes the results of notifier.beginTurn.
 func (r *receiver) applyEvents(events eventSet, emptyTime uint64) {
-	if events&eventUrgentData != 0 {
-		r.socket.stream.MarkUrgentData()
-	}
-	if events&eventPeerClosed != 0 {
-		r.socket.isPeerClosed.Store(true)
-	}
-	if emptyTime != 0 && !r.isReadable {
-		r.timing.arrivals.recordEmptySocket(emptyTime)
+	if r.timing.delayed.isActive {
 		events |= eventReadable
 	}
-	if events&(eventReadable|eventPeerClosed) != 0 || r.isInputDelayed() {
-		r.isReadable = true
-		r.socket.stream.MarkReadable(r.socket.isPeerClosed.Load())
-	}
+	r.reader.applyEvents(events, emptyTime)
 }
 
 // recordPauseCount precedes applyEvents. See delayedInput.recordPauseCount.
@@ -58,9 +46,12 @@ func (r *receiver) recordPauseCount(pauseCount uint64, isAfterHandshake bool) {
 	r.timing.delayed.recordPauseCount(pauseCount, isAfterHandshake)
 }
 
-func (r *receiver) isInputDelayed() bool { return r.timing.delayed.isActive }
+// isInputDelayed reports whether a catchUpMeter needs further turns, even if no input arrives.
+func (r *receiver) isInputDelayed() bool {
+	return r.timing.delayed.isActive || r.socket.hasBacklog.Load()
+}
 
-func (r *receiver) hasPendingInput() bool { return r.isReadable || r.hasUnparsedCommands }
+func (r *receiver) hasPendingInput() bool { return r.reader.hasInput() || r.hasUnparsedCommands }
 
 // isAwaitingLargeCommand reports whether r holds over minInputBytes, and waits only for the client to send more.
 func (r *receiver) isAwaitingLargeCommand() bool {
@@ -70,44 +61,52 @@ func (r *receiver) isAwaitingLargeCommand() bool {
 // getIdleTime returns the time since input was last read.
 func (r *receiver) getIdleTime() time.Duration { return r.clock.now - r.timing.readTime }
 
-// receiveCommands submits the commands of at most one read, and reports whether the input has ended.
+// receiveCommands submits the commands of at most one segment, and reports whether the input has ended.
 func (r *receiver) receiveCommands() (isEOF bool) {
 	if r.hasUnparsedCommands && r.executor.canAcceptCommand() {
 		r.consumeInput(nil)
 	}
-	return r.isReadable && !r.hasUnparsedCommands && r.executor.canAcceptCommand() && r.readInput()
+	if r.canTakeSegment() {
+		r.consumeSegment()
+	} else {
+		r.reader.readAhead()
+	}
+	if r.canTakeSegment() {
+		r.notifier.notify(eventProgress)
+	}
+	return r.reader.hasEnded() && !r.hasUnparsedCommands
 }
 
-func (r *receiver) readInput() (isEOF bool) {
+func (r *receiver) canTakeSegment() bool {
+	return r.reader.hasInput() && !r.hasUnparsedCommands && r.executor.canAcceptCommand()
+}
+
+func (r *receiver) consumeSegment() {
 	chunk := chunkPool.get()
 	defer chunkPool.put(chunk)
 	buffer := chunk[:]
 	if r.budget.isExhausted() {
 		buffer = buffer[:minInputBytes]
 	}
-	byteCount, err := r.socket.stream.Read(buffer)
-	isDrained := errors.Is(err, rawsocket.ErrDrained)
-	if byteCount > 0 {
-		r.timing.readTime = r.clock.now
-		r.timing.arrivals.recordRead(r.socket.stream.GetArrivalTime(), isDrained)
-		r.consumeInput(buffer[:byteCount])
-	}
-	switch {
-	case isDrained:
-		r.isReadable = false
-	case err == nil:
-		r.notifier.notify(eventProgress)
-	case !r.hasUnparsedCommands: // Otherwise a later read reports the end of the input again.
-		r.socket.isPeerClosed.Store(true)
-		isEOF = true
+	segment := r.reader.takeSegment(buffer)
+	r.reader.readAhead()
+	if len(segment.data) > 0 {
+		r.timing.readTime, r.timing.arrival = r.clock.now, segment.arrival
+		r.consumeInput(segment.data)
 	}
 	if delayed := &r.timing.delayed; delayed.isActive {
-		delayed.recordRead(byteCount, isDrained, r.clock.now)
+		delayed.recordRead(len(segment.data), !r.reader.hasInput(), r.clock.now)
 		if !r.hasUnparsedCommands && delayed.hasCaughtUp(getRoundTrip(r.socket.descriptor)) {
 			delayed.deactivate(r.input != nil)
 		}
 	}
-	return isEOF
+}
+
+// skipInput replaces receiveCommands after the last command, so that later input hides no close from the writes that
+// are still in progress.
+func (r *receiver) skipInput() {
+	r.reader.discardInput()
+	r.reader.readAhead()
 }
 
 // consumeInput submits the commands that data completes, as far as the limits allow, and keeps the remainder.
@@ -165,6 +164,7 @@ func (r *receiver) parseCommands(data []byte) (offset int) {
 }
 
 func (r *receiver) releaseMemory() {
+	r.reader.discardInput()
 	r.budget.addUsage(-r.inputBytes)
 	r.input, r.inputBytes = nil, 0
 }

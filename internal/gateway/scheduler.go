@@ -16,9 +16,8 @@ type scheduler struct {
 	batches  *batchQueue
 	results  *resultMeter
 
-	calls       callSet
-	names       *nameTable // names is nil unless accesses of several batches have overlapped.
-	ownCounters counterSet
+	calls callSet
+	names *nameTable // names is nil unless accesses of several batches have overlapped.
 }
 
 // scheduleBatch queues the accesses of added, and starts those whose names have no earlier unfinished access.
@@ -114,9 +113,6 @@ func (s *scheduler) finishCall(ended *call) {
 	for index, endedRun := range ended.runs {
 		ended.prefetchLaterRun(index)
 		operation := &ended.Operations[index]
-		if operation.Err == nil && isWriteKind(operation.Kind) && operation.Kind != coordinator.KindCreate {
-			s.ownCounters.addCounter(operation.Counter(), s.batches.first.arrival.earliestTime)
-		}
 		switch {
 		case operation.Kind.IsTimestamped():
 			s.finishTimestampedRun(endedRun, operation)
@@ -130,7 +126,7 @@ func (s *scheduler) finishCall(ended *call) {
 			s.finishRun(endedRun, operation)
 		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
 			s.clock.now < ended.fullDeadline:
-			s.finishAbandonedRun(endedRun, operation, ended.callOptions)
+			s.finishAbandonedRun(endedRun)
 		case errors.Is(operation.Err, register.ErrNoSpace) && operation.Kind == coordinator.KindPut:
 			s.finishRunWithoutSpace(endedRun, operation, ended.callOptions)
 		default:
@@ -139,18 +135,15 @@ func (s *scheduler) finishCall(ended *call) {
 	}
 }
 
-// finishAbandonedRun handles a refusal by R24. If the later write was the connection's own, it repeats the operation.
-// Otherwise it fails the leading writes, to which the same refusal applies, and lets the other accesses run.
-func (s *scheduler) finishAbandonedRun(ended run, operation *coordinator.Operation, options callOptions) {
-	counter := operation.HighestCounter()
-	if counter > options.arrival.earliestTime && s.ownCounters.containsCounter(counter) {
-		options.arrival.earliestTime = counter
-		open := s.calls.getCallWithArrival(ended.first, options.fullDeadline, options.arrival)
-		open.addOperation(planRun(ended.first))
-		return
-	}
+// finishAbandonedRun handles a refusal by R24. It fails the leading writes, to which the same refusal applies, and lets
+// the other accesses run.
+func (s *scheduler) finishAbandonedRun(ended run) {
 	isRefused := func(next *access) bool { return next.kind.IsOverwrite() && next.batch == ended.first.batch }
-	s.finishRun(ended.takeWhile(isRefused), operation)
+	refused := coordinator.Operation{Err: errAbandoned}
+	if s.calls.server.pauses.pauseCount.Load() != ended.first.batch.arrival.pauseCount {
+		refused.Err = errDelayed
+	}
+	s.finishRun(ended.takeWhile(isRefused), &refused)
 }
 
 // finishRunWithoutSpace gives the accesses of a run the results that they would have had one by one (R7). Only the

@@ -34,6 +34,8 @@ const (
 // Config configures a Server. Only Backend is required.
 type Config struct {
 	Backend Backend
+	// ListenTime precedes the first connection of the listener (R24). The default is the time of Serve.
+	ListenTime time.Time
 	// TLS, if not nil, is required of every connection.
 	TLS *tls.Config
 	// Users holds the initial users. If it is nil, every client has all rights. See Server.SetUsers.
@@ -98,7 +100,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	if err := rawsocket.EnableArrivalTimes(listener); err != nil {
 		return nil, fmt.Errorf("enable receive timestamps on %v: %w", listener.Addr(), err)
 	}
-	acceptQueue, err := newAcceptQueue(listener)
+	acceptQueue, err := newAcceptQueue(listener, cmp.Or(config.ListenTime, time.Now()))
 	if err != nil {
 		return nil, fmt.Errorf("access the socket of %v: %w", listener.Addr(), err)
 	}

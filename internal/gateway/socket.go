@@ -15,6 +15,8 @@ type clientSocket struct {
 	stream     *rawsocket.Stream // stream is used only by the current turn. It is nil after connection.releaseMemory.
 	// isPeerClosed is true once a FIN or a reset has arrived, or descriptor is closed.
 	isPeerClosed atomic.Bool
+	// hasBacklog is true while a FIN may be waiting behind input that the gateway has delayed. See socketReader.
+	hasBacklog   atomic.Bool
 	lastPollTime atomic.Int64 // lastPollTime is the time at which checkDisconnected last asked the kernel.
 }
 

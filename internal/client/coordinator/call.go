@@ -40,10 +40,12 @@ type Call struct {
 	Operations []Operation
 	// Deadline is a time of platform.Runtime.Now. Zero means Config.Timeout after Submit.
 	Deadline time.Duration
+	// Writer, if set, gives the Puts and Deletes their tags.
+	Writer *Writer
 	// IsAbandoned, if set, is called between the last reply to the query of a plain write and the choice of its tag
-	// (R24). hasLaterWrite is the result of Operation.HasLaterWrite for that query. If it returns true, the
-	// write fails as not applied. One result of false may cover all writes of one iteration for which hasLaterWrite is
-	// false. It must not block or call the Coordinator.
+	// (R24). hasLaterWrite is true if that query found a counter above Operation.EarliestTimestamp that Writer did not
+	// store. If it returns true, the write fails as not applied. One result of false may cover all writes of one
+	// iteration for which hasLaterWrite is false. It must not block or call the Coordinator.
 	IsAbandoned func(hasLaterWrite bool) bool
 	// ReserveResult, if set, is called once for each Get of a value above 1 KiB, before the value is copied. If it
 	// returns false, the Get fails with ErrResultLimit. It must not block or call the Coordinator.

@@ -68,7 +68,7 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 		return operation.Fail(errAbandoned)
 	case action == abd.ActionAdmitWrite:
 		t.valueLength = int32(len(operation.Value))
-		return operation.StartWrite(&q.table.writer, &b.round)
+		return t.startWrite(&q.table.writer, &b.round)
 	case operation.IsWriteBack():
 		t.valueLength = int32(operation.StoredValueLength()) // An earlier group may have returned the value (R10).
 		q.stats.WriteBackCount++
@@ -89,7 +89,7 @@ func (q *groupQueue) canAwaitClocks(b *batch) bool {
 // isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24). An iteration applies
 // only replies that arrived before now, so one check of the call follows the queries of all writes that they decide.
 func (t *task) isTooLate(now time.Duration) bool {
-	switch call, hasLaterWrite := t.call, t.operation.HasLaterWrite(); {
+	switch call, hasLaterWrite := t.call, t.hasLaterWrite(); {
 	case now >= call.expiryTime:
 		return true
 	case call.IsAbandoned == nil || !t.operation.Kind.IsPlainWrite():

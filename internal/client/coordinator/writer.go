@@ -1,0 +1,33 @@
+package coordinator
+
+import (
+	"sync"
+
+	"github.com/korimo/quoreg/internal/protocol/abd"
+)
+
+// Writer is the source of the tags of one caller, which can therefore recognize its own writes (R24).
+type Writer struct {
+	mutex sync.Mutex // mutex keeps the tags unique, because the calls of a Writer may run on several loops.
+	tags  abd.Writer
+}
+
+// NewWriter returns a Writer whose ID is derived from 64 random bits.
+func NewWriter(random uint64) *Writer { return &Writer{tags: abd.NewWriter(random)} }
+
+// startWrite is Operation.StartWrite with the Writer of t's call, or with defaultWriter if the call has none.
+func (t *task) startWrite(defaultWriter *abd.Writer, round *abd.Round) abd.Action {
+	writer := t.call.Writer
+	if writer == nil {
+		return t.operation.StartWrite(defaultWriter, round)
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return t.operation.StartWrite(&writer.tags, round)
+}
+
+// hasLaterWrite reports whether the query of t found a counter above Operation.EarliestTimestamp that Call.Writer did
+// not store (R24).
+func (t *task) hasLaterWrite() bool {
+	return t.operation.HasLaterWrite() && (t.call.Writer == nil || !t.operation.FollowsWriteOf(&t.call.Writer.tags))
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/bench/localcluster"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// countInterval is the least time between two DBSIZE commands, during which their connection parses no input.
+const countInterval = 100 * time.Millisecond
+
+// paddingCommand has 1 MiB and a short reply, and does not reach the nodes.
+var paddingCommand = resptest.EncodeCommand("SELECT", strings.Repeat("x", 1<<20))
+
+// delayCommands delays the later commands of client by at least delay, and returns the number of its replies.
+func delayCommands(client *resptest.Client, delay time.Duration) (replyCount int) {
+	replyCount = int(delay/countInterval) + 1
+	client.SendBytes(strings.Repeat("DBSIZE\n", replyCount))
+	return replyCount
+}
+
+func discardReplies(client *resptest.Client, replyCount int) {
+	for range replyCount {
+		client.ReadReply()
+	}
+}
+
+// fillSendBuffer sends an incomplete command until the gateway stops reading, so that a FIN cannot follow.
+func fillSendBuffer(t *testing.T, client *resptest.Client) {
+	t.Helper()
+	client.SendBytes("*2\r\n$4\r\nECHO\r\n$1000000000000\r\n")
+	data := make([]byte, 64<<10)
+	for range 512 { // The 32 MiB exceed the buffers of both sockets and of the gateway.
+		testkit.RequireNoError(t, client.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+		if _, err := client.Write(data); err != nil {
+			return
+		}
+	}
+}
+
+func expectNewerValue(t *testing.T, client *resptest.Client, name, delayedReply string) {
+	t.Helper()
+	if actual := client.RunCommand("GET", name); actual != resptest.EncodeBulk("new") {
+		t.Errorf("GET %s after the reply %q = %q, expected the newer value", name, delayedReply, actual)
+	}
+}
+
+func TestF77WriteIsRefusedAlthoughBacklogHidesFIN(t *testing.T) {
+	gateway := startGateway(t)
+	other := resptest.Dial(t, gateway.Address)
+	// The gateway reads 4 MiB ahead, so the second SET is still in the client's socket at the time of the newer write.
+	for _, paddingCount := range []int{0, 5} {
+		name, delayed := fmt.Sprint("driver/", paddingCount), resptest.Dial(t, gateway.Address)
+		replyCount := delayCommands(delayed, 700*time.Millisecond) + paddingCount
+		delayed.SendBytes(strings.Repeat(paddingCommand, paddingCount) + "SET " + name + " old\nDBSIZE\n")
+		fillSendBuffer(t, delayed)
+		closeOutput(t, delayed)
+		other.SendBytes("SET " + name + " new\n")
+		other.ExpectReplies(resp.OK)
+		discardReplies(delayed, replyCount)
+		expectNewerValue(t, other, name, delayed.ReadReply())
+	}
+}
+
+func TestF77BulkLoadWithRepeatedNamesSucceeds(t *testing.T) {
+	const nameCount, roundCount = 100, 120
+	gateway := startGateway(t)
+	runPipeline(resptest.Dial(t, gateway.Address), nameCount, "SET driver/%d earlier", resp.OK)
+	loader := resptest.Dial(t, gateway.Address)
+	replyCount := delayCommands(loader, 300*time.Millisecond)
+	round := formatPipeline(nameCount, "DEL driver/%d\nSET driver/%[1]d "+strings.Repeat("v", 1000))
+	var sender sync.WaitGroup
+	// A failure shows as a missing reply.
+	sender.Go(func() { _, _ = io.WriteString(loader, strings.Repeat(round, roundCount)) })
+	discardReplies(loader, replyCount)
+	for range nameCount * roundCount {
+		loader.ExpectReplies(":1\r\n", resp.OK)
+	}
+	sender.Wait()
+}
+
+func TestF78WriteIsRefusedAfterManyOwnCounters(t *testing.T) {
+	const counterCount = 2000
+	gateway := startGateway(t)
+	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	seconds := time.Now().Add(30 * time.Second).Unix()
+	runPipeline(delayed, counterCount, fmt.Sprintf("QUOREG.SETAT %%d %d%%06[1]d 1", seconds), ":1\r\n")
+	delayed.SendBytes("DBSIZE\nDBSIZE\nSET a old\n") // The delay is below the 200 ms after which any write is refused.
+	closeOutput(t, delayed)
+	other.SendBytes("SET a new\n")
+	other.ExpectReplies(resp.OK)
+	discardReplies(delayed, 2)
+	expectNewerValue(t, other, "a", delayed.ReadReply())
+}
+
+func TestF130OverdueWriteOfOpenConnectionReplacesNoNewerWrite(t *testing.T) {
+	const timeout = time.Second
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{GatewayCount: 1, GatewayFlags: []string{"--timeout", timeout.String()}})
+	delayed, other := connectClient(t, cluster), connectClient(t, cluster)
+	replyCount := delayCommands(delayed, 2*timeout)
+	delayed.SendBytes("SET a old\n")
+	time.Sleep(timeout + countInterval)
+	testkit.WaitUntil(t, "the newer write succeeds", func() bool { return other.RunCommand("SET", "a", "new") == resp.OK })
+	discardReplies(delayed, replyCount)
+	expectNewerValue(t, other, "a", delayed.ReadReply())
+}
