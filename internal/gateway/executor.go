@@ -38,7 +38,7 @@ func (e *executor) getParserLimits() *resp.Limits {
 func (e *executor) executeCommand(arguments [][]byte, encodedBytes, unparsedBytes int) bool {
 	mustWait, err := e.builder.reserveCommand(len(arguments)-1, encodedBytes, unparsedBytes)
 	if err != nil {
-		e.addResult(nil, nil, err)
+		e.rejectCommand(arguments[0], err)
 	} else if !mustWait {
 		e.handleCommand(arguments[0], arguments[1:])
 	}
@@ -89,8 +89,14 @@ func (e *executor) handleCommand(name []byte, arguments [][]byte) {
 		if spec != nil {
 			e.server.commandCounters[spec.index].rejectedCount.Add(1)
 		}
-		e.addResult(nil, nil, err)
+		e.rejectCommand(name, err)
 	}
+}
+
+// rejectCommand makes err the reply to a parsed command that has not run.
+func (e *executor) rejectCommand(name []byte, err error) {
+	e.session.trackTransaction(name)
+	e.addResult(nil, nil, err)
 }
 
 // startCommand returns an error if the command is rejected before it runs.

@@ -157,6 +157,9 @@ func (r *receiver) parseCommands(data []byte) (offset int) {
 			r.hasUnparsedCommands = false
 			return offset
 		}
+		if name := parser.TakeRefusedName(); len(name) > 0 {
+			r.executor.session.trackTransaction(name)
+		}
 		offset += consumedBytes
 	}
 	r.hasUnparsedCommands = offset < len(data)

@@ -74,17 +74,30 @@ var refusals = []refusal{{
 	explanation: "edit the file of --users-file, which the gateway reloads",
 }}
 
+// trackTransaction follows the rejection of the command name for any reason. MULTI, EXEC and DISCARD are always
+// rejected.
+func (s *session) trackTransaction(name []byte) {
+	// Equal lengths exclude the non-ASCII letters that fold to ASCII.
+	isNamed := func(expected string) bool {
+		return len(name) == len(expected) && strings.EqualFold(string(name), expected)
+	}
+	switch {
+	case isNamed("MULTI"):
+		s.isInTransaction = true
+	case isNamed("EXEC"), isNamed("DISCARD"):
+		s.isInTransaction = false
+	}
+}
+
 // refuseCommand returns the error for an unsupported command, or for any command of a refused transaction. Clients
 // send a whole transaction before they read the reply to MULTI, so its commands must not run one by one.
 func (s *session) refuseCommand(name []byte) error {
 	const maxQuotedBytes = 64
 	uppercase := strings.ToUpper(string(name[:min(len(name), maxQuotedBytes)]))
 	if s.isInTransaction {
-		s.isInTransaction = uppercase != "EXEC" && uppercase != "DISCARD"
 		return fmt.Errorf("%.64q was not run, because it is between a refused MULTI and its EXEC or DISCARD: %s",
 			name, transactionExplanation)
 	}
-	s.isInTransaction = uppercase == "MULTI"
 	isMatch := func(pattern string) bool { return glob.Match(pattern, uppercase) }
 	for _, candidate := range refusals {
 		if slices.ContainsFunc(candidate.commands, isMatch) {

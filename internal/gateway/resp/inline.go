@@ -45,6 +45,7 @@ func (p *Parser) parseInline(input []byte, limits *Limits) (arguments [][]byte, 
 		line = bytes.TrimLeft(line, whitespace)
 	}
 	if err := limits.validateArgumentCount(len(p.spans) - 1); err != nil {
+		p.extendRefusedName(p.unquoted[:p.spans[0].end])
 		return nil, consumedBytes, err
 	}
 	return p.resolveSpans(p.unquoted), consumedBytes, nil

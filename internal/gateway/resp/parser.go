@@ -6,8 +6,12 @@ import (
 	"fmt"
 )
 
-// maxLengthDigits keeps a parsed length below the maximum of int64.
-const maxLengthDigits = 18
+const (
+	// maxLengthDigits keeps a parsed length below the maximum of int64.
+	maxLengthDigits = 18
+	// maxRefusedNameBytes is the length to which TakeRefusedName truncates a name.
+	maxRefusedNameBytes = 16
+)
 
 var (
 	// ErrProtocol reports input whose next command boundary is unknown. The caller must close the connection.
@@ -36,6 +40,9 @@ type Parser struct {
 	remainingSkipBytes int
 	arguments          [][]byte
 	unquoted           []byte // unquoted is the backing array of the arguments of an inline command.
+	arrayHeaderBytes   int    // arrayHeaderBytes is the size of the current command's argument count.
+	refusedName        []byte
+	isSkippingName     bool // isSkippingName is true while refusedName is incomplete.
 }
 
 type span struct{ start, end int }
@@ -62,6 +69,7 @@ func (p *Parser) Parse(input []byte, limits *Limits) (arguments [][]byte, consum
 			return nil, headerBytes, err
 		}
 		p.remainingArgumentCount, p.offset, p.spans = count, headerBytes, p.spans[:0]
+		p.arrayHeaderBytes = headerBytes
 		if err := limits.validateArgumentCount(count - 1); err != nil {
 			return nil, p.startSkipping(), err
 		}
@@ -121,9 +129,26 @@ func (p *Parser) SkipCommand() (consumedBytes int, canContinue bool) {
 	return p.startSkipping(), true
 }
 
+// startSkipping skips all arguments of the current command, including those that are already parsed.
 func (p *Parser) startSkipping() (consumedBytes int) {
-	consumedBytes, p.offset, p.isSkipping = p.offset, 0, true
-	return consumedBytes
+	p.remainingArgumentCount += len(p.spans)
+	p.offset, p.isSkipping, p.isSkippingName = 0, true, true
+	return p.arrayHeaderBytes
+}
+
+// TakeRefusedName returns the name of a command that was skipped or too large, once Parse has passed that name. This
+// may be later than the error. Otherwise the result is empty. It is valid until the next call of Parse.
+func (p *Parser) TakeRefusedName() []byte {
+	if p.isSkippingName {
+		return nil
+	}
+	name := p.refusedName
+	p.refusedName = name[:0]
+	return name
+}
+
+func (p *Parser) extendRefusedName(part []byte) {
+	p.refusedName = append(p.refusedName, part[:min(len(part), maxRefusedNameBytes-len(p.refusedName))]...)
 }
 
 func (p *Parser) skipArgument(input []byte) (consumedBytes int, err error) {
@@ -136,6 +161,10 @@ func (p *Parser) skipArgument(input []byte) (consumedBytes int, err error) {
 		return headerBytes, err
 	}
 	consumedBytes = min(len(input), p.remainingSkipBytes)
+	if p.isSkippingName {
+		p.extendRefusedName(input[:min(consumedBytes, max(p.remainingSkipBytes-len("\r\n"), 0))])
+		p.isSkippingName = consumedBytes < p.remainingSkipBytes
+	}
 	p.remainingSkipBytes -= consumedBytes
 	p.isSkipping = p.remainingSkipBytes > 0 || p.remainingArgumentCount > 0
 	return consumedBytes, nil
