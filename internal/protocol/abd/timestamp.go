@@ -22,6 +22,9 @@ func GetTimestamp(record register.Record) uint64 {
 	return write.Timestamp
 }
 
+// HasReadLowerVersion reports whether the version that superseded a restored PutAt or DeleteAt is below its own (R5).
+func (o *Operation) HasReadLowerVersion() bool { return o.selection.Tag.Less(o.getTimestampedTag()) }
+
 // checkTimestamp refuses a PutAt or DeleteAt that has expired, or that would supersede the writes of the next minute
 // and more (R23). isDecided is false if it needs the clock of a further member.
 func (o *Operation) checkTimestamp(round *Round) (isDecided bool, err error) {
@@ -29,7 +32,7 @@ func (o *Operation) checkTimestamp(round *Round) (isDecided bool, err error) {
 		return true, fmt.Errorf("%w: timestamp %d is before %d, up to which deletions may have been reclaimed",
 			register.ErrExpired, o.Timestamp, fence)
 	}
-	reachedCount, behindCount := round.countClocks(o.Timestamp - maxTimestampLead)
+	reachedCount, behindCount := round.countClocks(o.Timestamp - MaxTimestampLead)
 	if behindCount >= quorum.Size {
 		problem := fmt.Sprintf("more than a minute ahead of the current time %d", round.capClock(round.wallClock))
 		return true, newTimestampError(o.Timestamp, problem)
