@@ -77,9 +77,13 @@ func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source,
 		fmt.Fprintf(output, "Restored %d of %s.\n", result.RestoredCount, formatCount(result.SelectedCount, "record"))
 	})
 	if err == nil && len(skippedNames) > 0 {
-		err = fmt.Errorf("skipped %s for which the cluster holds another value or a deletion; "+
-			"--overwrite replaces those",
-			formatCount(len(skippedNames), "record"))
+		advice := "--overwrite replaces those"
+		if deletionCount := int64(len(skippedNames)) - loaded.ConflictCount; deletionCount > 0 {
+			advice = fmt.Sprintf("the backup has a deletion for %d of them, which only quoreg delete applies, "+
+				"and --overwrite replaces any others", deletionCount)
+		}
+		err = fmt.Errorf("skipped %s for which the cluster holds another value or a deletion; %s",
+			formatCount(len(skippedNames), "record"), advice)
 	}
 	return err
 }

@@ -10,6 +10,14 @@ const (
 	maxBatchBytes       = 1 << 20
 )
 
+const (
+	// minTimestampAge is the age from which a saved timestamp is restored (R5): the default timeout of a client's
+	// write, 2 s, plus 3 s by which its clock may be behind.
+	minTimestampAge = 5 * time.Second
+	// clockTimeout bounds the reading of the clocks of a group that has just answered.
+	clockTimeout = 30 * time.Second
+)
+
 // Limits of a load into a cluster that has clients.
 const (
 	// One batch is in flight, with about maxSharedGroupBytes for any group. A record counts as at least minRecordBytes,

@@ -2,14 +2,12 @@ package bulk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/pacing"
-	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -22,6 +20,7 @@ type LoadOptions struct {
 	// AllowReclaimed also stores in shards that have been swept, where Load otherwise fails with ErrReclaimed.
 	AllowReclaimed bool
 	// OnConflict, if set, receives each name that holds another value or a tombstone, and is therefore left alone.
+	// That includes the name of a tombstone of the source that holds a value.
 	OnConflict func(name string)
 }
 
@@ -82,6 +81,8 @@ type loader struct {
 	nextDetectionTime time.Time
 	// groupBytes is the size of filling by owner. It is empty unless hasClients is set.
 	groupBytes map[directory.GroupID]int
+	// clock is nil until the first record with a timestamp.
+	clock *clusterClock
 }
 
 func newLoader(destination *coordinator.Coordinator, options LoadOptions) *loader {
@@ -106,10 +107,15 @@ func (l *loader) addRecord(ctx context.Context, record Record) error {
 	switch {
 	case l.Overwrite:
 		operation.Kind = coordinator.KindPut
-	case record.IsTombstone:
-		operation.Kind, operation.Timestamp, operation.IsRestored = coordinator.KindDeleteAt, record.Timestamp, true
-	case record.Timestamp != 0:
+	case record.IsTombstone || record.Timestamp != 0:
 		operation.Kind, operation.Timestamp, operation.IsRestored = coordinator.KindPutAt, record.Timestamp, true
+		if record.IsTombstone {
+			operation.Kind = coordinator.KindDeleteAt
+		}
+		var err error
+		if operation, err = l.prepareTimestampedWrite(ctx, operation, hash); err != nil {
+			return err
+		}
 	}
 	batch.call.Operations = append(batch.call.Operations, operation)
 	l.pendingHashes[hash] = true
@@ -170,43 +176,13 @@ func (l *loader) submitBatch(remainingCount int) error {
 		oldest := l.submitted[0]
 		l.submitted = l.submitted[1:]
 		<-oldest.done
-		l.retryWithoutTimestamps(oldest.call.Operations)
+		l.resolveRefusals(oldest.call.Operations)
 		if err := l.countResults(oldest.call.Operations); err != nil {
 			return err
 		}
 		l.filling.call.Operations, l.filling.values = oldest.call.Operations[:0], oldest.values[:0]
 	}
 	return nil
-}
-
-// isTimestampRefused reports whether a restored PutAt or DeleteAt was not applied, because its name has been written,
-// or because its timestamp has expired or is in the future.
-func isTimestampRefused(operation *coordinator.Operation) bool {
-	err := operation.Err
-	return operation.IsRestored && (errors.Is(err, register.ErrSuperseded) || errors.Is(err, register.ErrExpired) ||
-		errors.Is(err, register.ErrInvalidArgument))
-}
-
-// retryWithoutTimestamps replaces each refused PutAt of operations with the result of a Restore, which stores the value
-// or compares it with the current one.
-func (l *loader) retryWithoutTimestamps(operations []coordinator.Operation) {
-	var indexes []int
-	var restores []coordinator.Operation
-	for index := range operations {
-		if refused := &operations[index]; refused.Kind == coordinator.KindPutAt && isTimestampRefused(refused) {
-			indexes, restores = append(indexes, index), append(restores, l.newRestore(refused.Name, refused.Value))
-		}
-	}
-	if len(restores) == 0 {
-		return
-	}
-	batch := newLoadBatch()
-	batch.call.Operations = restores
-	l.destination.Submit(&batch.call)
-	<-batch.done
-	for restoreIndex, index := range indexes {
-		operations[index] = restores[restoreIndex]
-	}
 }
 
 func (l *loader) newRestore(name string, value []byte) coordinator.Operation {
@@ -219,19 +195,19 @@ func (l *loader) countResults(operations []coordinator.Operation) error {
 	for index := range operations {
 		operation := &operations[index]
 		delete(l.pendingHashes, operation.Hash())
-		switch {
-		case operation.Kind == coordinator.KindDeleteAt && errors.Is(operation.Err, abd.ErrStaleWrite):
-			// The fence refuses every write that the tombstone would supersede.
-		case operation.Err != nil && !isTimestampRefused(operation):
+		if operation.Err != nil {
 			return fmt.Errorf("write %q: %w", operation.Name, operation.Err)
-		case operation.Kind == coordinator.KindDeleteAt:
-		case l.Overwrite || !operation.Found:
-			l.result.StoredCount++
-		default:
+		}
+		isConflict := operation.Found && !l.Overwrite
+		if isConflict && l.OnConflict != nil {
+			l.OnConflict(operation.Name)
+		}
+		switch {
+		case !operation.Kind.HasInputValue(): // The record is a tombstone.
+		case isConflict:
 			l.result.ConflictCount++
-			if l.OnConflict != nil {
-				l.OnConflict(operation.Name)
-			}
+		default:
+			l.result.StoredCount++
 		}
 	}
 	return nil

@@ -1,0 +1,95 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// prepareTimestampedWrite returns the operation that restores write, a PutAt or DeleteAt, once it may be submitted.
+func (l *loader) prepareTimestampedWrite(
+	ctx context.Context, write coordinator.Operation, hash uint64,
+) (_ coordinator.Operation, err error) {
+	if l.clock == nil {
+		// Unlike the reading of the clocks, this waits for a quorum for the whole timeout of the load.
+		if err := l.yieldToClients(ctx, hash); err != nil {
+			return write, err
+		}
+		l.clock, err = fetchClusterClock(ctx, l.destination.Cluster(), hash)
+		if err != nil {
+			return write, err
+		}
+	}
+	if !l.clock.isValidTimestamp(write.Timestamp) {
+		return l.omitTimestamp(&write), nil
+	}
+	return write, l.clock.waitForMinAge(ctx, write.Timestamp)
+}
+
+// omitTimestamp returns the substitute for a PutAt or DeleteAt that cannot be stored. Its Found reports a conflict.
+func (l *loader) omitTimestamp(write *coordinator.Operation) coordinator.Operation {
+	if write.Kind == coordinator.KindDeleteAt {
+		return coordinator.Operation{Kind: coordinator.KindExists, Name: write.Name}
+	}
+	return l.newRestore(write.Name, write.Value)
+}
+
+// isTimestampRefused reports whether a PutAt or DeleteAt has failed because its name has been written, or because its
+// timestamp has expired or is in the future.
+func isTimestampRefused(operation *coordinator.Operation) bool {
+	err := operation.Err
+	if operation.Kind == coordinator.KindDeleteAt && errors.Is(err, abd.ErrStaleWrite) {
+		return true // The fence refuses every write that the tombstone would supersede.
+	}
+	return operation.Kind.IsTimestamped() && (errors.Is(err, register.ErrSuperseded) ||
+		errors.Is(err, register.ErrExpired) || errors.Is(err, register.ErrInvalidArgument))
+}
+
+// resolveRefusals gives each refused PutAt or DeleteAt of operations the Found and Err of omitTimestamp. A name that
+// has the saved value or deletion at a lower version then gets the saved version.
+func (l *loader) resolveRefusals(operations []coordinator.Operation) {
+	var refused, outdated []*coordinator.Operation
+	for index := range operations {
+		if isTimestampRefused(&operations[index]) {
+			refused = append(refused, &operations[index])
+		}
+	}
+	for index, result := range l.runSubstitutes(refused, l.omitTimestamp) {
+		write := refused[index]
+		if errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion() &&
+			result.Err == nil && !result.Found {
+			outdated = append(outdated, write)
+		}
+		write.Found, write.Err = result.Found, result.Err
+	}
+	for index, result := range l.runSubstitutes(outdated, newUnconditionalWrite) {
+		outdated[index].Found = errors.Is(result.Err, register.ErrSuperseded)
+		if !isTimestampRefused(&result) {
+			outdated[index].Err = result.Err
+		}
+	}
+}
+
+// newUnconditionalWrite returns write without the conditions of a Restore.
+func newUnconditionalWrite(write *coordinator.Operation) coordinator.Operation {
+	return coordinator.Operation{Kind: write.Kind, Name: write.Name, Value: write.Value, Timestamp: write.Timestamp}
+}
+
+// runSubstitutes runs the result of newSubstitute for each of writes, and returns those operations when all have ended.
+func (l *loader) runSubstitutes(
+	writes []*coordinator.Operation, newSubstitute func(*coordinator.Operation) coordinator.Operation,
+) []coordinator.Operation {
+	if len(writes) == 0 {
+		return nil
+	}
+	batch := newLoadBatch()
+	for _, write := range writes {
+		batch.call.Operations = append(batch.call.Operations, newSubstitute(write))
+	}
+	l.destination.Submit(&batch.call)
+	<-batch.done
+	return batch.call.Operations
+}
