@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -59,6 +61,42 @@ func (c *Client) repairAbandonedGroups(
 		}
 	}
 	return nil
+}
+
+// removeIncompleteGroups removes each of groups that some founders have joined, while a concurrent command has given
+// another founder to a different group. The returned error names those groups.
+func (c *Client) removeIncompleteGroups(
+	ctx context.Context, connection *cluster.Client, groups []directory.GroupManifest,
+) (report error) {
+	for _, group := range groups {
+		var joinedAddresses []string
+		hasLostFounder := false
+		for _, founder := range group.Founders {
+			switch node := runProbe(founder.Address, c.getEndpoint(founder.Address)).node; {
+			case node.Group == group.ID() && node.Cluster == connection.Directory().Manifest.ClusterID:
+				joinedAddresses = append(joinedAddresses, founder.Address)
+			case isInitialized(node):
+				hasLostFounder = true
+			}
+		}
+		if !hasLostFounder || len(joinedAddresses) == 0 ||
+			slices.Contains(listPlacementGroups(connection.Directory()), group.ID()) {
+			continue
+		}
+		err := connection.MergeDirectory(group.Registers())
+		if err == nil {
+			err = removeUnusedGroup(connection, group.ID(),
+				func() error { return c.syncGroups(ctx, connection, listPlacementGroups) })
+		}
+		if err != nil {
+			return errors.Join(report, fmt.Errorf("remove the incomplete group %v: %w", group.ID(), err))
+		}
+		_ = connection.SyncQuorum(ctx, group.ID(), c.getCallTimeout()) // Its members then stop inviting empty nodes.
+		report = errors.Join(report, fmt.Errorf("the incomplete group %v is %v; once status no longer lists it, "+
+			"delete the data directories of %v to reuse them",
+			group.ID(), connection.Directory().GetGroupState(group.ID()), joinedAddresses))
+	}
+	return report
 }
 
 // removeUnusedGroup is R12 for a group without a quorum, whose state draining it stores at the groups of all

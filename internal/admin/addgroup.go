@@ -45,7 +45,8 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if err := c.repairAbandonedGroups(ctx, s, nodes, options.DryRun); err != nil {
 		return result, err
 	}
-	groups, err := chooseGroups(s.connection.Directory(), nodes, options.AllowColocation)
+	changedGroups, founders := separateChangedGroups(s.connection.Directory(), nodes)
+	groups, err := chooseGroups(s.connection.Directory(), founders, options.AllowColocation)
 	if err != nil {
 		return result, err
 	}
@@ -61,14 +62,18 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if options.SkipRebalance {
 		plan = func(*directory.Directory) ([]directory.Move, error) { return nil, nil }
 	}
-	result.Groups = listFounders(groups)
+	result.Groups = append(describeMembers(extended, changedGroups), listFounders(groups)...)
 	if options.DryRun {
 		result.MoveResult, err = previewPlan(extended, plan)
 		return result, err
 	}
-	requests, _ := prepareJoins(nodes, groups, s.getSecret())
-	if err := c.joinFounders(ctx, nodes, requests, extended); err != nil {
-		return result, err
+	if len(founders) > 0 {
+		requests, _ := prepareJoins(founders, groups, s.getSecret())
+		if err := c.joinFounders(ctx, founders, requests, extended); errors.Is(err, wire.StatusRefused) {
+			return result, errors.Join(err, c.removeIncompleteGroups(ctx, s.connection, groups))
+		} else if err != nil {
+			return result, err
+		}
 	}
 	if err := s.connection.MergeDirectory(registers); err != nil {
 		return result, err
@@ -92,6 +97,29 @@ func describeGroupsInUse(current *directory.Directory, nodes []wire.NodeStatus) 
 		}
 	}
 	return errors.Join(warnings...)
+}
+
+// separateChangedGroups returns the active groups that consist of nodes and no longer have their founders' addresses,
+// and the remaining nodes.
+func separateChangedGroups(
+	current *directory.Directory, nodes []wire.NodeStatus,
+) (groups []directory.GroupID, founders []wire.NodeStatus) {
+	founders = slices.Clone(nodes)
+	for _, id := range current.ListGroups(directory.GroupActive) {
+		isComplete, isChanged := true, false
+		for memberIndex, address := range current.GetGroup(id).Addresses() {
+			index := findNodeIndex(nodes, address)
+			isComplete = isComplete && index >= 0 && nodes[index].Target == getMemberTarget(current, id, memberIndex)
+			isChanged = isChanged || (isComplete && nodes[index].GroupManifest.Founders[memberIndex].Address != address)
+		}
+		if isComplete && isChanged {
+			groups = append(groups, id)
+			founders = slices.DeleteFunc(founders, func(node wire.NodeStatus) bool {
+				return slices.Contains(current.GetGroup(id).Addresses(), node.Address)
+			})
+		}
+	}
+	return groups, founders
 }
 
 // chooseGroups returns groups whose founders have exactly the addresses of nodes. It keeps each group that one of

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
@@ -44,4 +48,46 @@ func TestF122RemovalFinishesWithoutTheDrainedGroup(t *testing.T) {
 	c.stopNodes(getAddresses(removed)...)
 	testkit.WaitUntil(t, "the removal succeeds", func() bool { return removeGroup() == nil })
 	c.checkBalanced(1)
+}
+
+func TestF160AddGroupResumesAfterAMemberIsReplaced(t *testing.T) {
+	c, _ := startTestCluster(t, 1)
+	addresses := c.addNodes(6)
+	c.runUntilKilled(isMoveFrame, func(ctx context.Context, client *Client) error {
+		return getError(client.AddGroup(ctx, AddOptions{Addresses: addresses[:5]}))
+	})
+	c.stopNodes(addresses[0])
+	replaced, err := c.newClient().Replace(t.Context(), ReplaceOptions{OldAddress: addresses[0], NewAddress: addresses[5]})
+	c.requireSuccess(err)
+	result, err := c.newClient().AddGroup(t.Context(), AddOptions{Addresses: addresses[1:]})
+	if err != nil || !slices.Equal(result.Groups, []GroupMembers{replaced}) {
+		t.Fatalf("AddGroup = %+v, %v, expected the group %+v", result.Groups, err, replaced)
+	}
+	c.checkBalanced(2)
+}
+
+func TestF161AddGroupThatLosesANodeLeavesNoActiveGroup(t *testing.T) {
+	c, initial := startTestCluster(t, 1)
+	addresses := c.addNodes(6)
+	founders, err := c.newClient().fetchFounders(t.Context(), addresses[:5])
+	c.requireSuccess(err)
+	replacement := ReplaceOptions{OldAddress: initial[0].Members[0].Address, NewAddress: founders[4].Address}
+	c.stopNodes(replacement.OldAddress)
+	replaceOnce := sync.OnceValue(func() error { return getError(c.newClient().Replace(t.Context(), replacement)) })
+	client := NewClient(Config{
+		Runtime: platform.System{}, Seeds: c.seeds, Timeout: testTimeout,
+		Network: filteredNetwork{c.network, func(header []byte) bool {
+			request, _, _ := wire.ParseRequest(header)
+			return request.Kind != wire.Join.Kind || replaceOnce() == nil
+		}},
+	})
+	defer client.Close()
+	c.requireError(getError(client.AddGroup(t.Context(), AddOptions{Addresses: addresses[:5]})), "is removed")
+	c.requireSuccess(getError(c.newClient().Rebalance(t.Context(), MoveOptions{})))
+	c.checkBalanced(1)
+
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == replacement.NewAddress })
+	c.wipeNodes(addresses...)
+	c.requireSuccess(getError(c.newClient().AddGroup(t.Context(), AddOptions{Addresses: addresses})))
+	c.checkBalanced(2)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -100,9 +99,7 @@ func (s *Supervisor) CheckReady() error {
 			continue
 		}
 		hasMember = true
-		// A full node serves everything but growth.
-		canCommit := status.Failure == "" || strings.Contains(status.Failure, register.ErrNoSpace.Error())
-		if status.State != wire.StateServing || !canCommit {
+		if !wire.CanCommit(status.State, status.Failure) {
 			failures = append(failures, newStateError(status))
 		}
 	}
