@@ -50,7 +50,7 @@ func (s *session) startSession(state tls.ConnectionState) error {
 	}
 	s.users, s.certificateUsername = s.server.users.Load(), username
 	s.needsPassword = state.HandshakeComplete && (len(state.PeerCertificates) == 0 || username != "")
-	if username != "" && s.users.FindCertificateUser(username) == nil {
+	if username != "" && s.users.Find(username) == nil {
 		return fmt.Errorf("the certificate names the user %q, which is off or not in --users-file", username)
 	}
 	s.updateIdentity(func(identity *clientIdentity) { identity.connectTime = time.Now() })

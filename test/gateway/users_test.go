@@ -125,4 +125,7 @@ func TestF117UserCertificateDoesNotReplaceThePassword(t *testing.T) {
 	if tryWrite(t, cluster.Gateways[0], credentials.GatewayClientConfig(), "", "a") {
 		t.Error("a write succeeded without the password")
 	}
+	if !tryWrite(t, cluster.Gateways[0], credentials.GatewayClientConfig(), "secret", "a") {
+		t.Error("a write failed with the password")
+	}
 }
