@@ -141,9 +141,9 @@ func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) (err er
 		if err := register.ValidateNameLength(len(name)); err != nil {
 			return err
 		}
-		if !e.session.canAccess(spec.aclCommand, name) {
-			return e.session.refuseName(spec.name, name)
-		}
+	}
+	if index := e.session.user.FindDeniedName(spec.aclCommand, names); index >= 0 {
+		return e.session.refuseName(spec.name, names[index])
 	}
 	open := e.builder.getOpenBatch(len(names))
 	open.accesses = reserveCapacity(open.accesses, len(names))

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/gateway/resp"
@@ -87,11 +86,6 @@ func (s *session) authenticateUser(username, password string) error {
 	s.authenticationFailureCount++
 	s.isQuitting = s.authenticationFailureCount >= maxAuthenticationFailures
 	return errInvalidPassword
-}
-
-// canAccess does not copy name, because it runs for every name of every command.
-func (s *session) canAccess(command *acl.Command, name []byte) bool {
-	return s.user.CanAccess(command, unsafe.String(unsafe.SliceData(name), len(name)))
 }
 
 func (s *session) refusePermission(command *acl.Command) error {

@@ -129,3 +129,13 @@ func TestF123PatternsAreThoseOfValkey(t *testing.T) {
 		{"GET b", "-NOPERM "},
 	})
 }
+
+func TestF123OneSelectorMustPermitAllNames(t *testing.T) {
+	users := parseUsers(t, "user default on nopass (+mget +del ~a*) (+mget +del ~b*)")
+	checkPipeline(t, Config{Users: users}, []exchange{
+		{"DEL a1 a2", ":0"},
+		{"DEL b1 b2", ":0"},
+		{"DEL a1 b1", `-NOPERM User default has no permissions to access the key "b1"`},
+		{"MGET b1 a1", "-NOPERM "},
+	})
+}
