@@ -178,9 +178,11 @@ func (s *scheduler) startSuccessor(done *access) {
 		return
 	}
 	deadline := successor.batch.deadline
-	// A call ends with its slowest operation. If the name is available, an access that is harmless when it is late gets
-	// a new timeout, so that it does not fail because its predecessor shared a call with an unavailable name.
-	if done.err == nil && (!isWriteKind(successor.kind) || successor.kind.IsTimestamped()) {
+	// If the name is available, an access must not fail because it waited for many others, or for a call that had an
+	// unavailable name. A plain write keeps its deadline while that leaves it enough time. Once it is overdue, R24
+	// keeps it from replacing a newer write.
+	isAvailable := !errors.Is(done.err, register.ErrUnavailable) && !errors.Is(done.err, register.ErrUnknownOutcome)
+	if isAvailable && (!successor.kind.IsPlainWrite() || deadline-s.clock.now < s.clock.timeout/4*3) {
 		deadline = s.clock.computeDeadline()
 	}
 	s.startOrPostponeRun(successor, deadline)
