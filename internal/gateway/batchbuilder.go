@@ -1,6 +1,14 @@
 package gateway
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+var errShuttingDown = fmt.Errorf("%w: the command was not run, because the gateway is shutting down",
+	register.ErrUnavailable)
 
 // batchBuilder admits the commands of one connection within the command budget, and collects them into batches.
 type batchBuilder struct {
@@ -23,11 +31,13 @@ func (b *batchBuilder) hasCapacity() bool {
 }
 
 // reserveCommand reserves the memory for the next command, which takes the first encodedBytes of unparsedBytes of
-// input. If mustWait is true, the caller repeats the call in a later turn. If err is not nil, the wait has timed out,
-// and err is the reply to the command.
+// input. If mustWait is true, the caller repeats the call in a later turn. If err is not nil, the command must not
+// run, and err is its reply.
 func (b *batchBuilder) reserveCommand(argumentCount, encodedBytes, unparsedBytes int) (mustWait bool, err error) {
 	commandBytes := encodedBytes + max(argumentCount, 1)*argumentOverheadBytes
 	switch {
+	case b.clock.isPastStopTime():
+		return false, errShuttingDown
 	case b.throttle.isActive && !b.throttle.hasTokens(commandBytes, commandBytes*(unparsedBytes/encodedBytes)):
 		return true, nil
 	case commandBytes <= b.spareBytes || b.extendReservation(commandBytes):

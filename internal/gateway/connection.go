@@ -99,7 +99,7 @@ func (c *connection) abort() {
 	c.notifier.notify(eventAbort)
 }
 
-// stopReceiving closes the connection once the commands that have started are answered. Any goroutine may call it.
+// stopReceiving closes the connection once the commands that it has read are answered. Any goroutine may call it.
 func (c *connection) stopReceiving() {
 	_ = c.accepted.Close()
 	c.notifier.notify(eventStop)
@@ -142,7 +142,7 @@ func (c *connection) applyEvents(events eventSet, emptyTime uint64) {
 		}
 	}
 	if events&eventStop != 0 {
-		c.phase = max(c.phase, phaseAnswering)
+		c.receiver.reader.isStopped, c.clock.stopTime = true, c.clock.now+maxDrainStartDelay
 	}
 	if events&eventAbort != 0 {
 		c.close()

@@ -81,6 +81,9 @@ const (
 	stallTimeout = time.Second
 	// flushStallTimeout is how long the client of a closing connection may take to read more.
 	flushStallTimeout = 10 * time.Second
+	// maxDrainStartDelay is how long after Server.Shutdown a command that was read may start. Later ones are refused,
+	// so that all are answered about Config.Timeout after that.
+	maxDrainStartDelay = time.Second
 	// lingerTimeout is how long a closing connection discards input. Closing with unread input sends a reset, which can
 	// destroy replies that the client has not read.
 	lingerTimeout = 250 * time.Millisecond

@@ -9,9 +9,18 @@ type turnClock struct {
 	now        time.Duration // now is the start of the current turn.
 	retryTimer *time.Timer
 	retryTime  time.Duration // retryTime is the expiry of retryTimer.
+	// stopTime is the last time at which a command starts during a shutdown. It is 0 until then.
+	stopTime time.Duration
 }
 
-func (c *turnClock) computeDeadline() time.Duration { return c.now + c.timeout }
+func (c *turnClock) isPastStopTime() bool { return c.stopTime != 0 && c.now > c.stopTime }
+
+func (c *turnClock) computeDeadline() time.Duration {
+	if c.isPastStopTime() {
+		return c.stopTime + c.timeout
+	}
+	return c.now + c.timeout
+}
 
 // scheduleRetry gives the connection another turn within retryInterval.
 func (c *turnClock) scheduleRetry() {
