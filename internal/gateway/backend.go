@@ -37,6 +37,8 @@ type ClusterBackend struct {
 	stopTask  context.CancelFunc
 	task      sync.WaitGroup
 	connected atomic.Pointer[coordinator.Coordinator]
+	// unconnectedErrorCount counts the operations that failed with errNotConnected.
+	unconnectedErrorCount atomic.Uint64
 
 	probeMutex      sync.Mutex // probeMutex guards the remaining fields.
 	probeEndTime    time.Time
@@ -84,6 +86,7 @@ func (b *ClusterBackend) Submit(call *coordinator.Call) {
 	for index := range call.Operations {
 		call.Operations[index].Err = errNotConnected
 	}
+	b.unconnectedErrorCount.Add(uint64(len(call.Operations)))
 	call.Done()
 }
 
@@ -103,12 +106,14 @@ func (b *ClusterBackend) CountNames(ctx context.Context) (int64, error) {
 	return 0, errNotConnected
 }
 
-// Stats returns the counters of the coordinator.
+// Stats returns the counters of the coordinator, and counts the operations that failed before it existed.
 func (b *ClusterBackend) Stats() coordinator.Stats {
+	var stats coordinator.Stats
 	if connected := b.connected.Load(); connected != nil {
-		return connected.Stats()
+		stats = connected.Stats()
 	}
-	return coordinator.Stats{}
+	stats.ErrorCount += b.unconnectedErrorCount.Load()
+	return stats
 }
 
 // Close closes the connections to the nodes.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rawsocket"
@@ -15,8 +16,11 @@ import (
 func (c *connection) start(limited *limitedSocket) {
 	err := c.runHandshake(limited)
 	if err != nil {
-		c.server.authenticationFailureCount.Add(1)
-		c.server.logWarning("TLS handshake failed", c.session.remoteAddress, err)
+		// A client that closes before the gateway's first message, as a health check does, has failed no check.
+		if limited == nil || limited.hasWritten || !isDisconnection(err) {
+			c.server.authenticationFailureCount.Add(1)
+			c.server.logWarning("TLS handshake failed", c.session.remoteAddress, err)
+		}
 		c.closeAccepted()
 		return
 	}
@@ -34,6 +38,10 @@ func (c *connection) start(limited *limitedSocket) {
 		c.session.handshakeTimer.Stop()
 	}
 	c.server.dispatcher.addConnection(c)
+}
+
+func isDisconnection(err error) bool {
+	return errors.Is(err, errHandshakeAbandoned) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 func (c *connection) runHandshake(limited *limitedSocket) error {
