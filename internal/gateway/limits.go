@@ -64,6 +64,10 @@ const (
 	smallRequestBytes = 64 << 10
 )
 
+// maxReservedDescriptorCount is the number of descriptors that clients cannot use, unless that is over half of all. It
+// covers 8 connections to each of 1,000 nodes.
+const maxReservedDescriptorCount = 8192
+
 // Limits of the throttled connections together, in bytes of the command budget.
 const (
 	// throttledBytesPerTimeout is admitted per Config.Timeout. A command for a group without a quorum keeps its
