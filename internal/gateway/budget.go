@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -27,7 +29,10 @@ type budget struct {
 }
 
 // budgets holds the budget of each stage of a command.
-type budgets struct{ input, commands, results, output budget }
+type budgets struct {
+	input, commands, results, output budget
+	listings                         *semaphore.Weighted // listings is for blocking tasks, which can wait in order of arrival.
+}
 
 func newBudgets(maxOutputBytes int) *budgets {
 	return &budgets{
@@ -35,6 +40,7 @@ func newBudgets(maxOutputBytes int) *budgets {
 		commands: budget{purpose: "commands in progress", limitBytes: commandBudgetBytes},
 		results:  budget{purpose: "large values", limitBytes: resultBudgetBytes},
 		output:   budget{purpose: "unread replies", limitBytes: outputBudgetFactor * int64(maxOutputBytes)},
+		listings: semaphore.NewWeighted(listingBudgetBytes),
 	}
 }
 

@@ -74,7 +74,7 @@ func (c *connection) close() {
 	c.server.removeConnection(c)
 }
 
-// releaseMemory returns all reservations of a closed connection whose calls have ended. It is idempotent.
+// releaseMemory returns all reservations of a closed connection whose calls and task have ended. It is idempotent.
 func (c *connection) releaseMemory() {
 	c.receiver.releaseMemory()
 	c.executor.releaseMemory()

@@ -120,7 +120,7 @@ func (c *connection) runTurn() {
 	}
 	c.advanceClosing()
 	c.checkTimeouts()
-	if c.phase == phaseClosed && c.scheduler.discardResults() {
+	if c.phase == phaseClosed && c.scheduler.discardResults() && !c.executor.isBlockingTaskRunning() {
 		c.releaseMemory()
 	}
 	c.notifier.endTurn()

@@ -76,7 +76,7 @@ func (e *executor) addResult(spec *commandSpec, reply []byte, err error) {
 
 func (e *executor) releaseMemory() {
 	e.builder.releaseMemory()
-	e.blockingTask = nil
+	e.removeBlockingTask()
 }
 
 // handleCommand adds exactly one command to the open batch.
@@ -171,7 +171,7 @@ func (e *executor) runHandler(spec *commandSpec, arguments [][]byte) {
 		texts[index] = string(argument)
 	}
 	if spec.isBlocking || isClientList(spec, texts) {
-		e.blockingTask = &blockingTask{spec: spec, arguments: texts}
+		e.addBlockingTask(spec, texts)
 		return
 	}
 	reply, err := spec.handle(e.session, texts)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,10 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
+// maxConfigPatternBytes bounds the time for which a CONFIG GET occupies the dispatcher. A byte of a pattern takes up to
+// 75 steps, one for each byte of the settings' names.
+const maxConfigPatternBytes = 16 << 10
+
 func handleTime(*session, []string) ([]byte, error) {
 	now := time.Now()
 	microseconds := now.Nanosecond() / int(time.Microsecond)
@@ -22,6 +27,10 @@ func handleTime(*session, []string) ([]byte, error) {
 func handleConfig(caller *session, arguments []string) ([]byte, error) {
 	if !strings.EqualFold(arguments[0], "GET") || len(arguments) < 2 {
 		return nil, newSubcommandError(arguments, "CONFIG GET pattern")
+	}
+	if patternBytes := len(strings.Join(arguments[1:], "")); patternBytes > maxConfigPatternBytes {
+		return nil, fmt.Errorf("CONFIG GET patterns have %d bytes, the limit is %d",
+			patternBytes, maxConfigPatternBytes)
 	}
 	var matches []string
 	for _, setting := range []struct{ name, value string }{

@@ -55,6 +55,12 @@ const (
 	commandBudgetBytes = 512 << 20
 	// resultBudgetBytes is for the results above maxSmallValueBytes.
 	resultBudgetBytes = 256 << 20
+	// listingBudgetBytes is for the blocking commands that are building a large reply.
+	listingBudgetBytes = 256 << 20
+	// scanListingBytes covers the largest COUNT: 2.5 MiB from each of three members, a page of 4 MiB, and its reply.
+	scanListingBytes = 16 << 20
+	// listingBytesPerEntry covers a client of CLIENT LIST, whose 3 KiB of attributes are formatted and then encoded.
+	listingBytesPerEntry = 8 << 10
 	// outputBudgetFactor times Config.MaxOutputBytes is for the replies that wait for their clients to read.
 	outputBudgetFactor = 4
 	// argumentOverheadBytes is reserved for each argument: a small result, whose size is not known in advance, and the

@@ -121,14 +121,16 @@ func (r *receiver) consumeInput(data []byte) {
 		unparsed.Write(data)
 		unparsed.Next(r.parseCommands(unparsed.Bytes()))
 	}
-	inputBytes := unparsed.Cap()
+	r.input.parser.ReleaseArguments()
+	parserBytes := r.input.parser.CountBufferBytes()
+	inputBytes := unparsed.Cap() + parserBytes
 	if unparsed.Len() == 0 && r.input.parser.IsIdle() {
 		if unparsed.Cap() <= maxPooledBytes {
 			inputPool.put(r.input)
 		}
 		r.input, inputBytes = nil, 0
 	} else if unparsed.Len() == 0 { // The parser skips a refused command, which needs no buffer.
-		*unparsed, inputBytes = bytes.Buffer{}, 0
+		*unparsed, inputBytes = bytes.Buffer{}, parserBytes
 	}
 	r.budget.addUsage(inputBytes - r.inputBytes)
 	r.inputBytes = inputBytes

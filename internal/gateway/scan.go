@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/transfer"
@@ -53,12 +54,14 @@ func handleScan(caller *session, arguments []string) ([]byte, error) {
 			return nil, err
 		}
 	}
+	entries, err := selectScanEntries(caller, options.pattern, page.Entries)
+	if err != nil {
+		return nil, err
+	}
 	replyBytes := maxScanHeaderBytes
-	entries := slices.DeleteFunc(page.Entries, func(entry transfer.Entry) bool {
-		name := string(entry.Record.Name())
-		replyBytes += maxNameFramingBytes + len(name)
-		return !glob.Match(options.pattern, name) || !caller.user.CanAccess(scanCommand, name)
-	})
+	for _, entry := range entries {
+		replyBytes += maxNameFramingBytes + len(entry.Record.Name())
+	}
 	reply := resp.AppendArrayHeader(make([]byte, 0, replyBytes), 2)
 	reply = resp.AppendBulk(reply, strconv.FormatUint(page.NextCursor>>cursorShift, 10))
 	reply = resp.AppendArrayHeader(reply, len(entries))
@@ -66,6 +69,22 @@ func handleScan(caller *session, arguments []string) ([]byte, error) {
 		reply = resp.AppendBulk(reply, entry.Record.Name())
 	}
 	return reply, nil
+}
+
+// selectScanEntries returns the entries that match pattern and that caller may list. Its timeout is separate from that
+// of the page, which may have been used up.
+func selectScanEntries(caller *session, pattern string, entries []transfer.Entry) ([]transfer.Entry, error) {
+	selected, startTime, timeout := entries[:0], time.Now(), caller.server.config.Timeout/2
+	for _, entry := range entries {
+		if time.Since(startTime) > timeout {
+			return nil, fmt.Errorf("%w: matching %d names took over %v; use a simpler MATCH or a lower COUNT",
+				register.ErrOverloaded, len(entries), timeout)
+		}
+		if name := string(entry.Record.Name()); glob.Match(pattern, name) && caller.user.CanAccess(scanCommand, name) {
+			selected = append(selected, entry)
+		}
+	}
+	return selected, nil
 }
 
 func parseScanOptions(arguments []string) (scanOptions, error) {

@@ -4,6 +4,7 @@ package resp
 import (
 	"errors"
 	"fmt"
+	"unsafe"
 )
 
 const (
@@ -49,6 +50,17 @@ type span struct{ start, end int }
 
 // IsIdle reports whether the parser is between two commands.
 func (p *Parser) IsIdle() bool { return p.offset == 0 && !p.isSkipping }
+
+// ReleaseArguments invalidates the last result of Parse, so that p does not keep that input in memory.
+func (p *Parser) ReleaseArguments() {
+	clear(p.arguments)
+	p.arguments = p.arguments[:0]
+}
+
+// CountBufferBytes returns the size of the buffers that p has allocated.
+func (p *Parser) CountBufferBytes() int {
+	return cap(p.spans)*int(unsafe.Sizeof(span{})) + cap(p.arguments)*int(unsafe.Sizeof(p.unquoted)) + cap(p.unquoted)
+}
 
 // Parse returns the first command of input and the number of bytes to remove from input before the next call. The
 // arguments include the command name, and are valid until the next call or a change to input. They are empty if the
@@ -113,7 +125,7 @@ func (p *Parser) parseArguments(input []byte, limits *Limits) (arguments [][]byt
 }
 
 func (p *Parser) resolveSpans(buffer []byte) [][]byte {
-	p.arguments = p.arguments[:0]
+	p.ReleaseArguments()
 	for _, argument := range p.spans {
 		p.arguments = append(p.arguments, buffer[argument.start:argument.end])
 	}
