@@ -208,7 +208,12 @@ func (c *committer) writeBatch(current *commitBatch) error {
 	if active.appendOffset+int64(len(encoded)) > active.fileBytes {
 		write = vfs.WriteAndSync
 	}
-	err := c.store.retryDuringShortage(func() error { return write(active.file, padded, active.appendOffset) })
+	err := c.store.retryDuringShortage(func() error {
+		if err := write(active.file, padded, active.appendOffset); err != nil {
+			return err
+		}
+		return c.store.directory.checkFile(active.required)
+	})
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type dataDirectory struct {
 	path       string
 	// hasReserve is set while the reserve file that this process wrote exists.
 	hasReserve atomic.Bool
+	required   requiredFileSet
 }
 
 func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
@@ -37,6 +38,7 @@ func (d *dataDirectory) sync() error { return d.fileSystem.SyncDirectory(d.path)
 
 // removeFile removes a file if it exists.
 func (d *dataDirectory) removeFile(name string) error {
+	d.required.removeFile(name)
 	if err := d.fileSystem.Remove(d.joinPath(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -117,9 +119,15 @@ func (d *dataDirectory) writeAndRename(name string, content []byte) error {
 	if err := errors.Join(vfs.WriteAndSync(file, content, 0), file.Close()); err != nil {
 		return err
 	}
+	d.required.removeFile(name)
 	if err := d.fileSystem.Rename(temporaryPath, d.joinPath(name)); err != nil {
 		return err
 	}
+	info, err := d.fileSystem.Stat(d.joinPath(name))
+	if err != nil {
+		return err
+	}
+	d.required.addFile(name, info, content)
 	return d.sync()
 }
 
@@ -164,11 +172,13 @@ func (r *fileReader) readInSlices(file vfs.File, length int) (offset int, err er
 	return offset, err
 }
 
-// readEnvelope returns the payload of a file that is one envelope. It is valid until the next call.
+// readEnvelope returns the payload of a file that is one envelope, and makes the file required. The payload is valid
+// until the next call.
 func (r *fileReader) readEnvelope(name, magic string) ([]byte, error) {
-	content, _, err := r.readFile(name, maxEnvelopeBytes)
+	content, info, err := r.readFile(name, maxEnvelopeBytes)
 	if err != nil {
 		return nil, err
 	}
+	r.directory.required.addFile(name, info, content)
 	return decodeEnvelope(magic, content)
 }

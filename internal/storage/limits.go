@@ -72,7 +72,7 @@ const (
 
 	// shortageRetryDelay is the time between two attempts of a file operation that lacks a resource.
 	shortageRetryDelay = 50 * time.Millisecond
-	// volumePollInterval is the period at which a store that is near a limit measures the free space of the volume.
+	// volumePollInterval is the period at which a store checks its files and measures the free space of the volume.
 	volumePollInterval = time.Second
 	// spaceWarningInterval is the least time between two log records about space limits.
 	spaceWarningInterval = time.Minute

@@ -29,6 +29,7 @@ type maintainer struct {
 	lastGeneration      uint64
 	lastTableGeneration table.Generation
 	nextWarningTime     time.Duration
+	nextPollTime        time.Duration
 }
 
 // run maintains the files until the committer has ended or the store has failed.
@@ -40,7 +41,7 @@ func (m *maintainer) run() {
 		isLastTask := store.runningTaskCount == 1
 		store.mutex.Unlock()
 
-		switch {
+		switch now := store.runtime.Now(); {
 		case isLastTask:
 			// The final commit sequence in the manifest makes damage to the last batch detectable. Without it, the
 			// directory is as after a crash.
@@ -50,14 +51,26 @@ func (m *maintainer) run() {
 			return
 		case hasWork:
 			store.recordFailure(store.retryDuringShortage(m.updateSegments))
-		case store.IsNearLimit():
-			m.warnOfLimit()
-			m.signal.Wait(volumePollInterval)
-			store.recordFailure(store.retryDuringShortage(m.measureDisk))
+		case now >= m.nextPollTime:
+			m.nextPollTime = now + volumePollInterval
+			if err := m.pollDirectory(); !isShortage(err) {
+				store.recordFailure(err)
+			}
 		default:
-			m.signal.Wait(platform.NoTimeout)
+			if store.IsNearLimit() {
+				m.warnOfLimit()
+			}
+			m.signal.Wait(m.nextPollTime - now)
 		}
 	}
+}
+
+// pollDirectory notices what other programs have done to the files and to the free space of the volume.
+func (m *maintainer) pollDirectory() error {
+	if err := m.store.directory.checkRequiredFiles(); err != nil {
+		return err
+	}
+	return m.measureDisk()
 }
 
 func (m *maintainer) warnOfLimit() {
@@ -78,6 +91,9 @@ func (m *maintainer) warnOfLimit() {
 // shortage, the next call continues the work.
 func (m *maintainer) updateSegments() error {
 	store := m.store
+	if err := store.directory.checkRequiredFiles(); err != nil {
+		return err
+	}
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}
@@ -114,6 +130,9 @@ func (m *maintainer) publishSegments(segmentBytes int64) error {
 	if m.added != nil {
 		store.updateState(func() { store.prepared = append(store.prepared, m.added) })
 		store.committer.signal.Notify() // It may be waiting to close an oversized segment.
+	}
+	for _, released := range m.released {
+		store.directory.required.removeFile(released.fileName())
 	}
 	m.keepRecyclableFiles(m.released, segmentBytes)
 	m.added, m.released = nil, nil
@@ -186,6 +205,9 @@ func (m *maintainer) prepareSegment(segmentBytes int64) error {
 		return err
 	}
 	info, err := file.Stat()
+	if err == nil && info.Size < preparedBytes {
+		err = newTruncationError(m.store.directory.joinPath(descriptor.fileName()), info.Size, preparedBytes)
+	}
 	if err == nil {
 		err = file.WriteDurably(segmentHeader{descriptor, info.Identity}.encode(), 0)
 	}
@@ -195,6 +217,7 @@ func (m *maintainer) prepareSegment(segmentBytes int64) error {
 	m.recyclable = slices.Delete(m.recyclable, 0, 1)
 	m.added = m.listSegment(descriptor)
 	m.added.file, m.added.unwrittenBytes = file, reused.unwrittenBytes
+	m.added.required = m.store.directory.required.addFile(descriptor.fileName(), info, nil)
 	return nil
 }
 

@@ -185,6 +185,7 @@ func (r *replayer) replaySegment(replayed *segment) error {
 	content, info, err := r.readFile(name, unlimitedBytes)
 	var header segmentHeader
 	if err == nil {
+		replayed.required = r.directory.required.addFile(name, info, nil)
 		header, err = decodeSegmentHeader(content)
 	}
 	switch {

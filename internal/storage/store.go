@@ -31,6 +31,8 @@ type segment struct {
 	tableGeneration table.Generation
 	// file is open until the segment is full.
 	file vfs.File
+	// required is nil if the file was missing at replay.
+	required *requiredFile
 	// fileBytes exceeds preparedBytes if the last batch extended the file. It is written with Store.mutex held.
 	fileBytes int64
 	// appendOffset is the offset of the next batch.
@@ -234,7 +236,12 @@ func (s *Store) SetMetadata(metadata []byte) error {
 		return err
 	}
 	envelope := encodeEnvelope(metadataMagic, metadata)
-	err = s.retryDuringShortage(func() error { return s.directory.replaceFile(metadataFileName, envelope) })
+	err = s.retryDuringShortage(func() error {
+		if err := s.directory.checkRequiredFiles(); err != nil {
+			return err
+		}
+		return s.directory.replaceFile(metadataFileName, envelope)
+	})
 	if err != nil {
 		s.recordFailure(err)
 		return s.Err()

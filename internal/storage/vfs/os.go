@@ -3,11 +3,13 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
@@ -37,17 +39,28 @@ func (o OS) CreateDirectory(directory string) error {
 	return o.SyncDirectory(parent)
 }
 
-// Lock implements FileSystem.
+// Lock implements FileSystem. The lock on the directory itself outlives the removal of any file. The lock file excludes
+// releases up to 0.3.0, and other hosts on a network file system.
 func (OS) Lock(directory string) (io.Closer, error) {
-	lock := flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileMode))
-	isLocked, err := lock.TryLock()
-	if err != nil {
-		return nil, err
+	locks := lockSet{
+		flock.New(directory, flock.SetFlag(os.O_RDONLY)),
+		flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileMode)),
 	}
-	if !isLocked {
-		return nil, WrapPathError("lock", directory, ErrLocked)
+	for _, lock := range locks {
+		if isLocked, err := lock.TryLock(); !isLocked {
+			return nil, errors.Join(cmp.Or(err, WrapPathError("lock", directory, ErrLocked)), locks.Close())
+		}
 	}
-	return lock, nil
+	return locks, nil
+}
+
+type lockSet []*flock.Flock
+
+func (s lockSet) Close() (err error) {
+	for _, lock := range slices.Backward(s) {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
 }
 
 // List implements FileSystem.

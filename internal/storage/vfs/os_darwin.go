@@ -26,9 +26,22 @@ func (f osFile) WriteDurably(content []byte, offset int64) error {
 	return WriteAndSync(f, content, offset)
 }
 
+// Stat implements FileSystem.
+func (OS) Stat(path string) (FileInfo, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return convertStatus(&status), WrapPathError("stat", path, err)
+}
+
 func (f osFile) Stat() (FileInfo, error) {
 	var status unix.Stat_t
 	err := unix.Fstat(int(f.Fd()), &status)
-	identity := Identity{Inode: status.Ino, CreationTime: status.Btim.Nano()}
-	return FileInfo{Size: status.Size, Identity: identity}, WrapPathError("fstat", f.Name(), err)
+	return convertStatus(&status), WrapPathError("fstat", f.Name(), err)
+}
+
+func convertStatus(status *unix.Stat_t) FileInfo {
+	return FileInfo{
+		Size: status.Size, Identity: Identity{Inode: status.Ino, CreationTime: status.Btim.Nano()},
+		Device: uint64(status.Dev), ModificationTime: status.Mtim.Nano(),
+	}
 }

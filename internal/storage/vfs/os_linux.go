@@ -60,14 +60,33 @@ func syncFile(file *os.File, opcode uint16, syncBlocking func(descriptor int) er
 	return WrapPathError("sync", file.Name(), err)
 }
 
+// Stat implements FileSystem.
+func (OS) Stat(path string) (FileInfo, error) {
+	info, err := readFileInfo(unix.AT_FDCWD, path, 0)
+	return info, WrapPathError("statx", path, err)
+}
+
 func (f osFile) Stat() (FileInfo, error) {
-	var status unix.Statx_t
-	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_SIZE|unix.STATX_INO|unix.STATX_BTIME, &status)
-	info := FileInfo{Size: int64(status.Size), Identity: Identity{Inode: status.Ino}}
-	if status.Mask&unix.STATX_BTIME != 0 {
-		info.Identity.CreationTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
-	}
+	info, err := readFileInfo(int(f.Fd()), "", unix.AT_EMPTY_PATH)
 	generation, _ := unix.IoctlGetUint32(int(f.Fd()), ioctlGetGeneration) // It is 0 where the ioctl is unsupported.
 	info.Identity.Generation = uint64(generation)
 	return info, WrapPathError("statx", f.Name(), err)
+}
+
+func readFileInfo(descriptor int, path string, flags int) (FileInfo, error) {
+	const mask = unix.STATX_SIZE | unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME
+	var status unix.Statx_t
+	err := unix.Statx(descriptor, path, flags, mask, &status)
+	for errors.Is(err, unix.EINTR) { // Network and FUSE file systems return it for the signals of the Go runtime.
+		err = unix.Statx(descriptor, path, flags, mask, &status)
+	}
+	info := FileInfo{
+		Size: int64(status.Size), Identity: Identity{Inode: status.Ino},
+		Device:           unix.Mkdev(status.Dev_major, status.Dev_minor),
+		ModificationTime: time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec)).UnixNano(),
+	}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		info.Identity.CreationTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+	}
+	return info, err
 }

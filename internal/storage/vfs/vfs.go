@@ -28,6 +28,8 @@ type FileSystem interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// Stat describes the file that path names now, without Identity.Generation. It needs no descriptor.
+	Stat(path string) (FileInfo, error)
 	// Rename atomically replaces newPath with oldPath, which is in the same directory.
 	Rename(oldPath, newPath string) error
 	// Remove deletes a file.
@@ -67,6 +69,10 @@ func WriteAndSync(file File, content []byte, offset int64) error {
 type FileInfo struct {
 	Size     int64
 	Identity Identity
+	// Device identifies the volume while it is mounted. It tells a file from the same file in a snapshot.
+	Device uint64
+	// ModificationTime is in nanoseconds since the Unix epoch.
+	ModificationTime int64
 }
 
 // Identity distinguishes a file from its copies (R18).

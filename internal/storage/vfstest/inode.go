@@ -68,6 +68,8 @@ type inode struct {
 
 func (n *inode) size() int64 { return int64(len(n.visible)) * vfs.BlockBytes }
 
+func (n *inode) getInfo() vfs.FileInfo { return vfs.FileInfo{Size: n.size(), Identity: n.identity} }
+
 func (n *inode) write(buffer []byte, firstIndex int) {
 	for offset := 0; offset < len(buffer); offset += vfs.BlockBytes {
 		write := blockWrite{index: firstIndex + offset/vfs.BlockBytes, content: newBlock(buffer[offset:])}

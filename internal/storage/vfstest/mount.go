@@ -116,6 +116,17 @@ func (m *memoryMount) Open(path string) (file vfs.File, err error) {
 	return file, err
 }
 
+func (m *memoryMount) Stat(path string) (info vfs.FileInfo, err error) {
+	err = m.runAtomicOperation(OperationStat, path, func() error {
+		if m.disk.state.visible[path] == nil {
+			return fs.ErrNotExist
+		}
+		info = m.disk.state.visible[path].getInfo()
+		return nil
+	})
+	return info, err
+}
+
 func (m *memoryMount) Rename(oldPath, newPath string) error {
 	return m.runAtomicOperation(OperationRename, newPath, func() error {
 		return m.changeDirectory(directoryChange{oldPath, newPath, m.disk.state.visible[oldPath]})
@@ -227,7 +238,7 @@ func (f *memoryFile) WriteDurably(content []byte, offset int64) error {
 
 func (f *memoryFile) Stat() (info vfs.FileInfo, err error) {
 	err = f.mount.runAtomicOperation(OperationStat, f.path, func() error {
-		info = vfs.FileInfo{Size: f.inode.size(), Identity: f.inode.identity}
+		info = f.inode.getInfo()
 		return nil
 	})
 	return info, err
