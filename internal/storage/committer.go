@@ -15,6 +15,7 @@ type committer struct {
 	signal    platform.Signal
 	compactor compactor
 	applier   applier
+	marker    commitMarker
 	policy    pacing.CommitPolicy
 	// active is the segment of the last batch, or nil before the first.
 	active *segment
@@ -30,10 +31,30 @@ type committer struct {
 
 // run commits batches until the store is closed and the queue is empty.
 func (c *committer) run() {
+	if c.store.Err() == nil {
+		c.store.recordFailure(c.resetMarker())
+	}
 	for next := c.waitForBatch(); next != nil; next = c.waitForBatch() {
 		c.commitBatch(next)
 	}
 	c.applier.waitUntilIdle()
+}
+
+// resetMarker makes the commit marker name the last replayed batch. In a damaged directory it may name a later one.
+func (c *committer) resetMarker() error {
+	store := c.store
+	if err := store.retryDuringShortage(func() error { return c.marker.openFile(store.directory) }); err != nil {
+		return err
+	}
+	if err := c.writeMarker(store.CommitSequence()); err != nil {
+		return err
+	}
+	store.updateState(func() { store.isMarkerReset = true })
+	return nil
+}
+
+func (c *committer) writeMarker(sequence uint64) error {
+	return c.store.retryDuringShortage(func() error { return c.marker.writeSequence(sequence) })
 }
 
 // waitForBatch returns the next batch when it is due, or nil after Close.
@@ -214,6 +235,9 @@ func (c *committer) writeBatch(current *commitBatch) error {
 		}
 		return c.store.directory.checkFile(active.required)
 	})
+	if err == nil {
+		err = c.writeMarker(sequence)
+	}
 	if err != nil {
 		return err
 	}

@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	manifestFileName = "manifest"
-	metadataFileName = "metadata"
-	reserveFileName  = "reserve"
-	temporarySuffix  = ".tmp"
-	maxEnvelopeBytes = 64 << 20
+	manifestFileName     = "manifest"
+	metadataFileName     = "metadata"
+	commitMarkerFileName = "commit"
+	reserveFileName      = "reserve"
+	temporarySuffix      = ".tmp"
+	maxEnvelopeBytes     = 64 << 20
 )
 
 var getZeroBuffer = sync.OnceValue(func() []byte { return vfs.NewAlignedBuffer(bulkSliceBytes) })

@@ -17,7 +17,8 @@ const (
 	oldestFormatVersion = 1
 )
 
-// An envelope wraps the manifest, the metadata and each segment header. Its layout is the same in every version:
+// An envelope wraps the manifest, the metadata, the commit marker and each segment header. Its layout is the same in
+// every version:
 //
 //	magic (8) | checksum (8) | format version (4) | payload length (4) | payload | zeros to a block boundary
 //
@@ -28,9 +29,10 @@ const (
 	envelopeLengthOffset   = 20
 	envelopeHeaderBytes    = 24
 
-	manifestMagic = "QRGMANIF"
-	metadataMagic = "QRGMETAD"
-	segmentMagic  = "QRGSEGMT"
+	manifestMagic     = "QRGMANIF"
+	metadataMagic     = "QRGMETAD"
+	segmentMagic      = "QRGSEGMT"
+	commitMarkerMagic = "QRGCOMMT"
 )
 
 // ErrUnknownFormat is matched by the error of Open when a file has a valid checksum and another format version.
@@ -40,12 +42,17 @@ var errCorrupt = errors.New("content is corrupt")
 
 func encodeEnvelope(magic string, payload []byte) []byte {
 	envelope := vfs.NewAlignedBuffer(vfs.RoundUpToBlock(envelopeHeaderBytes + len(payload)))
+	fillEnvelope(envelope, magic, payload)
+	return envelope
+}
+
+// fillEnvelope encodes payload into envelope, which has zeros after it.
+func fillEnvelope(envelope []byte, magic string, payload []byte) {
 	copy(envelope, magic)
 	binary.LittleEndian.PutUint32(envelope[envelopeVersionOffset:], FormatVersion)
 	binary.LittleEndian.PutUint32(envelope[envelopeLengthOffset:], uint32(len(payload)))
 	copy(envelope[envelopeHeaderBytes:], payload)
 	binary.LittleEndian.PutUint64(envelope[envelopeChecksumOffset:], xxhash.Sum64(envelope[envelopeVersionOffset:]))
-	return envelope
 }
 
 // decodeEnvelope returns the payload, errCorrupt or ErrUnknownFormat.

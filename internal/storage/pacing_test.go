@@ -11,6 +11,7 @@ import (
 
 // sharedDisk serves the syncs of several stores one at a time, on the clock of testing/synctest.
 type sharedDisk struct {
+	// serviceTime is that of one commit. Each of its syncs takes an equal share.
 	serviceTime time.Duration
 	storeCount  int
 
@@ -25,7 +26,7 @@ func (d *sharedDisk) delaySync(kind vfstest.OperationKind, _ string) error {
 		return nil
 	}
 	d.mutex.Lock()
-	delay := max(time.Until(d.idleTime), 0) + d.serviceTime
+	delay := max(time.Until(d.idleTime), 0) + d.serviceTime/syncsPerCommit
 	d.idleTime = time.Now().Add(delay)
 	d.syncCount++
 	d.totalDelay += delay
@@ -66,7 +67,7 @@ func (h *harness) sendRequests(
 
 const sharingStoreCount = 30
 
-// requireLowLatencyUnderOverload runs sharingStoreCount stores. One sync per request would need three times the
+// requireLowLatencyUnderOverload runs sharingStoreCount stores. One commit per request would need three times the
 // capacity of a disk with a serviceTime of 100 µs.
 func (d *sharedDisk) requireLowLatencyUnderOverload(t *testing.T) {
 	const requestInterval, duration = time.Millisecond, 400 * time.Millisecond
@@ -88,7 +89,7 @@ func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 		disk := sharedDisk{serviceTime: 100 * time.Microsecond, storeCount: sharingStoreCount}
 		disk.requireLowLatencyUnderOverload(t)
 		// Without pauses, each sync would wait for those of all other stores.
-		limit := sharingStoreCount * disk.serviceTime / 3
+		limit := sharingStoreCount * disk.serviceTime / syncsPerCommit / 3
 		if actual := disk.totalDelay / time.Duration(disk.syncCount); actual > limit {
 			t.Errorf("mean duration of a sync = %v, expected at most %v", actual, limit)
 		}
@@ -112,7 +113,8 @@ func TestSlowDiskWithoutAQueueCausesNoPause(t *testing.T) {
 		h.sendRequests(h.store.Commit, 200*time.Microsecond, time.Second)
 		disk.mutex.Lock()
 		defer disk.mutex.Unlock()
-		if actual := time.Duration(disk.syncCount-initialCount) * disk.serviceTime; actual < time.Second {
+		actual := time.Duration(disk.syncCount-initialCount) * disk.serviceTime / syncsPerCommit
+		if actual < time.Second {
 			t.Errorf("the disk was busy for %v while requests waited for 1s, expected no idle time", actual)
 		}
 	})
@@ -149,7 +151,7 @@ func TestBulkRequestDelaysOthersByOneSliceAtMost(t *testing.T) {
 		startTime := time.Now()
 		h.requireSuccess(h.commitRequests(h.makeRecord("small", 0, 1)))
 		if latency := time.Since(startTime); latency > 2*disk.serviceTime || len(result) > 0 {
-			t.Errorf("latency of a small request = %v, expected at most two syncs and before the bulk request", latency)
+			t.Errorf("latency of a small request = %v, expected at most two commits and before the bulk request", latency)
 		}
 		h.requireSuccess(<-result)
 		h.disk.LosePower()

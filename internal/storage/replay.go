@@ -49,10 +49,12 @@ func replayDirectory(store *Store) error {
 			return err
 		}
 	}
-	if r.sequence < loaded.durableSequence {
-		r.reportDamage(manifestFileName,
-			fmt.Errorf("batch %d was durable, but the segments end at batch %d", loaded.durableSequence, r.sequence))
+	markedSequence, err := r.readCommitMarker()
+	if err != nil {
+		return r.classifyError(commitMarkerFileName, err)
 	}
+	r.checkDurableSequence(manifestFileName, loaded.durableSequence)
+	r.checkDurableSequence(commitMarkerFileName, markedSequence)
 	if r.needsMigration {
 		// This atomic rename is the whole migration. It precedes every record that an earlier release would take for
 		// damage, and makes that release refuse the directory.
@@ -65,6 +67,14 @@ func replayDirectory(store *Store) error {
 		return err
 	}
 	return r.recycleUnusedFiles()
+}
+
+// checkDurableSequence reports damage if the segments end before the batch that a file records as durable.
+func (r *replayer) checkDurableSequence(fileName string, durableSequence uint64) {
+	if r.sequence < durableSequence {
+		r.reportDamage(fileName,
+			fmt.Errorf("batch %d was durable, but the segments end at batch %d", durableSequence, r.sequence))
+	}
 }
 
 // recycleUnusedFiles passes unusedFiles to the maintainer, which removes those that it does not reuse.

@@ -48,7 +48,9 @@ func TestF87CommitFailsIfItsSegmentIsNoLongerInTheDirectory(t *testing.T) {
 }
 
 func TestF87IdleStoreFailsWithoutAnyFileThatReplayNeeds(t *testing.T) {
-	for _, path := range []string{manifestPath, metadataPath, firstSegmentPath, activeSegmentPath, emptySegmentPath} {
+	for _, path := range []string{
+		manifestPath, metadataPath, commitMarkerPath, firstSegmentPath, activeSegmentPath, emptySegmentPath,
+	} {
 		for _, isRestarted := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				h := newVirtualClockHarness(t, 1)

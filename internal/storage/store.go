@@ -4,7 +4,7 @@
 // A started Store runs two tasks. The committer appends batches, copies the live records of old segments into them and
 // passes them to the applier, which merges them into the table.
 // The maintainer prepares segments ahead of the committer, writes the manifest and recycles compacted segments, so
-// that a commit is always one write and one sync.
+// that a commit is always two durable writes: the batch, and then the commit marker.
 package storage
 
 import (
@@ -85,6 +85,8 @@ type Store struct {
 	isRemovingDamage bool
 	// hasDamagedSegments is set while a reopen could find damage in the manifest or a segment.
 	hasDamagedSegments bool
+	// isMarkerReset is set once the commit marker no longer names a batch that replay has missed.
+	isMarkerReset bool
 
 	queue batchQueue
 	// prepared holds the empty segments that the durable manifest lists, oldest first.
@@ -185,7 +187,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() error {
-	var err error
+	err := s.committer.marker.closeFile()
 	for _, listed := range s.maintainer.listed {
 		err = errors.Join(err, listed.closeFile())
 	}
@@ -271,7 +273,7 @@ func (s *Store) RemoveDamage() error {
 		if err = s.checkWritable(); err == nil && !s.isStarted {
 			err = errors.New("RemoveDamage was called before Start")
 		}
-		return err != nil || !s.hasDamagedSegments
+		return err != nil || (!s.hasDamagedSegments && s.isMarkerReset)
 	})
 	if err != nil {
 		return err

@@ -118,7 +118,7 @@ func TestCommitsArePacedOnlyForConcurrentRequests(t *testing.T) {
 		synctest.Wait()
 		h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
 			if kind == vfstest.OperationSync {
-				time.Sleep(syncDuration)
+				time.Sleep(syncDuration / syncsPerCommit)
 			}
 			return nil
 		})

@@ -12,6 +12,11 @@ const (
 	// servingPeerTimeout is the time after the first complete transfer at which peers that do not serve are asked too.
 	// The streams of healthy peers end within a few chunks of each other.
 	servingPeerTimeout = 200 * time.Millisecond
+	// stalledPeerTimeout is the time after which the records of a peer are fetched although it has not persisted the
+	// incarnation. It is far above the duration of a commit.
+	stalledPeerTimeout = 200 * time.Millisecond
+	// maxTransferFailureCount keeps a transfer that always fails at the same chunk from being awaited forever.
+	maxTransferFailureCount = 3
 	// maxChunkInterval bounds the slowdown of a transfer that delays clients' stores. 500,000 records of 144 bytes need
 	// about 410 chunks, and so 1.7 s.
 	maxChunkInterval = 4 * time.Millisecond

@@ -32,9 +32,16 @@ func (r *round) checkQuorum(own *replica.Snapshot, now time.Duration) (isComplet
 	}
 	isAwaited := func(peer *source) bool {
 		hasAnswered := trusted.Contains(peer.index) || (peer.answer != nil && !peer.answer.Message.IsTrusted)
-		return !hasAnswered && !peer.isAbsent() && !r.isSilent(peer, now)
+		return !hasAnswered && !peer.isAbsent() && !r.isSilent(peer, now) &&
+			(now-r.trustedQuorumTime < r.GracePeriod || r.isTransferring(peer, now))
 	}
-	return now-r.trustedQuorumTime >= r.GracePeriod || !slices.ContainsFunc(r.sources, isAwaited)
+	return !slices.ContainsFunc(r.sources, isAwaited)
+}
+
+// isTransferring reports whether further records can be expected from peer in step 3. It may hold the only remaining
+// copy of an acknowledged write, so its speed does not matter.
+func (r *round) isTransferring(peer *source, now time.Duration) bool {
+	return r.receiver != nil && (!peer.hasFailed || (peer.lastChunkTime != 0 && now-peer.lastChunkTime < r.GracePeriod))
 }
 
 // countAnswers returns the serving peers, and the members with trusted disks, whose answers pass R15 and R18.
@@ -63,6 +70,8 @@ func (r *round) isSilent(peer *source, now time.Duration) bool {
 	switch ownSilence := now - peer.lastReplyTime; {
 	case ownSilence >= r.GracePeriod:
 		return true
+	case peer.hasReplied:
+		return false // The other members may be cut off from a peer that this node reaches.
 	case ownSilence < r.GracePeriod/minSilenceFraction:
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -43,6 +44,14 @@ func reportSilence(first, second wire.Silence) func(*round, time.Duration) {
 	}
 }
 
+// replyInStep3 makes member 4 reply continuously during a transfer, and calls update with its source.
+func replyInStep3(update func(peer *source, now time.Duration)) func(*round, time.Duration) {
+	return func(r *round, now time.Duration) {
+		r.receiver, r.contacts[4].lastReplyTime = replication.NewReceiver(nil), now
+		update(r.sources[3], now)
+	}
+}
+
 func TestCheckQuorum(t *testing.T) {
 	const never = 10 * DefaultGracePeriod
 	longSilence := wire.Silence{Duration: DefaultGracePeriod, HasContact: true}
@@ -71,9 +80,23 @@ func TestCheckQuorum(t *testing.T) {
 		"witness in contact": {
 			"TSSRN", reportSilence(longSilence, wire.Silence{HasContact: true}), DefaultGracePeriod,
 		},
-		"peer that keeps transferring": {
+		"slow peer in step 1": {
 			"TSSRN", func(r *round, now time.Duration) { r.contacts[4].lastReplyTime = now }, DefaultGracePeriod,
 		},
+		"peer that keeps transferring": {"TSSRN", replyInStep3(func(*source, time.Duration) {}), never},
+		"peer that transfers after a failure": {"TSSRN", replyInStep3(func(peer *source, now time.Duration) {
+			peer.hasFailed, peer.lastChunkTime = true, now
+		}), never},
+		"peer that answers only probes": {
+			"TSSRN", replyInStep3(func(peer *source, _ time.Duration) { peer.hasFailed = true }), DefaultGracePeriod,
+		},
+		"forced with a peer that keeps transferring": {"TTTUN", replyInStep3(func(peer *source, now time.Duration) {
+			forceRecovery(peer.round, now)
+		}), never},
+		"peer that has replied only to this node": {"TSSRN", func(r *round, now time.Duration) {
+			reportSilence(longSilence, longSilence)(r, now)
+			r.contacts[4].hasReplied = true
+		}, DefaultGracePeriod},
 		"superseded incarnation": {
 			"USSSR", func(r *round, _ time.Duration) { r.sources[0].answer.Stamp.View[3] = register.Tag{Counter: 2} }, never,
 		},

@@ -19,6 +19,7 @@ type probeReply = rpc.Reply[wire.ProbeReply]
 type contact struct {
 	// lastReplyTime is the start of the attempt until the peer replies.
 	lastReplyTime time.Duration
+	hasReplied    bool
 	// lastProbe is zero if the last probe failed.
 	lastProbe wire.ProbeReply
 }
@@ -34,6 +35,13 @@ type source struct {
 	answer     *probeReply
 	answerTime time.Duration
 	failure    error
+	// hasFailed reports that failure has been set at any time in this round.
+	hasFailed bool
+	// lastChunkTime is the time of the latest chunk. From maxTransferFailureCount on, it must have had a newer record.
+	lastChunkTime        time.Duration
+	transferFailureCount int
+	// hasSentRecords reports that the whole table of the peer has been merged once. It belongs to the source's task.
+	hasSentRecords bool
 }
 
 // isAbsent reports that no process of the member listens at its address.
@@ -45,7 +53,7 @@ func (s *source) isAbsent() bool {
 func (s *source) run() {
 	for delay := minPollDelay; !s.round.hasEnded(); delay = min(2*delay, maxPollDelay) {
 		err := s.renewAnswer()
-		s.round.updateState(func() { s.failure = err })
+		s.round.updateState(func() { s.failure, s.hasFailed = err, s.hasFailed || err != nil })
 		platform.Sleep(s.round.Pool.Runtime, delay)
 	}
 }
@@ -120,7 +128,7 @@ func (s *source) sendProbe(endpoint rpc.Endpoint) (probeReply, error) {
 	reply, err := rpc.Call(endpoint, wire.Probe, wire.ProbeRequest{MemberIndex: r.start.Target.MemberIndex}, nil)
 	r.updateState(func() {
 		if err == nil {
-			s.lastReplyTime = r.Pool.Runtime.Now()
+			s.lastReplyTime, s.hasReplied = r.Pool.Runtime.Now(), true
 		}
 		if !r.isOver { // A probe of step 1 may time out after one of step 3 has succeeded.
 			s.lastProbe = reply.Message
@@ -137,10 +145,46 @@ func (s *source) sendProbe(endpoint rpc.Endpoint) (probeReply, error) {
 // mergeState durably merges what the round needs from the peer. In step 3 the peer persists this node's incarnation
 // first, then sends its records, and then its directory.
 func (s *source) mergeState(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
-	r := s.round
-	if _, err := rpc.SyncDirectory(endpoint, r.Replica); err != nil || r.receiver == nil {
-		return err
+	if s.round.receiver != nil {
+		if err := s.storeIncarnation(endpoint, stamp); err != nil {
+			return err
+		}
+		if err := s.mergeTable(endpoint, stamp); err != nil {
+			return err
+		}
 	}
+	return s.syncDirectory(endpoint)
+}
+
+func (s *source) syncDirectory(endpoint rpc.Endpoint) error {
+	_, err := rpc.SyncDirectory(endpoint, s.round.Replica)
+	if err == nil {
+		s.round.updateState(func() { s.lastReplyTime = s.round.Pool.Runtime.Now() })
+	}
+	return err
+}
+
+// storeIncarnation makes the peer persist this node's incarnation. A peer whose disk is stalled or full cannot do that,
+// and never counts. If the round may have to end without it, its records are merged all the same (R17).
+func (s *source) storeIncarnation(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
+	r := s.round
+	var err error
+	finished := r.Pool.Runtime.NewSignal()
+	r.Pool.Runtime.Go(func() {
+		err = s.syncDirectory(endpoint)
+		finished.Notify()
+	})
+	isFinished := finished.Wait(min(stalledPeerTimeout, r.GracePeriod/minSilenceFraction))
+	if (!isFinished || err != nil) && !s.hasSentRecords && !r.hasEnded() {
+		_ = s.mergeTable(endpoint, stamp) // The next call repeats it after a failure.
+	}
+	if !isFinished {
+		finished.Wait(platform.NoTimeout)
+	}
+	return err
+}
+
+func (s *source) mergeTable(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
 	call := func(request wire.TransferRequest, payload []byte) (rpc.Reply[wire.TransferReply], error) {
 		reply, err := rpc.Call(endpoint, wire.Transfer, request, payload)
 		if err == nil {
@@ -148,11 +192,14 @@ func (s *source) mergeState(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
 		}
 		return reply, err
 	}
-	if err := r.receiver.MergeTable(replication.Peer{Call: call}); err != nil {
+	r := s.round
+	recordMerge := func([]byte) { r.updateState(func() { s.lastChunkTime = r.Pool.Runtime.Now() }) }
+	if err := r.receiver.MergeTable(replication.Peer{Call: call, OnMerge: recordMerge}); err != nil {
+		r.updateState(func() { s.transferFailureCount++ })
 		return err
 	}
-	_, err := rpc.SyncDirectory(endpoint, r.Replica)
-	return err
+	s.hasSentRecords = true
+	return nil
 }
 
 // acceptChunk records the progress of a transfer that began under stamp. If clients have a quorum without this member,
@@ -163,6 +210,9 @@ func (s *source) acceptChunk(reply *rpc.Reply[wire.TransferReply], stamp quorum.
 	var pause time.Duration
 	r.updateState(func() {
 		s.lastReplyTime = r.Pool.Runtime.Now()
+		if s.transferFailureCount < maxTransferFailureCount {
+			s.lastChunkTime = s.lastReplyTime
+		}
 		if r.isGroupServing() {
 			pause = r.scheduleChunk(s.lastReplyTime, reply.Message)
 		}

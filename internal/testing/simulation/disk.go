@@ -12,7 +12,10 @@ import (
 	"github.com/korimo/quoreg/internal/testing/simulation/scheduler"
 )
 
-const dataDirectory = "/data"
+const (
+	dataDirectory    = "/data"
+	commitMarkerPath = dataDirectory + "/commit"
+)
 
 var errInjected = errors.New("injected I/O error")
 
@@ -38,6 +41,8 @@ type disk struct {
 	stalledSyncs []platform.Signal
 	// lastBatches are the last batch known to be durable and the batches written after it.
 	lastBatches []extent
+	// hasDamagedMarker and hasDamagedLastBatch exclude each other until the next durable write of the commit marker.
+	hasDamagedMarker, hasDamagedLastBatch bool
 	// image is the state that a rollback restores.
 	image *vfstest.Snapshot
 }
@@ -118,8 +123,10 @@ func (d *disk) restoreCopy() {
 
 // damageFile calls damage with a random file, if there is one.
 func (d *disk) damageFile(damage func(path string, blockCount int) error) {
-	if paths := d.ListPaths(); len(paths) > 0 {
+	isEvidence := func(path string) bool { return path == commitMarkerPath && d.hasDamagedLastBatch }
+	if paths := slices.DeleteFunc(d.ListPaths(), isEvidence); len(paths) > 0 {
 		path := drawElement(d.scheduler, paths...)
+		d.hasDamagedMarker = d.hasDamagedMarker || path == commitMarkerPath
 		content, err := d.ReadFile(path)
 		d.scheduler.Fail(errors.Join(err, damage(path, max(len(content)/vfs.BlockBytes, 1))))
 	}
@@ -155,8 +162,12 @@ func (d *disk) flipBitOutsideLastBatch() {
 	})
 }
 
-// flipBitInLastBatch leaves what a torn write would.
+// flipBitInLastBatch leaves a batch that only the commit marker tells from a torn one. Damage to both is a rollback.
 func (d *disk) flipBitInLastBatch() {
+	if d.hasDamagedMarker {
+		return
+	}
+	d.hasDamagedLastBatch = true
 	for _, batch := range d.lastBatches {
 		if slices.Contains(d.ListPaths(), batch.path) {
 			d.scheduler.Fail(d.flipBitNear(batch.path, batch.start))
@@ -210,7 +221,11 @@ func (f *trackedFile) WriteAt(content []byte, offset int64) (int, error) {
 }
 
 func (f *trackedFile) WriteDurably(content []byte, offset int64) error {
-	return vfs.WriteAndSync(f, content, offset)
+	err := vfs.WriteAndSync(f, content, offset)
+	if err == nil && f.path == commitMarkerPath {
+		f.disk.hasDamagedMarker, f.disk.hasDamagedLastBatch = false, false
+	}
+	return err
 }
 
 func (f *trackedFile) Sync() error {

@@ -55,12 +55,12 @@ var evidentDamageFaults = []fault{
 	{"missing file", injectDamage((*disk).removeRandomFile)},
 	{"truncated file", injectDamage((*disk).truncateRandomFile)},
 	{"bit flip", injectDamage((*disk).flipBitOutsideLastBatch)},
+	{"bit flip in the last batch", injectDamage((*disk).flipBitInLastBatch)},
 }
 
 // silentDamageFaults may leave no evidence.
 var silentDamageFaults = []fault{
 	{"block-level rollback", injectDamage((*disk).restoreImage)},
-	{"bit flip in the last batch", injectDamage((*disk).flipBitInLastBatch)},
 }
 
 // scheduleEnd calls end once: after a random duration, or when the faults are healed.

@@ -49,15 +49,65 @@ func TestF45SilenceCountsOnceAndFromLatestContact(t *testing.T) {
 	}
 }
 
+// The peers answer probes, and send no records.
 func TestF45SlowPeersGetOneMoreGracePeriod(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		a, b, c, _, _ := s.getMembers()
 		writer := s.connectClient()
 		c.crash()
 		s.putLargeValues(writer)
-		s.delayPackets(slowReplyDelay, isFrom(a.address, b.address), hasFrame)
-		s.expectRestartWithin(c, slowReplyDelay+recovery.DefaultGracePeriod+200*time.Millisecond)
+		s.holdPackets(isFrom(a.address, b.address), hasKind(wire.Transfer.Kind), isReply)
+		s.expectRestartWithin(c, recovery.DefaultGracePeriod+200*time.Millisecond)
 		s.readAllNames()
+	})
+}
+
+func TestF93RecoveryMergesEveryPeerThatStillAnswers(t *testing.T) {
+	for name, slowDown := range map[string]func(s *schedule, holder *machine){
+		"slow link": func(s *schedule, holder *machine) {
+			s.delayPackets(2*slowReplyDelay, isFrom(holder.address), hasFrame)
+		},
+		"slow link to one member only": func(s *schedule, holder *machine) {
+			_, _, c, d, e := s.getMembers()
+			s.holdPackets(isFrom(holder.address), isTo(d, e))
+			s.RunFor(8 * time.Second)
+			// The first transfer request shows that the recovering member has had a reply.
+			transfers := s.holdPackets(isFrom(c.address), isTo(holder), hasKind(wire.Transfer.Kind))
+			c.start()
+			s.waitForPacket(transfers)
+			s.delayPackets(slowReplyDelay, isFrom(holder.address), hasFrame)
+			transfers.Release()
+		},
+		"stalled disk": func(_ *schedule, holder *machine) { holder.disk.stall() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, 1, func(s *schedule) {
+				a, _, c, d, e := s.getMembers()
+				s.loseWriteWithoutEvidence()
+				slowDown(s, a)
+				c.start()
+				s.waitUntilServing(c)
+				s.runThrough(s.connectClient(), coordinator.KindGet, c, d, e)
+			})
+		})
+	}
+}
+
+func TestF93DamagedLastBatchFormsNoQuorum(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		applyToAll((*machine).crash, d, e)
+		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+		applyToAll((*machine).losePower, a, b, c)
+		c.damageDisk((*disk).flipBitInLastBatch)
+		applyToAll((*machine).start, c, d, e)
+		s.RunFor(3 * recovery.DefaultGracePeriod)
+		if areServing(c) {
+			s.t.Errorf("%s serves without a write that it has acknowledged", c.address)
+		}
+		a.start()
+		s.waitUntilServing(c, d, e)
+		s.runThrough(s.connectClient(), coordinator.KindGet, c, d, e)
 	})
 }
 

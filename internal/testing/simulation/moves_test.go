@@ -89,6 +89,9 @@ func TestF21PlacementIsCheckedWhenStoreCommits(t *testing.T) {
 		s.RunFor(settleDuration)
 		c.disk.resume()
 		c.disk.stall()
+		s.waitUntil("C to sync the commit marker", func() bool { return len(c.disk.stalledSyncs) > 0 })
+		c.disk.resume()
+		c.disk.stall()
 		s.waitUntil("the new owner", func() bool { return s.versions.merged.GetPlacement(shard).Owner.Group == getGroupID(groups[1]) })
 		c.disk.resume()
 
