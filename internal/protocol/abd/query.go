@@ -55,17 +55,20 @@ func (o *Operation) returnValue(result *QueryResult) Action {
 }
 
 // isConclusive reports whether further replies are unnecessary. isExhaustive reports that every member was asked and
-// none is still expected to reply, so that a write-back or a lack of space is unavoidable.
+// none is still expected to reply, so that a write-back is unavoidable and no third member will report its limit.
 func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
 	switch {
 	case result.answer == nil, o.Kind == KindLookup && !result.round.hasExpectedView():
 		return false
-	case isExhaustive:
-		return true
 	case o.overwrites(result.Tag, result.answer.Has(wire.AnswerExists)):
-		return result.round.hasSpace() || result.round.nearLimit.IsQuorum() || !o.addsData(result.answer)
+		round := result.round
+		if round.hasSpace() || round.refusesGrowth(o.Kind) || !o.addsData(result.answer) {
+			return true
+		}
+		// Two members cannot refuse a write. It needs three reservations, or its write-backs could fail.
+		return round.hasCapacity() && (isExhaustive || o.Kind == KindDelete)
 	}
-	return result.IsConfirmed || result.round.isExhaustive
+	return isExhaustive || result.IsConfirmed || result.round.isExhaustive
 }
 
 func (o *Operation) repeatQuery(isFinal bool) Action {
@@ -129,7 +132,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 		return
 	}
 	o.exists = result.answer.Has(wire.AnswerExists)
-	o.lacksSpace = o.lacksSpace || (!result.round.hasSpace() && o.addsData(result.answer))
+	o.lacksSpace = o.lacksSpace || (result.round.refusesGrowth(o.Kind) && o.addsData(result.answer))
 	switch {
 	case !o.Kind.HasInputValue() && (needsValue || !o.exists):
 		o.Value = append(o.Value[:0], result.answer.Value()...)
@@ -146,9 +149,7 @@ func (o *Operation) finishQuery() Action {
 		return o.completeAsGet()
 	case o.restoresValue() && o.placement.Sweep > 0 && !o.AllowsReclaimed:
 		return o.Fail(ErrReclaimed)
-	case o.lacksSpace && o.Kind == KindDelete && o.selection.Tag.IsZero():
-		return o.completeAsGet() // The tombstone of a name that was never written needs space (R5).
-	case o.lacksSpace && o.Kind != KindDelete:
+	case o.lacksSpace && (o.Kind != KindDelete || o.selection.Tag.IsZero()):
 		return o.Fail(errGroupFull)
 	}
 	return ActionAdmitWrite

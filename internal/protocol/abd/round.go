@@ -13,11 +13,13 @@ import (
 
 // Round holds the replies of one group to one query or store request. Reset reuses its memory.
 type Round struct {
-	phase      Phase
-	tally      quorum.Tally
-	nearLimit  quorum.Set
-	mismatched quorum.Set
-	entryCount int
+	phase     Phase
+	tally     quorum.Tally
+	nearLimit quorum.Set
+	// lacksCapacity holds the members of nearLimit that have not reserved the growth of the writes.
+	lacksCapacity quorum.Set
+	mismatched    quorum.Set
+	entryCount    int
 	// isExhaustive is set by MarkExhaustive.
 	isExhaustive bool
 	// selectedCount exceeds the index of every entry that Select has been called for.
@@ -62,6 +64,7 @@ func (r *QueryResult) hasReturnableValue(fence uint64) bool {
 func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock uint64) {
 	r.phase, r.entryCount, r.wallClock, r.isExhaustive = phase, entryCount, wallClock, false
 	r.tally, r.nearLimit, r.mismatched, r.selectedCount = quorum.Tally{Expected: view}, 0, 0, 0
+	r.lacksCapacity = 0
 }
 
 // AddReply copies a reply with wire.StatusOK, which replaces any earlier one from memberIndex.
@@ -82,6 +85,9 @@ func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte)
 	added.clock, added.staleCount, r.medianClock = header.Clock, 0, 0
 	if header.Flags&wire.FlagNearLimit != 0 {
 		r.nearLimit |= member
+		if header.Flags&wire.FlagHasCapacity == 0 {
+			r.lacksCapacity |= member
+		}
 	}
 	if r.phase == PhaseStore && len(body) > 0 {
 		r.mismatched |= member
@@ -197,6 +203,14 @@ func (r *Round) selectAmongVersions(entryIndex int, fence uint64, result *QueryR
 
 // hasSpace reports whether a quorum is below its memory and disk limits.
 func (r *Round) hasSpace() bool { return (r.Counted() &^ r.nearLimit).IsQuorum() }
+
+// hasCapacity reports whether a quorum has reserved the growth of the writes, if necessary above its limits.
+func (r *Round) hasCapacity() bool { return (r.Counted() &^ r.lacksCapacity).IsQuorum() }
+
+// refusesGrowth reports whether a quorum has no space for a write of kind. A Delete may use the space above the limits.
+func (r *Round) refusesGrowth(kind Kind) bool {
+	return r.lacksCapacity.IsQuorum() || (kind != KindDelete && r.nearLimit.IsQuorum())
+}
 
 // hasExpectedView reports whether a quorum has the incarnations that the coordinator has cached (R13).
 func (r *Round) hasExpectedView() bool { return r.tally.GetMembersWithExpectedView().IsQuorum() }

@@ -55,11 +55,11 @@ func TestR5DeleteOfAnAbsentNameStoresATombstoneUnlessSpaceIsShort(t *testing.T) 
 	r.acknowledgeStore(abd.ActionReturn)
 	r.checkValue("")
 
-	for kind, expected := range map[abd.Kind]error{abd.KindDelete: nil, abd.KindPut: register.ErrNoSpace} {
+	for _, kind := range []abd.Kind{abd.KindDelete, abd.KindPut} {
 		r = startTrace(t, kind, "", 0)
 		r.header.Flags |= wire.FlagNearLimit
 		r.answerQuery(abd.ActionReturn, absent, absent, absent)
-		r.checkError(expected)
+		r.checkError(register.ErrNoSpace)
 	}
 }
 

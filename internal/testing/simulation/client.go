@@ -91,12 +91,6 @@ func (c *client) submit(operations ...*operation) *coordinator.Call {
 }
 
 func (c *client) recordResult(ended *operation, result *coordinator.Operation) {
-	// Without space for a new tombstone, a Delete is a read of an absent name, and keeps its version (R5).
-	isUnstoredDelete := ended.kind == coordinator.KindDelete && result.Err == nil && !result.Found &&
-		!result.IsSent() && result.EncodeResult().Tag().IsZero()
-	if isUnstoredDelete && c.cluster.counts["fault: "+spaceLimitFaultName] > 0 {
-		ended.kind = coordinator.KindExists
-	}
 	c.cluster.Fail(c.cluster.recorder.recordEnd(ended, result))
 	c.cluster.tracef("%s: end %v", c.Address, ended)
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
-const spaceLimitFaultName = "restart with other space limits"
-
 // fault is one kind of fault or administrative action.
 type fault struct {
 	name string
@@ -42,7 +40,7 @@ var crashFaults = []fault{
 	{"power loss in a file operation", (*run).armPowerLoss},
 	{"I/O error", (*run).armIOError},
 	{"failures to open a file", injectIntoNode((*run).exhaustDescriptors)},
-	{spaceLimitFaultName, injectIntoNode((*run).changeSpaceLimits)},
+	{"restart with other space limits", injectIntoNode((*run).changeSpaceLimits)},
 	{"disk stall", injectIntoNode((*run).stallDisk)},
 	{"power loss of a group after a stall", injectIntoNode((*run).stallGroupUntilPowerLoss)},
 }
