@@ -87,11 +87,12 @@ func TestF21PlacementIsCheckedWhenStoreCommits(t *testing.T) {
 		s.waitUntil("C to sync the target", func() bool { return len(c.disk.stalledSyncs) > 0 })
 		storeAtC.Release()
 		s.RunFor(settleDuration)
-		c.disk.resume()
-		c.disk.stall()
-		s.waitUntil("C to sync the commit marker", func() bool { return len(c.disk.stalledSyncs) > 0 })
-		c.disk.resume()
-		c.disk.stall()
+		hasTarget := func() bool { return len(c.node.Snapshot().Directory.GetPlacement(shard).Targets) > 0 }
+		for !hasTarget() {
+			c.disk.resume()
+			c.disk.stall()
+			s.waitUntil("C's next sync", func() bool { return hasTarget() || len(c.disk.stalledSyncs) > 0 })
+		}
 		s.waitUntil("the new owner", func() bool { return s.versions.merged.GetPlacement(shard).Owner.Group == getGroupID(groups[1]) })
 		c.disk.resume()
 
