@@ -34,6 +34,16 @@ func (c *Client) syncGroup(ctx context.Context, connection *cluster.Client, grou
 	return nil
 }
 
+// syncNode exchanges the directory, including the restarts in its group, with an initialized node.
+func (c *Client) syncNode(ctx context.Context, connection *cluster.Client, node wire.NodeStatus) error {
+	endpoint := c.getEndpoint(node.Address)
+	endpoint.Target = getMemberTarget(connection.Directory(), node.Group, node.MemberIndex)
+	return c.retryCall(ctx, func() error {
+		_, err := rpc.SyncDirectory(endpoint, connection)
+		return err
+	})
+}
+
 // syncAllGroups exchanges the directory with a quorum of every group, and again whenever that changes the set of
 // groups. Of an addition and a concurrent removal, at least one therefore stores the removal at the added group.
 func (c *Client) syncAllGroups(ctx context.Context, connection *cluster.Client) error {

@@ -27,6 +27,14 @@ func (s *probeRound) hasServingGroup() bool {
 // prepareForcedRecovery completes the directory with which the members join, and adds the registers of R19. They
 // outrank what coordinators, commands and other groups may still hold from before the loss of the disks.
 func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan) error {
+	for _, source := range plan.sources {
+		// A node that is neither a seed nor at a member's address has not sent its directory yet.
+		if isInitialized(source) {
+			if err := c.syncNode(ctx, plan.connection, source); err != nil {
+				return err
+			}
+		}
+	}
 	if err := c.syncOtherGroups(plan); err != nil {
 		return err
 	}

@@ -102,22 +102,22 @@ func (c *Client) waitUntilServing(ctx context.Context, nodes ...wire.NodeStatus)
 	return c.runConcurrently(len(nodes), func(index int) error { return c.waitForRecovery(ctx, nodes[index].Address) })
 }
 
-// waitForRecovery waits for as long as the node at address commits records, and for Config.Timeout after that.
+// waitForRecovery waits for as long as the node at address makes progress, and for Config.Timeout after that.
 func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 	runtime := c.config.Runtime
-	var committedRecordCount uint64
+	var lastProgress uint64
 	for startTime, lastProgressTime := runtime.Now(), runtime.Now(); ; c.sleepBeforeRetry(startTime) {
 		node, err := c.fetchStatus(ctx, address)
-		switch {
+		switch progress := cmp.Or(node.RecoveryProgress, node.CommittedRecordCount); {
 		case err != nil || node.State == wire.StateServing:
 			return err
 		case node.State == wire.StateFailed:
 			return newFailureError(node)
 		case node.State == wire.StateRetired:
-			return fmt.Errorf("%s is %w: another node has become member %d of group %v",
+			return fmt.Errorf("%s is %w: another node is member %d of group %v",
 				address, errRetired, node.MemberIndex, node.Group)
-		case node.CommittedRecordCount != committedRecordCount:
-			committedRecordCount, lastProgressTime = node.CommittedRecordCount, runtime.Now()
+		case progress != lastProgress:
+			lastProgress, lastProgressTime = progress, runtime.Now()
 		case runtime.Now()-lastProgressTime >= c.config.Timeout:
 			return fmt.Errorf("%w: %s is %s and has made no progress for %v; %s", register.ErrUnavailable, address,
 				node.State, c.config.Timeout, cmp.Or(node.Failure, "it must reach 3 members with trusted disks"))

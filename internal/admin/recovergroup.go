@@ -100,6 +100,9 @@ func (s *probeRound) assignMembers(options RecoverOptions, substitutes []wire.No
 		member, isMember := findMember(current, node.Address)
 		switch {
 		case node.Target == getMemberTarget(current, options.Group, node.MemberIndex):
+			if old := s.byAddress[members[node.MemberIndex].Address]; old.node.IsDuplicate(node.Target, node.StartID) {
+				return nil, newStillAnswersError(old)
+			}
 			nodes[node.MemberIndex] = node
 		case isInitialized(node):
 			return nil, newNotEmptyError(node)

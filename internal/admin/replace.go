@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -22,6 +24,20 @@ type ReplaceOptions struct {
 
 // Replace gives the member at OldAddress to the node at NewAddress, and returns when that serves (R20).
 func (c *Client) Replace(ctx context.Context, options ReplaceOptions) (GroupMembers, error) {
+	return repeatIfRetired(func() (GroupMembers, error) { return c.replaceMember(ctx, options) })
+}
+
+// repeatIfRetired calls replace again if its node has retired. The node may have found an incarnation that the stopped
+// member had stored at a minority, which the first authorization did not cover.
+func repeatIfRetired[Result GroupMembers | HostReplacement](replace func() (Result, error)) (Result, error) {
+	result, err := replace()
+	if errors.Is(err, errRetired) {
+		return replace()
+	}
+	return result, err
+}
+
+func (c *Client) replaceMember(ctx context.Context, options ReplaceOptions) (GroupMembers, error) {
 	s, err := c.probeCluster(ctx, c.getCallTimeout())
 	if err != nil {
 		return GroupMembers{}, err
@@ -30,46 +46,36 @@ func (c *Client) Replace(ctx context.Context, options ReplaceOptions) (GroupMemb
 	if err != nil {
 		return GroupMembers{}, err
 	}
-	member, err := findReplacedMember(s.connection.Directory(), options.OldAddress, node)
+	member, err := s.findReplacedMember(options.OldAddress, node)
 	if err != nil {
 		return GroupMembers{}, err
 	}
-	if node.State == wire.StateUninitialized || node.State == wire.StateRetired {
-		if err := s.checkStopped(options.OldAddress, member, node); err != nil {
-			return GroupMembers{}, err
-		}
-		if err := c.joinReplacement(ctx, s.connection, member, node, options); err != nil {
-			return GroupMembers{}, err
-		}
+	replacement := MemberReplacement{
+		Group: member.Group, OldAddress: options.OldAddress, NewAddress: node.Address, member: member, node: &node,
 	}
-	if err := c.waitUntilServing(ctx, node); err != nil {
+	if err := c.executeReplacements(ctx, s, []MemberReplacement{replacement}, options.AllowColocation); err != nil {
 		return GroupMembers{}, err
 	}
-	return c.announceMembers(ctx, s.connection, member.Group)
+	return GroupMembers{Group: member.Group, Members: s.connection.Directory().GetGroup(member.Group).Members}, nil
 }
 
-// checkStopped fails if member still answers at address. The peers invite an uninitialized node at that address, so it
-// counts as the member too.
-func (s *probeRound) checkStopped(address string, member wire.Target, replacement wire.NodeStatus) error {
-	old := s.byAddress[address]
-	isMember := old.err == nil && (old.node.Target == member || !isInitialized(old.node))
-	if isMember && old.node.NodeID != replacement.NodeID {
-		return fmt.Errorf("%s still answers and is %s; stop it first", address, old.node.State)
-	}
-	return nil
-}
-
-// findReplacedMember returns the member at oldAddress, or the one that node has taken over in an earlier run.
-func findReplacedMember(current *directory.Directory, oldAddress string, node wire.NodeStatus) (wire.Target, error) {
-	member, isFound := findMember(current, oldAddress)
-	if !isFound {
-		isReplacement := node.Cluster == current.Manifest.ClusterID && node.State != wire.StateRetired &&
-			node.ReplacedAddress == oldAddress
-		if !isReplacement {
-			return member, fmt.Errorf("%w: no member has the address %s; status lists the members",
-				register.ErrNotFound, oldAddress)
+// findReplacedMember returns the stopped member at oldAddress, or else the one that node has taken over from there in
+// an earlier run, or else the running one. A running member may have reused the address of a stopped one.
+func (s *probeRound) findReplacedMember(oldAddress string, node wire.NodeStatus) (member wire.Target, _ error) {
+	current, isStopped := s.connection.Directory(), false
+	for _, candidate := range listMembers(current) {
+		if candidate.Address == oldAddress && !isStopped {
+			member, isStopped = candidate.Target, candidate.Target != s.byAddress[oldAddress].node.Target
 		}
+	}
+	isReplacement := node.Cluster == current.Manifest.ClusterID && node.State != wire.StateRetired &&
+		node.ReplacedAddress == oldAddress
+	if isReplacement && !isStopped {
 		return node.Target, nil
+	}
+	if member == (wire.Target{}) {
+		return member, fmt.Errorf("%w: no member has the address %s; status lists the members",
+			register.ErrNotFound, oldAddress)
 	}
 	if isInitialized(node) && node.Target != member {
 		return member, newNotEmptyError(node)
@@ -80,32 +86,110 @@ func findReplacedMember(current *directory.Directory, oldAddress string, node wi
 	return member, nil
 }
 
-// joinReplacement makes node supersede member. It needs a serving quorum: without one the node could not recover, and
-// would supersede the member whenever the group returned.
-func (c *Client) joinReplacement(
-	ctx context.Context, connection *cluster.Client, member wire.Target, node wire.NodeStatus, options ReplaceOptions,
+// executeReplacements validates the whole plan first, so that a mistake in the arguments changes nothing.
+func (c *Client) executeReplacements(
+	ctx context.Context, s *probeRound, plan []MemberReplacement, allowColocation bool,
 ) error {
-	peers, err := c.fetchQuorumStatus(ctx, connection, member.Group)
+	current := s.connection.Directory()
+	joins := slices.DeleteFunc(slices.Clone(plan), func(r MemberReplacement) bool { return !r.needsJoin(current) })
+	for _, join := range joins {
+		if err := s.checkStopped(join); err != nil {
+			return err
+		}
+	}
+	requests := make([]wire.JoinRequest, len(joins))
+	err := c.runConcurrently(len(joins), func(index int) (err error) {
+		requests[index], err = c.prepareJoin(ctx, s.connection, joins[index])
+		return err
+	})
+	if err == nil {
+		err = c.announceCandidates(ctx, s, joins, allowColocation)
+	}
 	if err != nil {
-		return fmt.Errorf("replace needs 3 serving members; if a majority of the disks is lost, use group recover: %w",
-			err)
+		return err
+	}
+	encoded := wire.EncodeDirectory(s.connection.Directory())
+	err = c.runConcurrently(len(joins), func(index int) error {
+		return c.sendJoin(ctx, joins[index].node.Address, requests[index], encoded)
+	})
+	if err == nil {
+		err = c.runConcurrently(len(plan), func(index int) error {
+			return c.waitForReplacement(ctx, s.connection, plan[index])
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return c.announceDirectory(ctx, s.connection)
+}
+
+// getMemberAddress returns the address that current holds for the replaced member.
+func (r MemberReplacement) getMemberAddress(current *directory.Directory) string {
+	return current.GetGroup(r.Group).Members[r.member.MemberIndex].Address
+}
+
+// needsJoin does not depend on the state that a former member or a copy reports, which need not know of the present one.
+func (r MemberReplacement) needsJoin(current *directory.Directory) bool {
+	return r.node.State == wire.StateUninitialized || r.node.State == wire.StateRetired ||
+		r.getMemberAddress(current) != r.node.Address
+}
+
+// checkStopped fails if the member still answers. The peers invite an uninitialized node at its address, so that counts
+// as the member too.
+func (s *probeRound) checkStopped(r MemberReplacement) error {
+	old := s.byAddress[r.getMemberAddress(s.connection.Directory())]
+	isMember := old.err == nil && (old.node.Target == r.member || !isInitialized(old.node))
+	if isMember && old.node.StartID != r.node.StartID {
+		return newStillAnswersError(old)
+	}
+	return nil
+}
+
+func newStillAnswersError(old *probe) error {
+	return fmt.Errorf("%s still answers and is %s; stop it first", old.address, old.node.State)
+}
+
+// prepareJoin returns the request that lets the node supersede the present incarnation of the member, and no later one.
+// It needs a serving quorum, without which the node could not recover.
+func (c *Client) prepareJoin(
+	ctx context.Context, connection *cluster.Client, r MemberReplacement,
+) (request wire.JoinRequest, _ error) {
+	peers, err := c.fetchQuorumStatus(ctx, connection, r.Group)
+	if err != nil {
+		return request, fmt.Errorf(
+			"replace needs 3 serving members; if a majority of the disks is lost, use group recover: %w", err)
+	}
+	err = c.syncGroup(ctx, connection, r.Group)
+	if err == nil && isInitialized(*r.node) {
+		err = c.syncNode(ctx, connection, *r.node)
+	}
+	if err != nil {
+		return request, err
 	}
 	current := connection.Directory()
-	members := current.GetGroup(member.Group).Members
-	if address := members[member.MemberIndex].Address; address != options.OldAddress && address != node.Address {
-		return fmt.Errorf("%s has already been replaced by %s", options.OldAddress, address)
+	if address := r.getMemberAddress(current); address != r.OldAddress && address != r.node.Address {
+		return request, r.newAlreadyReplacedError(address)
 	}
-	members[member.MemberIndex] = node.Member
-	if err := checkColocation(members); err != nil && !options.AllowColocation {
-		return err
+	return wire.JoinRequest{
+		Group: peers[0].GroupManifest, MemberIndex: r.member.MemberIndex, Secret: peers[0].Secret,
+		Replace: true, ReplacedIncarnation: current.GetGroup(r.Group).View[r.member.MemberIndex],
+	}, checkCapacity(*r.node, peers)
+}
+
+func (r MemberReplacement) newAlreadyReplacedError(address string) error {
+	return fmt.Errorf("%s has already been replaced by %s", r.OldAddress, address)
+}
+
+// waitForReplacement returns nil once the node has served, and a quorum has its address.
+func (c *Client) waitForReplacement(ctx context.Context, connection *cluster.Client, r MemberReplacement) error {
+	err := c.waitForRecovery(ctx, r.node.Address)
+	if err == nil {
+		err = c.syncGroup(ctx, connection, r.Group)
 	}
-	if err := checkCapacity(node, peers); err != nil {
-		return err
+	if address := r.getMemberAddress(connection.Directory()); err == nil && address != r.node.Address {
+		return r.newAlreadyReplacedError(address)
 	}
-	request := wire.JoinRequest{
-		Group: peers[0].GroupManifest, MemberIndex: member.MemberIndex, Secret: peers[0].Secret, Replace: true,
-	}
-	return c.sendJoin(ctx, node.Address, request, wire.EncodeDirectory(current))
+	return err
 }
 
 // checkCapacity refuses a node whose limits are too low for the records of peers. A group may exceed its limits, so
@@ -118,8 +202,8 @@ func checkCapacity(node wire.NodeStatus, peers []wire.NodeStatus) error {
 	diskBytes := memoryBytes * diskPercentOfMemory / 100
 	for _, peer := range peers {
 		memoryBytes = min(memoryBytes, peer.MemoryBytes+peer.FreeMemoryBytes)
-		if peer.FreeMemoryBytes == 0 {
-			memoryBytes = 0 // The status does not show by how much the peer exceeds its limit.
+		if peer.MaxMemoryBytes > 0 {
+			memoryBytes = min(memoryBytes, peer.MaxMemoryBytes)
 		}
 		diskBytes = min(diskBytes, peer.DiskBytes+peer.FreeDiskBytes)
 	}

@@ -36,12 +36,12 @@ type MemberReplacement struct {
 	node   *wire.NodeStatus
 }
 
-func (r MemberReplacement) needsJoin() bool {
-	return r.node.State == wire.StateUninitialized || r.node.State == wire.StateRetired
-}
-
 // ReplaceHost is Replace for every member on a host, concurrently.
 func (c *Client) ReplaceHost(ctx context.Context, options ReplaceHostOptions) (HostReplacement, error) {
+	return repeatIfRetired(func() (HostReplacement, error) { return c.replaceHostMembers(ctx, options) })
+}
+
+func (c *Client) replaceHostMembers(ctx context.Context, options ReplaceHostOptions) (HostReplacement, error) {
 	addresses, err := c.listSupervisedAddresses(ctx, options.NewAddress)
 	if err != nil {
 		return HostReplacement{}, err
@@ -52,16 +52,12 @@ func (c *Client) ReplaceHost(ctx context.Context, options ReplaceHostOptions) (H
 	}
 	plan, err := c.planHostReplacement(ctx, s.connection.Directory(), options.Old, addresses)
 	if err == nil {
-		err = s.checkReplacements(plan, options.AllowColocation)
+		err = c.executeReplacements(ctx, s, plan, options.AllowColocation)
 	}
 	if err != nil {
 		return HostReplacement{}, err
 	}
-	err = c.runConcurrently(len(plan), func(index int) error { return c.executeReplacement(ctx, s, plan[index]) })
-	if err != nil {
-		return HostReplacement{}, err
-	}
-	return HostReplacement{Members: plan}, c.announceDirectory(ctx, s.connection)
+	return HostReplacement{Members: plan}, nil
 }
 
 // listSupervisedAddresses returns the addresses of all nodes of the supervisor that runs the node at address.
@@ -150,40 +146,4 @@ func pairMembers(current *directory.Directory, members []memberEntry, answers []
 			len(members), answers[0].address, len(plan))
 	}
 	return plan, nil
-}
-
-// checkReplacements validates the whole plan, so that a mistake in the arguments changes nothing.
-func (s *probeRound) checkReplacements(plan []MemberReplacement, allowColocation bool) error {
-	for _, checked := range plan {
-		if !checked.needsJoin() {
-			continue
-		}
-		members := s.connection.Directory().GetGroup(checked.Group).Members
-		if err := s.checkStopped(members[checked.member.MemberIndex].Address, checked.member, *checked.node); err != nil {
-			return err
-		}
-		for _, other := range plan {
-			if other.Group == checked.Group {
-				members[other.member.MemberIndex] = other.node.Member
-			}
-		}
-		if err := checkColocation(members); err != nil && !allowColocation {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Client) executeReplacement(ctx context.Context, s *probeRound, replacement MemberReplacement) error {
-	if replacement.needsJoin() {
-		// checkReplacements has checked the colocation of the final members.
-		options := ReplaceOptions{OldAddress: replacement.OldAddress, AllowColocation: true}
-		if err := c.joinReplacement(ctx, s.connection, replacement.member, *replacement.node, options); err != nil {
-			return err
-		}
-	}
-	if err := c.waitForRecovery(ctx, replacement.NewAddress); err != nil {
-		return err
-	}
-	return c.syncGroup(ctx, s.connection, replacement.Group)
 }

@@ -97,6 +97,7 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 		return err
 	}
 	n.peers[memberIndex].recordContact()
+	n.isReachable.Store(true)
 	summary := n.summarizeReplica(call.snapshot)
 	reply := wire.ProbeReply{
 		ExchangeReply:   wire.ExchangeReply{StartID: n.startID, State: call.snapshot.State},

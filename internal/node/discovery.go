@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -24,6 +25,8 @@ type discoveryState struct {
 
 	mutex         sync.Mutex
 	announcements map[directory.GroupID][quorum.MemberCount]wire.Announcement
+	// candidates lets concurrent replacements in the node's group see each other.
+	candidates [quorum.MemberCount]wire.Candidate
 }
 
 type seedState struct{ isCalling, hasFailed atomic.Bool }
@@ -32,7 +35,7 @@ type seedState struct{ isCalling, hasFailed atomic.Bool }
 func (n *Node) mergeAnnouncements(received wire.Announcements) wire.Announcements {
 	current, state := n.Snapshot(), &n.discovery
 	recorded := current.Directory.GetGroup(received.Group)
-	if received.Group == current.Target.Group && current.State != wire.StateRetired {
+	if received.Group == current.Target.Group && !current.NeedsCommand {
 		own := &received.Members[current.Target.MemberIndex]
 		*own = wire.Announcement{
 			Address: n.config.Address, Incarnation: current.Metadata.Incarnation,
@@ -71,7 +74,27 @@ func (n *Node) handleAnnounce(call controlCall[wire.Announcements, wire.Announce
 				wire.ErrMalformed, index, len(member.Address), directory.MaxMemberBytes)
 		}
 	}
-	return call.respond(n.mergeAnnouncements(call.message), nil)
+	reply := n.mergeAnnouncements(call.message)
+	if call.conn.Role() == platform.RoleAdmin && call.message.Group == call.snapshot.Target.Group {
+		reply.Candidates = n.discovery.mergeCandidates(call.message.Candidates)
+	}
+	return call.respond(reply, nil)
+}
+
+// mergeCandidates records received, and returns the latest candidate for each member.
+func (s *discoveryState) mergeCandidates(
+	received [quorum.MemberCount]wire.Candidate,
+) [quorum.MemberCount]wire.Candidate {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, candidate := range received {
+		if candidate.Address != "" && !candidate.IsWithdrawn {
+			s.candidates[index] = candidate
+		} else if candidate.Member == s.candidates[index].Member {
+			s.candidates[index] = wire.Candidate{}
+		}
+	}
+	return s.candidates
 }
 
 // startAnnouncements exchanges announcements with the peers in the background. It includes the seeds only if the node's

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/korimo/quoreg/internal/node/recovery"
@@ -25,6 +27,12 @@ func (j *pendingJoin) getTarget() wire.Target {
 
 func (j *pendingJoin) isReplacing() bool { return j.Replace || j.Force != nil }
 
+// isRepetition reports whether j gives a node in the state current no authority that it lacks.
+func (j *pendingJoin) isRepetition(current *replica.Snapshot) bool {
+	isExtension := current.MayReplace && current.Metadata.ReplacedIncarnation.Less(j.ReplacedIncarnation)
+	return current.Target == j.getTarget() && j.Force == nil && !current.NeedsCommand && !isExtension
+}
+
 func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err error) {
 	join := pendingJoin{JoinRequest: call.message}
 	join.done = call.deferReply(func() error { return call.respond(wire.Empty{}, nil) })
@@ -43,7 +51,7 @@ func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err e
 		return err
 	}
 	// A repeated join must not interrupt the recovery that the first one started.
-	if call.snapshot.Target == join.getTarget() && join.Force == nil && call.snapshot.State != wire.StateRetired {
+	if join.isRepetition(call.snapshot) {
 		return n.replica.StartDirectoryMerge(join.directory.Registers(), join.done)
 	}
 	if n.pendingJoinCount.Load() >= maxPendingJoins {
@@ -63,12 +71,19 @@ func (n *Node) runLifecycle() {
 			return n.isClosed.Load() || n.pendingJoinCount.Load() > 0 || n.replica.Store.Err() != nil
 		},
 		GetAddress:    func(memberIndex int) string { return n.getGroupAnnouncements().Members[memberIndex].Address },
-		ReceivedBytes: &n.recoveryReceivedBytes,
+		ReceivedBytes: &n.recoveryReceivedBytes, IsReachable: &n.isReachable, StartID: n.startID,
 	}
 	for timeout := time.Duration(0); !n.isClosed.Load(); {
-		for _, join := range n.joins.Take(timeout) {
+		joins := n.joins.Take(timeout)
+		if timeout == platform.NoTimeout {
+			n.isReachable.Store(false) // The address may have been given to the node that has superseded this one.
+		}
+		for _, join := range joins {
 			err := n.applyJoin(&join)
 			n.logJoin(&join, err)
+			if err == nil {
+				n.isReachable.Store(true)
+			}
 			if err == nil && join.Force != nil {
 				config.ForcedSources, config.ForcedDirectory = join.Force, join.directory
 			}
@@ -120,9 +135,11 @@ func (n *Node) applyJoin(join *pendingJoin) (err error) {
 
 // markReplacing also records the replaced address, by which a repeated replace command recognizes its earlier run.
 func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
-	next.IsReplacing = true
-	member := join.directory.GetGroup(join.Group.ID()).Members[join.MemberIndex]
-	if member.Address != n.config.Address {
+	group := join.directory.GetGroup(join.Group.ID())
+	lastRestart := group.View[join.MemberIndex]
+	lastRestart.WriterID = math.MaxUint64
+	next.IsReplacing, next.ReplacedIncarnation = true, cmp.Or(join.ReplacedIncarnation, lastRestart)
+	if member := group.Members[join.MemberIndex]; member.Address != n.config.Address {
 		next.ReplacedAddress, next.ReplacedHost = member.Address, member.Host
 	}
 }

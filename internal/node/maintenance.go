@@ -45,10 +45,10 @@ func (n *Node) runMaintenance() {
 			n.config.Logger.Error("node has failed and must be restarted", "error", err)
 			return
 		}
-		if current.State == wire.StateUninitialized {
+		isRecovering := current.State == wire.StateRecovering
+		if current.State == wire.StateUninitialized || (isRecovering && current.NeedsCommand) {
 			continue
 		}
-		isRecovering := current.State == wire.StateRecovering
 		if isRecovering {
 			n.startAnnouncements()
 		} else {

@@ -60,6 +60,8 @@ type Node struct {
 	closeSignal      platform.Signal
 	isDraining       atomic.Bool
 	isClosed         atomic.Bool
+	// isReachable is recovery.Config.IsReachable.
+	isReachable atomic.Bool
 
 	peers       [quorum.MemberCount]peerState
 	repair      repairState

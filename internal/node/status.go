@@ -56,7 +56,11 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		RepairedRecordCount:     n.repairedRecordCount.Load(),
 		ReclaimedTombstoneCount: stats.ReclaimedTombstoneCount, ReclamationCycleCount: n.reclamation.cycleCount.Load(),
 		RecordBytes: store.Table().Stats().RecordBytes, RecoveryReceivedBytes: n.recoveryReceivedBytes.Load(),
-		ClockSamples: n.clocks.listSamples(n.config.Runtime.Now()),
+		ClockSamples:     n.clocks.listSamples(n.config.Runtime.Now()),
+		RecoveryProgress: 1 + n.replica.CountPeerCommits(), MaxMemoryBytes: n.config.Storage.MaxMemoryBytes,
+	}
+	if store.Damage() != nil {
+		status.RecoveryProgress += stats.CommittedRecordCount // Step 4 of R16 copies every record.
 	}
 	if current.Directory != nil {
 		status.HighestFloor = current.Directory.GetHighestFloor()

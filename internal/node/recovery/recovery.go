@@ -36,6 +36,10 @@ type Config struct {
 	GetAddress func(memberIndex int) string
 	// ReceivedBytes counts the summaries and chunks that peers send.
 	ReceivedBytes *atomic.Uint64
+	// StartID identifies this process in its status.
+	StartID uint64
+	// IsReachable is set whenever a peer or a command reaches this process as the member. Run may clear it.
+	IsReachable *atomic.Bool
 }
 
 // attempt is one call of Run.
@@ -81,7 +85,11 @@ func Run(config Config) error {
 	for _, step := range []func() error{
 		a.Replica.ClaimSegments,
 		a.restoreOwnRegisters,
+		a.detectClone,
+		a.waitForCommand,
 		a.newRound(nil).run,
+		a.checkReplacedMember,
+		a.waitUntilReachable,
 		a.persistIncarnation,
 		a.Replica.BeginTransfer,
 		a.mergeRecords,
@@ -121,7 +129,7 @@ func (a *attempt) mergeRecords() error {
 // persistIncarnation is step 2 of R16.
 func (a *attempt) persistIncarnation() error {
 	current, runtime := a.Replica.Snapshot(), a.Pool.Runtime
-	if current.State != wire.StateRecovering {
+	if current.State != wire.StateRecovering || current.NeedsCommand {
 		return ErrInterrupted
 	}
 	incarnation := current.Metadata.Incarnation
@@ -139,7 +147,7 @@ func (a *attempt) persistIncarnation() error {
 		}
 	}
 	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) {
-		next.Incarnation, next.IsTrusted, next.IsReplacing = incarnation, current.IsTrusted, false
+		next.Incarnation, next.IsTrusted = incarnation, current.IsTrusted
 	})
 	if err != nil {
 		return err
@@ -151,10 +159,12 @@ func (a *attempt) persistIncarnation() error {
 }
 
 func (a *attempt) markTrusted() error {
-	if a.Replica.Snapshot().Metadata.IsTrusted {
+	if metadata := a.Replica.Snapshot().Metadata; metadata.IsTrusted && !metadata.IsReplacing {
 		return nil
 	}
-	return a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted = true })
+	return a.Replica.UpdateMetadata(func(next *replica.Metadata) {
+		next.IsTrusted, next.IsIntactCopy, next.IsReplacing = true, false, false
+	})
 }
 
 // checkRollback marks the disk untrusted if a peer has recorded a higher progress than it holds (R18). A higher

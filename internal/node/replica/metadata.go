@@ -27,8 +27,9 @@ type Metadata struct {
 	IsTrusted   bool         `json:"is_trusted"`
 	// IsIntactCopy reports that the latest damage was a complete copy of a trusted data directory.
 	IsIntactCopy bool `json:"is_intact_copy,omitempty"`
-	// IsReplacing lets the next incarnation supersede one that has another address.
-	IsReplacing bool `json:"is_replacing"`
+	// IsReplacing lets the next incarnation supersede one that has another address and is at most ReplacedIncarnation.
+	IsReplacing         bool         `json:"is_replacing"`
+	ReplacedIncarnation register.Tag `json:"replaced_incarnation,omitzero"`
 	// ReplacedAddress is the address that the member had before this node took it over.
 	ReplacedAddress string `json:"replaced_address,omitempty"`
 	// ReplacedHost is the host name that belongs to ReplacedAddress.

@@ -37,7 +37,8 @@ type Replica struct {
 	snapshot atomic.Pointer[Snapshot]
 	// dataSequence is the commit sequence at the last acknowledged store. Other commits do not advance it, so that
 	// recording each other's progress does not keep the members of an idle group writing.
-	dataSequence atomic.Uint64
+	dataSequence    atomic.Uint64
+	peerCommitCount atomic.Uint64
 	// areDropsEnabled and isDropScheduled belong to the commit task.
 	areDropsEnabled, isDropScheduled bool
 
@@ -230,7 +231,14 @@ func (r *Replica) StartServing() error {
 
 // CommitFromPeer makes records from a peer durable, and drops those of shards that have been moved away.
 func (r *Replica) CommitFromPeer(records []byte) error {
-	return platform.Await(r.Runtime, func(done func(error)) error {
+	err := platform.Await(r.Runtime, func(done func(error)) error {
 		return r.Store.CommitBulk(records, chainCallback(r.DropForeignShards, done))
 	})
+	if err == nil {
+		r.peerCommitCount.Add(1)
+	}
+	return err
 }
+
+// CountPeerCommits returns the number of successful calls of CommitFromPeer.
+func (r *Replica) CountPeerCommits() uint64 { return r.peerCommitCount.Load() }

@@ -19,6 +19,11 @@ type Snapshot struct {
 	State     wire.State
 	// IsTrusted reports that the disk counts toward R17: it is marked trusted, and no higher incarnation is known.
 	IsTrusted bool
+	// MayReplace reports that a command has authorized the node to supersede the highest known incarnation (R20).
+	MayReplace bool
+	// NeedsCommand reports that the node cannot recover without such a command: its disk may be a copy of one that is
+	// still in use at the member's address.
+	NeedsCommand bool
 
 	isRecovered bool // R16 has finished under Metadata.Incarnation.
 	// transferIncarnation is the incarnation that step 2 of R16 has persisted in this process, or zero.
@@ -50,8 +55,10 @@ func (s *Snapshot) derive(address string) {
 	isSuperseded := s.Metadata.Incarnation.Less(s.Group.View[s.Target.MemberIndex])
 	s.IsTrusted = s.Metadata.IsTrusted && !isSuperseded
 	s.isRecovered = s.isRecovered && s.IsTrusted
+	s.MayReplace = s.Metadata.IsReplacing && !s.Metadata.ReplacedIncarnation.Less(s.Group.View[s.Target.MemberIndex])
+	s.NeedsCommand = !s.IsTrusted && !s.MayReplace && s.Group.Members[s.Target.MemberIndex].Address != address
 	switch {
-	case isSuperseded && !s.Metadata.IsReplacing && s.Group.Members[s.Target.MemberIndex].Address != address:
+	case isSuperseded && s.NeedsCommand:
 		s.State = wire.StateRetired
 	case s.isRecovered:
 		s.State = wire.StateServing

@@ -81,10 +81,19 @@ type NodeStatus struct {
 	// RecoveryReceivedBytes is the size of the summaries and chunks that recovery has received since the process
 	// started.
 	RecoveryReceivedBytes uint64 `json:"recovery_received_bytes"`
+	// RecoveryProgress changes with each step of a recovery, and not with clients' stores. Release 0.3.0 omits it.
+	RecoveryProgress uint64 `json:"recovery_progress,omitempty"`
+	// MaxMemoryBytes is the configured limit, or 0 if there is none. Release 0.3.0 omits it.
+	MaxMemoryBytes int64 `json:"max_memory_bytes,omitempty"`
 	// HighestFloor is the highest floor (R25) of any shard in the node's directory.
 	HighestFloor uint64 `json:"highest_floor,omitempty"`
 	// ClockSamples give the node's bound (R29) for any minimum age. They are in descending order of age.
 	ClockSamples []ClockSample `json:"clock_samples,omitempty"`
+}
+
+// IsDuplicate reports whether the node acts as member, and is not the process with startID.
+func (s *NodeStatus) IsDuplicate(member Target, startID uint64) bool {
+	return s.Target == member && s.StartID != startID && (s.State == StateServing || s.State == StateRecovering)
 }
 
 // ClockSample summarizes a member's samples, up to Age, of the clock that three members have reached (R29).
@@ -114,8 +123,11 @@ type JoinRequest struct {
 	Secret      []byte                  `json:"secret"`
 	// StartID, unless zero, makes an uninitialized node refuse the request if its NodeStatus.StartID differs.
 	StartID uint64 `json:"start_id,omitempty"`
-	// Replace lets an uninitialized or retired node supersede a member that has another address.
+	// Replace lets a node that does not serve supersede a member that has another address.
 	Replace bool `json:"replace,omitempty"`
+	// ReplacedIncarnation is the highest incarnation that Replace covers. Zero means the one in the request's directory
+	// and its restarts, which a directory omits unless it was exchanged for this group.
+	ReplacedIncarnation register.Tag `json:"replaced_incarnation,omitzero"`
 	// Force makes a node that does not serve merge the disks at these addresses and then trust its own (R19). The first
 	// five are the nodes of the members by index. Any others are retired nodes of the group. It implies Replace.
 	Force []string `json:"force,omitempty"`

@@ -49,6 +49,16 @@ func (a Announcement) Supersedes(other Announcement) bool {
 type Announcements struct {
 	Group   directory.GroupID                `json:"group"`
 	Members [quorum.MemberCount]Announcement `json:"members"`
+	// Candidates holds the nodes that commands are about to make members of the receiver's group, by member index.
+	Candidates [quorum.MemberCount]Candidate `json:"candidates,omitzero"`
+}
+
+// Candidate is a node that a command intends to authorize as a replacement (R20).
+type Candidate struct {
+	directory.Member
+	ReplacedIncarnation register.Tag `json:"replaced_incarnation,omitzero"`
+	// IsWithdrawn removes an earlier Candidate with the same Member.
+	IsWithdrawn bool `json:"is_withdrawn,omitempty"`
 }
 
 // appendHashes encodes a whole table partition as its index (2), or any range as:

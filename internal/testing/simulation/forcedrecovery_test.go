@@ -18,6 +18,11 @@ const (
 	gossipDuration = 2 * time.Minute
 )
 
+var outages = map[string]struct{ begin, end func(*machine) }{
+	"stopped": {(*machine).crash, (*machine).start},
+	"paused":  {func(m *machine) { m.host.Pause() }, func(m *machine) { m.host.Resume() }},
+}
+
 // restartWithDamage applies damage to the disks of members, and starts them once all have stopped.
 func restartWithDamage(damage func(*disk), members ...*machine) {
 	applyToAll(func(m *machine) { m.damageDisk(damage) }, members...)
@@ -36,10 +41,7 @@ func (s *schedule) deleteAndReclaim(caller *client) {
 }
 
 func TestF79DisksThatMissedCycleKeepTheirValues(t *testing.T) {
-	pause, resume := func(m *machine) { m.host.Pause() }, func(m *machine) { m.host.Resume() }
-	for name, outage := range map[string]struct{ begin, end func(*machine) }{
-		"stopped": {(*machine).crash, (*machine).start}, "paused": {pause, resume},
-	} {
+	for name, outage := range outages {
 		t.Run(name, func(t *testing.T) {
 			runSchedule(t, 2, func(s *schedule) {
 				a, b, c, d, e := s.getMembers()
@@ -52,10 +54,10 @@ func TestF79DisksThatMissedCycleKeepTheirValues(t *testing.T) {
 				restartWithDamage((*disk).Wipe, a, b, c)
 				lost.Discard()
 				applyToAll(outage.end, d, e)
-				s.RunFor(gossipDuration)
-				if d.snapshot.Directory.GetHighestSweep() == 0 {
-					s.t.Fatal("D has no sweep, expected that of the other group")
-				}
+				s.RunFor(time.Second)
+				caller.startOperation(coordinator.KindGet, s.listNamesOfShard(0, 1)[0])
+				s.waitUntil("D to learn of the sweep", func() bool { return d.snapshot.Directory.GetHighestSweep() > 0 })
+				s.RunFor(heartbeatDuration)
 				d.restart()
 				s.RunFor(time.Second)
 				s.runCommand(newGroupRecover(getGroupID(s.groups[0])))
@@ -226,13 +228,13 @@ func TestF80RecoveryNeedsOneMemberOfEveryGroup(t *testing.T) {
 		restartWithDamage((*disk).Wipe, a, b, c)
 		applyToAll((*machine).start, d, e)
 		s.RunFor(time.Second)
-		refused := s.startCommand(newGroupRecover(a.target.Group))
-		if s.waitUntil("the command to end", refused.IsTerminated); !errors.Is(refused.err, register.ErrUnavailable) {
-			s.t.Fatalf("group recover without the other group = %v, expected %v", refused.err, register.ErrUnavailable)
+		recoverGroup := newGroupRecover(a.target.Group)
+		if err := s.runFailingCommand(recoverGroup); !errors.Is(err, register.ErrUnavailable) {
+			s.t.Fatalf("group recover without the other group = %v, expected %v", err, register.ErrUnavailable)
 		}
 		s.groups[1][0].start()
 		s.RunFor(10 * settleDuration)
-		s.runCommand(refused.procedure)
+		s.runCommand(recoverGroup)
 		applyToAll((*machine).start, s.groups[1]...)
 		s.waitUntilServing(s.machines...)
 		s.readAllNames()

@@ -117,7 +117,7 @@ func TestReplacementLearnsOfConcurrentReplacements(t *testing.T) {
 		// D and E answer the first replacement while their directories still name B and C, which it cannot reach.
 		a.host.Pause()
 		first, replace := s.newReplace(a)
-		s.holdPackets(isFrom(first.address), isTo(b, c))
+		s.holdPackets(isFrom(first.address), isTo(a, b, c)) // An answer from A would cancel the replacement (R20).
 		s.startCommand(replace)
 		s.waitUntil("the first replacement to join", hasState(wire.StateRecovering, first))
 		s.RunFor(settleDuration)
