@@ -3,9 +3,7 @@ package node
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
@@ -81,10 +78,8 @@ type Node struct {
 
 // Open replays the data directory and starts recovery in the background.
 func Open(config Config) (*Node, error) {
-	description := config.Address + config.Zone + config.Host
-	if len(description) > directory.MaxMemberBytes || strings.Contains(description, "\x00") {
-		return nil, fmt.Errorf("%w: address, zone and host have %d bytes in total, expected at most %d and no NUL",
-			register.ErrInvalidArgument, len(description), directory.MaxMemberBytes)
+	if err := (directory.Member{Address: config.Address, Zone: config.Zone, Host: config.Host}).Validate(); err != nil {
+		return nil, err
 	}
 	config.RecoveryGracePeriod = cmp.Or(config.RecoveryGracePeriod, recovery.DefaultGracePeriod)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
