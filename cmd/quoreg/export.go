@@ -9,9 +9,10 @@ import (
 )
 
 type exportCommand struct {
-	Target        string               `arg:"" help:"A redis:// or rediss:// URL, which may name any node of a Redis cluster."`
-	DeleteMissing bool                 `env:"-" help:"After a complete copy, delete the target's string keys under --prefix that quoreg lacks."`
-	Connection    redisConnectionFlags `embed:"" prefix:"target-"`
+	Target         string               `arg:"" help:"A redis:// or rediss:// URL, which may name any node of a Redis cluster."`
+	DeleteMissing  bool                 `env:"-" help:"After a complete copy, delete the target's string keys under --prefix that quoreg lacks and that have no expiry."`
+	DeleteExpiring bool                 `env:"-" help:"Let --delete-missing delete strings with an expiry too, after an import with --convert expiring."`
+	Connection     redisConnectionFlags `embed:"" prefix:"target-"`
 	copyFlags
 }
 
@@ -23,9 +24,14 @@ type exportResult struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	target, err := c.Connection.openRedis(ctx, "target", c.Target, c.Timeout, redissource.Options{
-		Prefix: string(c.Prefix), ConvertedKinds: []redissource.Kind{redissource.KindExpiring},
-	})
+	// Write checks that every key exists, so it needs no evidence from INFO.
+	options := redissource.Options{Prefix: string(c.Prefix), AllowIncompleteInfo: true}
+	if c.DeleteExpiring && !c.DeleteMissing {
+		return newUsageError("--delete-expiring needs --delete-missing")
+	} else if c.DeleteExpiring {
+		options.ConvertedKinds = []redissource.Kind{redissource.KindExpiring}
+	}
+	target, err := c.Connection.openRedis(ctx, "target", c.Target, c.Timeout, options)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,8 @@ type redisFlags struct {
 	Skip    []keyword `placeholder:"KIND" enum:"expiring,hash,list,set,zset,stream,module,binary-hash,oversized,all" help:"Leave out the keys of these kinds: ${enum}."`
 	Convert []keyword `placeholder:"KIND" enum:"expiring,hash" help:"Convert the keys of these kinds: expiring (drops the expiry) and hash (to a JSON object)."`
 
-	AllowReplicaLag bool `env:"-" help:"Read from a replica without checking at its primary that it is current."`
+	AllowReplicaLag     bool `env:"-" help:"Read from a replica without checking at its primary that it is current and that no key is evicted."`
+	AllowIncompleteInfo bool `env:"-" help:"Read from a server whose INFO would not reveal a restart, a flush or an eviction."`
 
 	Connection redisConnectionFlags `embed:"" prefix:"source-"`
 }
@@ -40,7 +41,9 @@ type redisConnectionFlags struct {
 func (f redisFlags) openSource(
 	ctx context.Context, sourceURL, prefix string, timeout time.Duration,
 ) (*redissource.Source, error) {
-	options := redissource.Options{Prefix: prefix, AllowReplicaLag: f.AllowReplicaLag}
+	options := redissource.Options{
+		Prefix: prefix, AllowReplicaLag: f.AllowReplicaLag, AllowIncompleteInfo: f.AllowIncompleteInfo,
+	}
 	for _, kind := range f.Convert {
 		if slices.Contains(f.Skip, kind) {
 			return nil, newUsageError("both --skip and --convert name the kind %s", kind)

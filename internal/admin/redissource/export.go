@@ -3,6 +3,7 @@ package redissource
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/redis/go-redis/v9"
@@ -11,7 +12,8 @@ import (
 )
 
 // Write sets a string key for each of records, and returns their names. It fails if a server restarts, fails over,
-// flushes or evicts keys meanwhile, because acknowledged keys can then be missing.
+// flushes or evicts keys meanwhile, because acknowledged keys can then be missing, and if a key is missing at the
+// end for any other reason.
 func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func(float64)) (map[string]bool, error) {
 	names, pipeline, pendingBytes := make(map[string]bool), s.client.Pipeline(), 0
 	addRecord := func(record bulk.Record) error {
@@ -28,9 +30,34 @@ func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func
 		if err := records(ctx, addRecord, onProgress); err != nil {
 			return err
 		}
-		return executeWrites(ctx, pipeline)
+		if err := executeWrites(ctx, pipeline); err != nil {
+			return err
+		}
+		if _, err := s.checkTopology(ctx); err != nil { // Its error names the cause of a missing key.
+			return err
+		}
+		return s.checkKeysExist(ctx, slices.Collect(maps.Keys(names)))
 	})
 	return names, err
+}
+
+// checkKeysExist fails unless the target has a key for each of names.
+func (s *Source) checkKeysExist(ctx context.Context, names []string) error {
+	for page := range slices.Chunk(names, pageKeyCount) {
+		counts, pipeline := make([]*redis.IntCmd, len(page)), s.client.Pipeline()
+		for index, name := range page {
+			counts[index] = pipeline.Exists(ctx, name)
+		}
+		if err := executePipeline(ctx, pipeline); err != nil {
+			return err
+		}
+		for index, count := range counts {
+			if count.Val() == 0 {
+				return fmt.Errorf("the target has lost or deleted the exported key %q; repeat the command", page[index])
+			}
+		}
+	}
+	return nil
 }
 
 // DeleteMissing deletes the keys that Read visits and names lacks. It deletes nothing unless Read succeeds.

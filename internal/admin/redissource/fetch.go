@@ -18,7 +18,7 @@ type Kind string
 
 // Kinds that have a rule of their own. The others are the names of Redis types.
 const (
-	// KindExpiring is a key with an expiry. Its conversion drops the expiry.
+	// KindExpiring is a key with an expiry, or a hash to convert with one on a field. Its conversion drops the expiry.
 	KindExpiring Kind = "expiring"
 	// KindHash is a hash. Its conversion is a JSON object with sorted fields.
 	KindHash Kind = "hash"
@@ -30,6 +30,15 @@ const (
 	KindModule Kind = "module"
 )
 
+// Replies of PTTL and HPTTL that are no time to live.
+const (
+	persistentTTL = -1
+	absentTTL     = -2
+)
+
+// hasExpiry accepts any other negative ttl, because a time.Duration overflows above 292 years.
+func hasExpiry[TTL ~int64](ttl TTL) bool { return ttl != persistentTTL && ttl != absentTTL }
+
 // Kinds lists every Kind.
 var Kinds = []Kind{KindExpiring, KindHash, "list", "set", "zset", "stream", KindModule, KindBinaryHash, KindOversized}
 
@@ -39,6 +48,7 @@ type key struct {
 	value          []byte
 	valueBytes     int
 	isAbsent       bool // It was deleted or has expired since the SCAN.
+	isChanged      bool // A field of the hash was removed before its expiry was read.
 	skippedKind    Kind
 	convertedKinds []Kind
 }
@@ -47,10 +57,10 @@ func (k *key) isSelected() bool { return !k.isAbsent && k.skippedKind == "" }
 
 // applyKind converts or skips k. Only the first reason to skip a key is counted.
 func (s *Source) applyKind(k *key, kind Kind) {
-	if slices.Contains(s.options.ConvertedKinds, kind) {
-		k.convertedKinds = append(k.convertedKinds, kind)
-	} else {
+	if !slices.Contains(s.options.ConvertedKinds, kind) {
 		k.skippedKind = cmp.Or(k.skippedKind, kind)
+	} else if !slices.Contains(k.convertedKinds, kind) {
+		k.convertedKinds = append(k.convertedKinds, kind)
 	}
 }
 
@@ -104,11 +114,11 @@ func (s *Source) classifyKeys(ctx context.Context, names []string) ([]key, error
 			s.applyType(k, Kind(types[index].Val()))
 		}
 		s.checkLengths(k)
-		if expiries[index].Val() >= 0 {
+		if hasExpiry(expiries[index].Val()) {
 			s.applyKind(k, KindExpiring)
 		}
 	}
-	return keys, nil
+	return keys, s.measureHashes(ctx, keys)
 }
 
 func (s *Source) applyType(k *key, redisType Kind) {
@@ -125,12 +135,29 @@ func (s *Source) applyType(k *key, redisType Kind) {
 
 // fetchValues sets the value of each selected key.
 func (s *Source) fetchValues(ctx context.Context, keys []key) error {
-	replies, pipeline := make([]redis.Cmder, len(keys)), s.client.Pipeline()
+	err := s.fetchValuesOnce(ctx, keys)
+	for index := range keys {
+		for attemptCount := 1; err == nil && keys[index].isChanged; attemptCount++ {
+			if attemptCount == maxFetchAttemptCount {
+				return fmt.Errorf("hash %q lost a field during each of %d reads, so its expiries are unknown; "+
+					"repeat the import", keys[index].name, attemptCount)
+			}
+			keys[index].isChanged = false
+			err = s.fetchValuesOnce(ctx, keys[index:index+1])
+		}
+	}
+	return err
+}
+
+// fetchValuesOnce reads each expiry again, because a key may have been written since classifyKeys.
+func (s *Source) fetchValuesOnce(ctx context.Context, keys []key) error {
+	replies, expiries := make([]redis.Cmder, len(keys)), make([]*redis.DurationCmd, len(keys))
+	pipeline := s.client.Pipeline()
 	for index, k := range keys {
-		if k.isSelected() && slices.Contains(k.convertedKinds, KindHash) {
-			replies[index] = pipeline.HGetAll(ctx, k.name)
+		if k.isSelectedHash() {
+			replies[index], expiries[index] = pipeline.HGetAll(ctx, k.name), pipeline.PTTL(ctx, k.name)
 		} else if k.isSelected() {
-			replies[index] = pipeline.Get(ctx, k.name)
+			replies[index], expiries[index] = pipeline.Get(ctx, k.name), pipeline.PTTL(ctx, k.name)
 		}
 	}
 	if err := executePipeline(ctx, pipeline); err != nil {
@@ -154,8 +181,13 @@ func (s *Source) fetchValues(ctx context.Context, keys []key) error {
 		}
 		k.valueBytes = len(k.value)
 		s.checkLengths(k)
+		if expiry := expiries[index]; expiry != nil && hasExpiry(expiry.Val()) {
+			s.applyKind(k, KindExpiring)
+		} else if expiry != nil && expiry.Val() == absentTTL {
+			k.isAbsent = true
+		}
 	}
-	return nil
+	return s.checkFieldExpiries(ctx, keys, replies)
 }
 
 func isWrongType(err error) bool { return redis.HasErrorPrefix(err, "WRONGTYPE") }

@@ -14,19 +14,26 @@ import (
 
 var errServerChanged = errors.New("the server has restarted or failed over, so keys can be missing; repeat the command")
 
-// flushCommands remove or replace all keys of a database. INFO does not tell which database they were applied to.
-var flushCommands = []string{"flushdb", "flushall", "swapdb"}
+// flushCommands can remove or replace all keys of a database or a slot. INFO does not tell which one.
+var flushCommands = []string{"flushdb", "flushall", "swapdb", "cluster|flushslot", "sflush", "trimslots", "debug"}
+
+// requiredFields are the fields of INFO without which a serverCheck would miss a loss of keys.
+var requiredFields = []struct{ section, field string }{
+	{"Server", "run_id"}, {"Replication", "role"}, {"Replication", "master_replid"}, {"Persistence", "loading"},
+	{"Stats", "total_commands_processed"}, {"Stats", "evicted_keys"},
+}
 
 // serverInfo is a reply to INFO, by section and field.
 type serverInfo map[string]map[string]string
 
 // serverIdentity changes at a restart or a failover. A SCAN cursor is valid only in the process that issued it.
-type serverIdentity struct{ runID, role, primaryHost, primaryPort string }
+// The replication ID also changes when a replica replaces its data with that of another process.
+type serverIdentity struct{ runID, replicationID, role, primaryHost, primaryPort string }
 
 func (i serverInfo) getIdentity() serverIdentity {
 	replication := i["Replication"]
 	return serverIdentity{
-		runID: i["Server"]["run_id"], role: replication["role"],
+		runID: i["Server"]["run_id"], replicationID: replication["master_replid"], role: replication["role"],
 		primaryHost: replication["master_host"], primaryPort: replication["master_port"],
 	}
 }
@@ -43,20 +50,37 @@ func (i serverInfo) getCallCount(command string) (callCount int64) {
 	return callCount
 }
 
+// listMissingFields returns the absent requiredFields, and the section of the call counts if that is absent.
+func (i serverInfo) listMissingFields() (missing []string) {
+	for _, required := range requiredFields {
+		if i[required.section][required.field] == "" {
+			missing = append(missing, required.field)
+		}
+	}
+	if _, exists := i["Commandstats"]; !exists {
+		missing = append(missing, "commandstats")
+	}
+	return missing
+}
+
 func (i serverInfo) evictsOnlyExpiringKeys() bool {
 	return strings.HasPrefix(i["Memory"]["maxmemory_policy"], "volatile-")
 }
 
 // serverCheck requires that one address leads to the same process, with complete data, for the life of a client.
 type serverCheck struct {
-	address           string
-	readsExpiringKeys bool
-	initial           atomic.Pointer[serverInfo]
+	address              string
+	readsExpiringKeys    bool
+	allowsIncompleteInfo bool
+	initial              atomic.Pointer[serverInfo]
 }
 
 // newCheckedClient returns a client that runs a serverCheck on each new connection and in checkServer.
 func (o Options) newCheckedClient(connection redis.Options) *redis.Client {
-	check := &serverCheck{address: connection.Addr, readsExpiringKeys: slices.Contains(o.ConvertedKinds, KindExpiring)}
+	check := &serverCheck{
+		address: connection.Addr, readsExpiringKeys: slices.Contains(o.ConvertedKinds, KindExpiring),
+		allowsIncompleteInfo: o.AllowIncompleteInfo,
+	}
 	connection.OnConnect = check.checkConnection
 	return redis.NewClient(&connection)
 }
@@ -76,6 +100,10 @@ func (c *serverCheck) checkConnection(ctx context.Context, connection *redis.Con
 		return err
 	}
 	current := serverInfo(reply)
+	if missing := current.listMissingFields(); len(missing) > 0 && !c.allowsIncompleteInfo {
+		return fmt.Errorf("INFO at %s lacks %s, so a restart, flush or eviction would go unnoticed; "+
+			"accept missing keys with --allow-incomplete-info", c.address, strings.Join(missing, ", "))
+	}
 	c.initial.CompareAndSwap(nil, &current)
 	switch {
 	case current.getIdentity() != c.initial.Load().getIdentity():
@@ -103,7 +131,7 @@ func (c *serverCheck) checkCounters(initial, current serverInfo) error {
 	for _, command := range flushCommands {
 		if current.getCallCount(command) != initial.getCallCount(command) {
 			return fmt.Errorf("%s has executed %s, so keys can be missing; repeat the command",
-				c.address, strings.ToUpper(command))
+				c.address, strings.ToUpper(strings.ReplaceAll(command, "|", " ")))
 		}
 	}
 	evictsOnlySkippedKeys := !c.readsExpiringKeys && initial.evictsOnlyExpiringKeys() &&

@@ -19,10 +19,12 @@ import (
 
 const (
 	// Each master has maxConcurrentPages pages in flight, so that its round trips overlap. A page has about
-	// pageKeyCount keys, and its strings are fetched in parts of about maxFetchBytes.
+	// pageKeyCount keys, and its values are fetched in parts of about maxFetchBytes.
 	maxConcurrentPages = 4
 	pageKeyCount       = 1000
 	maxFetchBytes      = 4 << 20
+	// maxFetchAttemptCount bounds the reads of a hash whose fields are removed while it is read.
+	maxFetchAttemptCount = 100
 	// maxWriteBytes bounds the names and values of one pipeline of Write, except for its last record.
 	maxWriteBytes = 256 << 10
 )
@@ -36,6 +38,8 @@ type Options struct {
 	ConvertedKinds []Kind
 	// AllowReplicaLag lets Read start before a replica is known to have every earlier write of its primary.
 	AllowReplicaLag bool
+	// AllowIncompleteInfo accepts a server whose INFO lacks the fields that reveal a loss of keys.
+	AllowIncompleteInfo bool
 }
 
 // Source is a connection to a server or a cluster.
@@ -86,11 +90,6 @@ func (s *Source) Read(ctx context.Context, visit bulk.Visitor, onProgress func(f
 	}
 	var scannedCount int
 	scanMaster := func(ctx context.Context, master *redis.Client) error {
-		if !s.options.AllowReplicaLag {
-			if err := waitForReplication(ctx, master); err != nil {
-				return err
-			}
-		}
 		return s.scanServer(ctx, master, func(keys []key) error {
 			// After a SWAPDB, keys holds the values of another database, which a second import would keep.
 			if err := checkServer(ctx, master); err != nil {
@@ -103,11 +102,17 @@ func (s *Source) Read(ctx context.Context, visit bulk.Visitor, onProgress func(f
 			return s.deliverKeys(keys, visit)
 		})
 	}
+	if !s.options.AllowReplicaLag {
+		scanMaster = s.options.addPrimaryChecks(scanMaster)
+	}
 	return s.runWithStableTopology(ctx, func() error { return s.forEachMaster(ctx, scanMaster) })
 }
 
+// serverTask is the part of a command that concerns one server.
+type serverTask = func(ctx context.Context, server *redis.Client) error
+
 // forEachMaster runs task concurrently for each master of a cluster, or for the only server. An error cancels the rest.
-func (s *Source) forEachMaster(ctx context.Context, task func(context.Context, *redis.Client) error) error {
+func (s *Source) forEachMaster(ctx context.Context, task serverTask) error {
 	cluster, isCluster := s.client.(*redis.ClusterClient)
 	if !isCluster {
 		return task(ctx, s.client.(*redis.Client))
