@@ -45,6 +45,7 @@ func newCall(options callOptions, expectedRunCount int) *call {
 	c.prefetchForOperations(expectedRunCount)
 	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
 		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyOwner, c.checkAbandoned, c.reserveResult
+		c.IsEarlierVersion = c.checkEarlierVersion
 	}
 	c.callOptions, c.Deadline, c.Writer = options, options.fullDeadline, options.owner.writer
 	return c

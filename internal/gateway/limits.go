@@ -126,6 +126,8 @@ const (
 	// maxReadAheadBytes is the input that a connection holds ahead of its parser. It is the largest send buffer of
 	// Linux.
 	maxReadAheadBytes = 4 << 20
+	// maxKnownVersionCount is the size of each of the two generations of the versionCache, at about 100 bytes a name.
+	maxKnownVersionCount = 100_000
 	// minReceiveWindowBytes is a quarter of the initial TCP window. Less unread input cannot have blocked the sender.
 	minReceiveWindowBytes = 16 << 10
 	// maxDelayedBytes exceeds the largest socket buffers of Linux, 4 MiB to send and 32 MiB to receive.

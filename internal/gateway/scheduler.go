@@ -110,6 +110,9 @@ func (s *scheduler) finishCall(ended *call) {
 	if s.clock.now >= ended.fullDeadline && ended.hasTimedOutOperation() {
 		s.throttle.recordTimeout()
 	}
+	if ended.isWrite {
+		ended.recordStoredVersions()
+	}
 	for index, endedRun := range ended.runs {
 		ended.prefetchLaterRun(index)
 		operation := &ended.Operations[index]

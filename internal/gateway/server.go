@@ -82,6 +82,7 @@ type Server struct {
 	throttledTokens tokenBucket
 	dispatcher      *dispatcher
 	pauses          pauseDetector
+	versions        versionCache
 	stopHeartbeat   context.CancelFunc
 	backgroundTasks sync.WaitGroup
 	acceptTask      sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // ErrResultLimit is the error of a Get whose value Call.ReserveResult refused. It may be submitted again.
@@ -42,10 +43,14 @@ type Call struct {
 	Deadline time.Duration
 	// Writer, if set, gives the Puts and Deletes their tags.
 	Writer *Writer
+	// IsEarlierVersion, if set, reports whether a version whose counter exceeds Operation.EarliestTimestamp is known to
+	// precede the call. It must not block or call the Coordinator.
+	IsEarlierVersion func(nameHash uint64, tag register.Tag) bool
 	// IsAbandoned, if set, is called between the last reply to the query of a plain write and the choice of its tag
-	// (R24). hasLaterWrite is true if that query found a counter above Operation.EarliestTimestamp that Writer did not
-	// store. If it returns true, the write fails as not applied. One result of false may cover all writes of one
-	// iteration for which hasLaterWrite is false. It must not block or call the Coordinator.
+	// (R24). hasLaterWrite is true if that query found a counter above Operation.EarliestTimestamp, unless Writer
+	// stored it or IsEarlierVersion accepts it. If IsAbandoned returns true, the write fails as not applied. One result
+	// of false may cover all writes of one iteration for which hasLaterWrite is false. It must not block or call the
+	// Coordinator.
 	IsAbandoned func(hasLaterWrite bool) bool
 	// ReserveResult, if set, is called once for each Get of a value above 1 KiB, before the value is copied. If it
 	// returns false, the Get fails with ErrResultLimit. It must not block or call the Coordinator.

@@ -26,8 +26,18 @@ func (t *task) startWrite(defaultWriter *abd.Writer, round *abd.Round) abd.Actio
 	return t.operation.StartWrite(&writer.tags, round)
 }
 
-// hasLaterWrite reports whether the query of t found a counter above Operation.EarliestTimestamp that Call.Writer did
-// not store (R24).
+// hasLaterWrite reports whether the query of t found a version that another caller may have stored after
+// Operation.EarliestTimestamp (R24).
 func (t *task) hasLaterWrite() bool {
-	return t.operation.HasLaterWrite() && (t.call.Writer == nil || !t.operation.FollowsWriteOf(&t.call.Writer.tags))
+	call, operation := t.call, t.operation
+	switch tag := operation.GetWriteTag(); {
+	case !operation.Kind.IsPlainWrite() || !operation.HasLaterWrite():
+		return false
+	case operation.Counter() != operation.HighestCounter(): // A minority has a version that was not selected.
+		return true
+	case call.Writer != nil && call.Writer.tags.HasIssued(tag):
+		return false
+	default:
+		return call.IsEarlierVersion == nil || !call.IsEarlierVersion(operation.Hash(), tag)
+	}
 }

@@ -1,7 +1,14 @@
 package abd
 
-// FollowsWriteOf reports whether the highest version that the query found is a Put or Delete of writer (R24).
-func (o *Operation) FollowsWriteOf(writer *Writer) bool {
-	// A Create adds 1 to the writer ID of the tombstone that it replaces, and keeps its counter (R6).
-	return o.selection.Tag.Counter == o.selection.HighestCounter && o.selection.Tag.WriterID&^1 == writer.id
+import "github.com/korimo/quoreg/internal/protocol/register"
+
+// GetWriteTag returns the tag of the version that the operation has selected or stored. For a Create, which adds 1 to
+// the writer ID and keeps the counter (R6), it returns the tag of the replaced tombstone.
+func (o *Operation) GetWriteTag() register.Tag {
+	tag := o.selection.Tag
+	tag.WriterID &^= 1
+	return tag
 }
+
+// HasIssued reports whether tag is that of a Put or Delete of w (R24).
+func (w *Writer) HasIssued(tag register.Tag) bool { return tag.WriterID == w.id }

@@ -1,0 +1,42 @@
+//go:build knownissues
+
+package knownissues_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/bench/localcluster"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+func TestF127HalfClosingClientOverwritesFutureVersionOfOtherGateway(t *testing.T) {
+	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 2})
+	other := resptest.Dial(t, cluster.Gateways[1].Address)
+	other.RunCommand("QUOREG.SETAT", "a", fmt.Sprint(time.Now().Add(50*time.Second).UnixMicro()), "old")
+	client := resptest.Dial(t, cluster.Gateways[0].Address)
+	client.SendBytes("DBSIZE\nDBSIZE\nSET a new\n") // The FIN arrives during the 100 ms between the counts.
+	testkit.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
+	client.ExpectReplies(":1\r\n", ":1\r\n", resp.OK)
+}
+
+func TestF130WriteAbandonedBeforeTimeoutOnOpenConnectionReplacesNoNewerWrite(t *testing.T) {
+	const countCommandCount = 6 // Each DBSIZE after the first delays the SET by 100 ms.
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{GatewayCount: 1, GatewayFlags: []string{"--timeout", "30s"}})
+	address := cluster.Gateways[0].Address
+	abandoned, other := resptest.Dial(t, address), resptest.Dial(t, address)
+	abandoned.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + "SET a old\n")
+	other.RunCommand("SET", "a", "new")
+	for range countCommandCount + 1 {
+		abandoned.ReadReply()
+	}
+	if actual := other.RunCommand("GET", "a"); actual != resptest.EncodeBulk("new") {
+		t.Errorf("GET a = %q, expected the newer value", actual)
+	}
+}
