@@ -11,3 +11,6 @@ certificate's own chain.
 **Cost.** `quoreg_tls_ca_expiry_timestamp_seconds` now reports that expiry.
 
 **Test.** `security.TestF119ServerKeepsTheCertificateThatItsBundleTrusts`, `security.TestF119ValidityEndsWithTheIssuer`.
+
+**Independent check.** A second model showed that the first fix still accepted a wrong intermediate, and any files once
+the previous ones had expired, and that it omitted the supervisor. All three are now checked.

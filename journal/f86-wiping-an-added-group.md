@@ -14,3 +14,6 @@ A command that is killed with SIGKILL prints nothing.
 **Cost.** None.
 
 **Test.** `admin.TestF86FailedAddGroupSaysThatTheNewGroupHoldsData`.
+
+**Independent check.** A second model found that the message was missing if a new node was down. The command now prints
+it whenever it can read the directory, and the test also covers a finished move and the removal.

@@ -14,3 +14,7 @@ groups only if no live member matches, and never one whose address a live member
 
 **Test.** `admin.TestF89EverySpellingOfAHostSelectsAllItsMembers`,
 `admin.TestF89RemoveHostNeverListsALiveAddressAsRemoved`.
+
+**Independent check.** A second model showed that the first fix made `group remove --host IP` remove the groups of
+another machine with the same name. That command now refuses an address whose host name other IP addresses share
+(`admin.TestF89RemoveHostRefusesAnAddressWhoseHostNameIsShared`).

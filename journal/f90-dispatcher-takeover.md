@@ -14,3 +14,6 @@ without a limit was rejected, because it does not cover a crash.
 must be past its predecessor's last timestamp.
 
 **Test.** `clients.TestF90ReplacementOfADispatcherSendsNoSecondCar` delays either write, in both languages.
+
+**Independent check.** A second model showed that a finished intent restored an assignment that had been deleted. The
+dispatchers now clear it after each assignment, which makes three writes per trip.

@@ -98,6 +98,7 @@ class Dispatcher {
     const assignment = { trip: trip.trip, sequence: position.completed_sequence + 1, timestamp };
     await this.#storeIntent({ driver, assignment });
     await this.#storeAssignment(driver, assignment);
+    await this.#storeIntent({});
     return driver;
   }
 

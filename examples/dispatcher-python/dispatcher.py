@@ -79,6 +79,7 @@ class Dispatcher:
         assignment = {"trip": trip["trip"], "sequence": sequence, "timestamp": timestamp}
         self._store_intent({"driver": driver, "assignment": assignment})
         self._store_assignment(driver, assignment)
+        self._store_intent({})
         return driver
 
     def _finish_previous_intent(self) -> None:

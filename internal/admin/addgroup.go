@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -29,6 +31,11 @@ type AddResult struct {
 // AddGroup forms one group per 5 nodes (R20), and then rebalances.
 func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddResult, err error) {
 	nodes, err := c.fetchFounders(ctx, options.Addresses)
+	if errors.Is(err, register.ErrUnavailable) {
+		if connection, connectErr := cluster.Connect(ctx, c.pool, c.config.Seeds); connectErr == nil {
+			err = errors.Join(err, describeGroupsInUse(connection.Directory(), options.Addresses, nil))
+		}
+	}
 	if err != nil {
 		return result, err
 	}
@@ -39,7 +46,7 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	}
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, describeGroupsInUse(s.connection.Directory(), nodes))
+			err = errors.Join(err, describeGroupsInUse(s.connection.Directory(), options.Addresses, nodes))
 		}
 	}()
 	if err := c.repairAbandonedGroups(ctx, s, nodes, options.DryRun); err != nil {
@@ -85,15 +92,17 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	return AddResult{Groups: result.Groups, MoveResult: m.result}, err
 }
 
-// describeGroupsInUse returns an error that names each group with shards that has a member at the address of one of
+// describeGroupsInUse returns an error that names each group with shards that has a member among addresses or
 // nodes, or nil. It keeps the operator from starting a failed AddGroup again with empty disks.
-func describeGroupsInUse(current *directory.Directory, nodes []wire.NodeStatus) error {
+func describeGroupsInUse(current *directory.Directory, addresses []string, nodes []wire.NodeStatus) error {
 	var warnings []error
-	isAdded := func(address string) bool { return findNodeIndex(nodes, address) >= 0 }
+	isAdded := func(address string) bool {
+		return slices.Contains(addresses, address) || findNodeIndex(nodes, address) >= 0
+	}
 	for _, id := range listPlacementGroups(current) {
-		if addresses := current.GetGroup(id).Addresses(); slices.ContainsFunc(addresses, isAdded) {
+		if members := current.GetGroup(id).Addresses(); slices.ContainsFunc(members, isAdded) {
 			warnings = append(warnings, fmt.Errorf("group %v already holds shards; do not delete the data directories "+
-				"of %v before group remove has finished (if 3 are lost, see group recover)", id, addresses))
+				"of %v before group remove has finished (if 3 are lost, see group recover)", id, members))
 		}
 	}
 	return errors.Join(warnings...)

@@ -87,6 +87,19 @@ func (h Host) selectMembers(members []memberEntry) ([]memberEntry, error) {
 	})
 }
 
+// checkUnambiguous fails if h is an address and selected members at other IP addresses. Those may be on another
+// machine with the same name, which an irreversible command must not assume to be meant.
+func (h Host) checkUnambiguous(selected []memberEntry) error {
+	for _, member := range selected {
+		if getAddressHost(member.Address) != getAddressHost(selected[0].Address) &&
+			!strings.EqualFold(member.Host, strings.TrimFunc(string(h), hostport.IsBlank)) {
+			return fmt.Errorf("%w: %s and %s both have the host name %q; pass that name, or remove groups by their IDs",
+				register.ErrInvalidArgument, selected[0].Address, member.Address, member.Host)
+		}
+	}
+	return nil
+}
+
 func filterMembers(members []memberEntry, kind, name string, isSelected func(memberEntry) bool) ([]memberEntry, error) {
 	members = slices.DeleteFunc(members, func(member memberEntry) bool { return !isSelected(member) })
 	if len(members) == 0 || name == "" {

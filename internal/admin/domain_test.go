@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -46,5 +47,21 @@ func TestF89RemoveHostNeverListsALiveAddressAsRemoved(t *testing.T) {
 		c.requireSuccess(getError(client.RemoveHost(t.Context(), Host(addresses[0]), MoveOptions{})))
 	}
 	c.stopNodes(addresses...)
+	c.checkBalanced(1)
+}
+
+func TestF89RemoveHostRefusesAnAddressWhoseHostNameIsShared(t *testing.T) {
+	c, _ := startTestCluster(t, 1)
+	var groups []GroupMembers
+	for range 2 {
+		hostIndex := 0
+		groups = append(groups, c.addEmptyGroup(func(config *node.Config) {
+			config.Host = fmt.Sprint("machine-", hostIndex)
+			hostIndex++
+		}))
+	}
+	host := Host(getAddressHost(groups[0].Members[0].Address))
+	c.requireError(getError(c.newClient().RemoveHost(t.Context(), host, MoveOptions{})), "both have the host name")
+	c.requireSuccess(getError(c.newClient().RemoveHost(t.Context(), "machine-0", MoveOptions{})))
 	c.checkBalanced(1)
 }

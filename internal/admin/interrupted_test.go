@@ -30,6 +30,15 @@ func TestF86FailedAddGroupSaysThatTheNewGroupHoldsData(t *testing.T) {
 	}
 	c.wipeNodes(options.Addresses...)
 	c.requireError(getError(c.newClient().AddGroup(t.Context(), options)), expected)
+
+	// No move had finished, so the wipe has lost nothing.
+	c.requireSuccess(getError(c.newClient().RecoverGroup(t.Context(), RecoverOptions{Group: group})))
+	c.requireSuccess(getError(c.newClient().AddGroup(t.Context(), options)))
+	c.checkBalanced(2)
+	c.stopNodes(options.Addresses[0])
+	c.requireError(getError(c.newClientWithTimeout(time.Second).AddGroup(t.Context(), options)), expected)
+	c.requireSuccess(getError(c.newClient().RemoveGroup(t.Context(), group, MoveOptions{})))
+	c.checkBalanced(1)
 }
 
 // Members that learned of their removal just before a crash stay stopped, and no other group has that state.

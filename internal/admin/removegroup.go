@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func (c *Client) RemoveHost(ctx context.Context, host Host, options MoveOptions)
 		if err != nil { // A repetition succeeds.
 			members, err = host.selectMembers(listMembers(current, listStoppableGroups(current)...))
 		}
-		return getGroupIDs(members), err
+		return getGroupIDs(members), cmp.Or(err, host.checkUnambiguous(members))
 	})
 }
 

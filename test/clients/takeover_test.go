@@ -75,6 +75,13 @@ func TestF90ReplacementOfADispatcherSendsNoSecondCar(t *testing.T) {
 			if strings.Count(assignments, "trip-1") != 1 {
 				t.Fatalf("%q with a delayed %s: assignments = %q, expected one", program, delayedName, assignments)
 			}
+
+			deletion := []string{"DEL", formatName(1, "assignment"), formatName(2, "assignment")}
+			client.RunCommand(deletion...)
+			runProgram(t, trip, getArguments(address)...)
+			expectTexts(t, client.RunCommand(deletion...), ":1")
+			runProgram(t, "", getArguments(address)...) // A finished intent must not restore its assignment.
+			expectTexts(t, client.RunCommand(deletion...), ":0")
 		}
 	}
 }

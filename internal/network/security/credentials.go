@@ -111,7 +111,7 @@ func (c *Credentials) readSnapshot() (*snapshot, error) {
 	if err := next.addAuthorities(bundle); err != nil {
 		return c.current, fmt.Errorf("load certificate %q: %w", c.files.Certificate, err)
 	}
-	if c.current != nil && c.current.checkValidity() == nil {
+	if c.current != nil {
 		if err := next.checkReplacementOf(c.current, c.isServer.Load()); err != nil {
 			return c.current, fmt.Errorf("load %q with CA bundle %q: %w", c.files.Certificate, c.files.CA, err)
 		}

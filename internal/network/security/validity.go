@@ -30,6 +30,9 @@ func (s *snapshot) addAuthorities(bundle []*x509.Certificate) error {
 	for _, authority := range bundle {
 		s.authorities.AddCert(authority)
 		for index, certificate := range chain {
+			if index > 0 && chain[index-1].CheckSignatureFrom(certificate) != nil {
+				break
+			}
 			if certificate.CheckSignatureFrom(authority) == nil {
 				issuers := append(slices.Clone(chain[1:index+1]), authority)
 				firstToExpire = append(firstToExpire, slices.MinFunc(issuers, compareExpiry))
@@ -66,7 +69,7 @@ func (s *snapshot) checkReplacementOf(previous *snapshot, isServer bool) error {
 		return fmt.Errorf("certificate %q has role %v, expected node", leaf.Subject.CommonName, role)
 	case isServer && canAuthenticateServer(previousLeaf) && !canAuthenticateServer(leaf):
 		return fmt.Errorf("certificate %q lacks the extended key usage serverAuth", leaf.Subject.CommonName)
-	case isServer && previous.hasIssuer && !s.hasIssuer:
+	case (isServer || role == platform.RoleNode) && previous.hasIssuer && !s.hasIssuer:
 		return fmt.Errorf("no CA of the bundle has signed certificate %q", leaf.Subject.CommonName)
 	}
 	return s.checkValidity()

@@ -1,7 +1,6 @@
 package security_test
 
 import (
-	"crypto/tls"
 	"fmt"
 	"os"
 	"slices"
@@ -37,7 +36,6 @@ func TestF119ServerKeepsTheCertificateThatItsBundleTrusts(t *testing.T) {
 	writeFiles(t, files, oldPair, oldCA)
 	credentials, err := security.Load(files)
 	testkit.RequireNoError(t, err)
-	credentials.ServerConfig(tls.RequireAndVerifyClientCert)
 	expectReloadError := func(expected string, keyPair certificates.KeyPair, bundle ...[]byte) {
 		t.Helper()
 		writeFiles(t, files, keyPair, bundle...)
@@ -47,6 +45,8 @@ func TestF119ServerKeepsTheCertificateThatItsBundleTrusts(t *testing.T) {
 	}
 	expectReloadError("no CA of the bundle", newPair, oldCA)
 	expectReloadError("no CA of the bundle", oldPair, newCA)
+	brokenChain := certificates.KeyPair{Certificate: slices.Concat(newPair.Certificate, oldCA), Key: newPair.Key}
+	expectReloadError("no CA of the bundle", brokenChain, oldCA)
 	expectReloadError("<nil>", newPair, newCA, oldCA)
 	expectReloadError("<nil>", newPair, newCA)
 }
@@ -63,6 +63,10 @@ func TestF119ValidityEndsWithTheIssuer(t *testing.T) {
 		time.Sleep(2 * time.Hour)
 		if err := credentials.CheckValidity(); !strings.Contains(fmt.Sprint(err), "CA in use expired") {
 			t.Errorf("CheckValidity = %v, expected the expiry of the CA", err)
+		}
+		writeFiles(t, files, oldPair, newCA)
+		if credentials.CheckValidity() == nil {
+			t.Error("CheckValidity = nil after the removal of the expired CA, expected an error")
 		}
 		writeFiles(t, files, newPair, newCA, oldCA)
 		testkit.RequireNoError(t, credentials.CheckValidity())
