@@ -31,7 +31,8 @@ type budget struct {
 // budgets holds the budget of each stage of a command.
 type budgets struct {
 	input, commands, results, output budget
-	listings                         *semaphore.Weighted // listings is for blocking tasks, which can wait in order of arrival.
+	// listings is for blocking tasks, which can wait in order of arrival.
+	listings *semaphore.Weighted
 }
 
 func newBudgets(maxOutputBytes int) *budgets {

@@ -56,6 +56,30 @@ func (m *catchUpMeter) hasCaughtUp(roundTrip time.Duration) bool {
 	return (m.waitStartTime != 0 && isSenderEmpty) || m.byteCount > maxDelayedBytes
 }
 
+// backlogMeter is a catchUpMeter that also waits for a sender whose link is slow. It refuses only the writes that find
+// a later one, so it can afford to end late.
+type backlogMeter struct {
+	catchUpMeter
+	lastFullReadTime time.Duration // lastFullReadTime is the time of the last read of at least minFullSegmentBytes.
+}
+
+func newBacklogMeter() backlogMeter {
+	return backlogMeter{catchUpMeter: catchUpMeter{mayHaveBlocked: true}}
+}
+
+func (m *backlogMeter) recordRead(byteCount int, isDrained bool, now time.Duration) {
+	m.catchUpMeter.recordRead(byteCount, isDrained, now)
+	if byteCount >= minFullSegmentBytes {
+		m.lastFullReadTime = now
+	}
+}
+
+func (m *backlogMeter) hasCaughtUp(roundTrip time.Duration) bool {
+	mayBeLimitedByLink := m.waitStartTime-m.lastFullReadTime < catchUpTime &&
+		m.totalWaitTime < maxSlowLinkWaitTime && m.byteCount <= maxDelayedBytes
+	return m.catchUpMeter.hasCaughtUp(roundTrip) && !mayBeLimitedByLink
+}
+
 // recordPauseCount starts a new period of delayed input if pauseCount has increased. A client cannot send the commands
 // that it has queued until its handshake ends, so isAfterHandshake implies that it may have blocked.
 func (d *delayedInput) recordPauseCount(pauseCount uint64, isAfterHandshake bool) {

@@ -136,6 +136,10 @@ const (
 	// retransmission timeout of 200 ms, and for catchUpRoundTripCount round trips, which carry 4 MiB at 64 KiB each.
 	catchUpTime           = 250 * time.Millisecond
 	catchUpRoundTripCount = 64
+	// A sender that is limited by its link sends full TCP segments, which have at least minFullSegmentBytes. In
+	// maxSlowLinkWaitTime, a link of 3.4 Mbit/s carries 4 MiB.
+	minFullSegmentBytes = 512
+	maxSlowLinkWaitTime = 10 * time.Second
 	// maxBusyWaitTime is what a wait counts for if much input follows it, because the gateway may have been late.
 	maxBusyWaitTime = catchUpTime / catchUpRoundTripCount
 )

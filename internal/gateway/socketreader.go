@@ -31,7 +31,7 @@ type socketReader struct {
 
 	// These fields are valid while socket.hasBacklog is true.
 	backlogStartTime uint64
-	backlogMeter     catchUpMeter
+	backlogMeter     backlogMeter
 }
 
 // applyEvents takes the results of notifier.beginTurn.
@@ -147,7 +147,7 @@ func (r *socketReader) startBacklog() {
 	if !r.socket.hasBacklog.Swap(true) {
 		r.backlogStartTime = r.emptyTime
 	}
-	r.backlogMeter = catchUpMeter{mayHaveBlocked: true}
+	r.backlogMeter = newBacklogMeter()
 }
 
 func (r *socketReader) addUsage(deltaBytes int) {

@@ -109,7 +109,7 @@ func TestF130OverdueWriteOfOpenConnectionReplacesNoNewerWrite(t *testing.T) {
 	replyCount := delayCommands(delayed, 2*timeout)
 	delayed.SendBytes("SET a old\n")
 	time.Sleep(timeout + countInterval)
-	testkit.WaitUntil(t, "the newer write succeeds", func() bool { return other.RunCommand("SET", "a", "new") == resp.OK })
+	testkit.WaitUntil(t, "SET succeeds", func() bool { return other.RunCommand("SET", "a", "new") == resp.OK })
 	discardReplies(delayed, replyCount)
 	expectNewerValue(t, other, "a", delayed.ReadReply())
 }
