@@ -47,7 +47,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	source := bulk.NewBackupSource(cluster)
 	summary, err := runWithProgressBar("Backing up", func(onProgress func(float64)) (backup.Summary, error) {
 		if isStream {
-			return c.FormatVersion.Write(ctx, os.Stdout, source, onProgress)
+			return c.FormatVersion.Write(ctx, bulk.NewCancelableWriter(ctx, os.Stdout), source, onProgress)
 		}
 		return c.FormatVersion.Create(ctx, c.Path, source, onProgress)
 	})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/korimo/quoreg/internal/admin/backup"
 	"github.com/korimo/quoreg/internal/admin/bulk"
-	"github.com/korimo/quoreg/internal/admin/jsonlines"
 )
 
 type restoreCommand struct {
@@ -36,7 +35,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	result := restoreResult{backupResult: newBackupResult(file.Summary), Skipped: []jsonName{}}
 	switch {
 	case c.Print:
-		return printRecords(ctx, source.OmitTombstones(), jsonlines.AppendRecord)
+		return printRecords(ctx, source.OmitTombstones(), true)
 	case c.DryRun:
 		return c.describeBackup(ctx, source.OmitTombstones(), result)
 	}

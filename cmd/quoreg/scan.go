@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -36,11 +35,7 @@ func (c *scanCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	appendLine := appendTextRecord
-	if c.JSON {
-		appendLine = jsonlines.AppendRecord
-	}
-	if err := printRecords(ctx, prepareScan(cluster, string(c.Prefix)), appendLine); err != nil {
+	if err := printRecords(ctx, prepareScan(cluster, string(c.Prefix)), c.JSON); err != nil {
 		return fmt.Errorf("scan is incomplete: %w", err)
 	}
 	return nil
@@ -57,12 +52,30 @@ func appendTextRecord(line, name, value []byte) []byte {
 	return append(appendQuotedIfNeeded(line, string(value)), '\n')
 }
 
-// printRecords writes one line per record of source to stdout.
-func printRecords(ctx context.Context, source bulk.Source, appendLine func(line, name, value []byte) []byte) error {
-	output := bufio.NewWriterSize(os.Stdout, scanBufferBytes)
-	err := source(ctx, func(record bulk.Record) error {
-		_, err := output.Write(appendLine(output.AvailableBuffer(), record.Name, record.Value))
+// printRecords writes one line per record of source to stdout. JSON output ends within an object until it is complete,
+// so that import refuses the output of a command that has failed or was killed.
+func printRecords(ctx context.Context, source bulk.Source, isJSON bool) error {
+	appendLine, withheldBytes := appendTextRecord, 0
+	if isJSON {
+		appendLine, withheldBytes = jsonlines.AppendRecord, len("}\n")
+	}
+	output := bulk.NewCancelableWriter(ctx, os.Stdout)
+	var buffer []byte
+	flushBuffer := func(remainingBytes int) error {
+		length := max(len(buffer)-remainingBytes, 0)
+		_, err := output.Write(buffer[:length])
+		buffer = append(buffer[:0], buffer[length:]...)
 		return err
+	}
+	err := source(ctx, func(record bulk.Record) error {
+		buffer = appendLine(buffer, record.Name, record.Value)
+		if len(buffer) < scanBufferBytes {
+			return nil
+		}
+		return flushBuffer(withheldBytes)
 	}, bulk.IgnoreProgress)
-	return cmp.Or(err, output.Flush())
+	if err != nil {
+		return cmp.Or(err, flushBuffer(withheldBytes))
+	}
+	return flushBuffer(0)
 }

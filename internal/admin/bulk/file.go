@@ -1,10 +1,13 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 // StandardStream is the path that denotes standard input or output.
@@ -21,7 +24,7 @@ func OpenFile(ctx context.Context, path string) (*File, error) {
 	if path == StandardStream {
 		return spoolInput(ctx, os.Stdin)
 	}
-	file, err := os.Open(path)
+	file, err := process.RunCancelable(ctx, func() (*os.File, error) { return os.Open(path) })
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +68,21 @@ func NewCancelableReader(ctx context.Context, input io.Reader) io.Reader {
 		writer.CloseWithError(err)
 	}()
 	return reader
+}
+
+// NewCancelableWriter returns a writer to output that fails when ctx ends, even if a write to output blocks.
+func NewCancelableWriter(ctx context.Context, output io.Writer) io.Writer {
+	return cancelableWriter{ctx: ctx, output: output}
+}
+
+type cancelableWriter struct {
+	ctx    context.Context
+	output io.Writer
+}
+
+func (w cancelableWriter) Write(content []byte) (int, error) {
+	content = bytes.Clone(content) // A canceled write continues after the return.
+	return process.RunCancelable(w.ctx, func() (int, error) { return w.output.Write(content) })
 }
 
 // NewSource returns the records that decode finds in the file.

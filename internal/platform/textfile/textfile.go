@@ -11,14 +11,29 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 const pollInterval = 250 * time.Millisecond
 
+// pipeContext ends the reads of pipes, which wait for a writer without a limit.
+var pipeContext, cancelPipeContext = context.WithCancelCause(context.Background())
+
+// CancelPipeReads makes every current and later read of a pipe fail with cause. It is for a process that is stopping.
+func CancelPipeReads(cause error) { cancelPipeContext(cause) }
+
+func readContent(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+		return os.ReadFile(path)
+	}
+	return process.RunCancelable(pipeContext, func() ([]byte, error) { return os.ReadFile(path) })
+}
+
 // Read returns the content of path without byte order marks, of which a concatenation of files has several. It decodes
 // UTF-16 that begins with a mark. UTF-16 without one is recognized by its NUL bytes, and is an error.
 func Read(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	content, err := readContent(path)
 	if err != nil {
 		return "", err
 	}
