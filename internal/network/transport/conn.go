@@ -44,6 +44,8 @@ type conn struct {
 	cancel   context.CancelCauseFunc
 	queue    sendBuffer
 	progress progressMeter
+	// isHandshaking is set during the TLS handshake.
+	isHandshaking atomic.Bool
 	// isWritable is a try-lock on the next three fields. It is false until the handshake ends and during a write.
 	isWritable atomic.Bool
 	// writeCallback writes unwritten and sets writeErr. It is created once, because a closure allocates.
@@ -152,9 +154,10 @@ func (c *conn) failWrite(err error) {
 	time.AfterFunc(failedWriteDelay, func() { c.cancel(fmt.Errorf("write: %w", err)) })
 }
 
-// IsAcknowledged implements platform.AcknowledgedConn.
+// IsAcknowledged implements platform.AcknowledgedConn. It covers a TLS handshake that waits at a busy server, whose
+// repetition would add to that server's load.
 func (c *conn) IsAcknowledged() (isAcknowledged bool) {
-	if c.isWritable.Load() {
+	if c.isWritable.Load() || c.isHandshaking.Load() {
 		_ = c.raw.Control(func(descriptor uintptr) { // It fails only after Close.
 			byteCount, err := rawsocket.CountUnacknowledgedBytes(descriptor)
 			isAcknowledged = err == nil && byteCount == 0
@@ -196,6 +199,8 @@ func (c *conn) establish(connection net.Conn, wrapTLS func(net.Conn) *tls.Conn) 
 func (c *conn) runHandshake(wrapTLS func(net.Conn) *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
 	defer cancel()
+	c.isHandshaking.Store(true)
+	defer c.isHandshaking.Store(false)
 	state, err := c.stream.Handshake(ctx, wrapTLS)
 	if err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)

@@ -1,0 +1,6 @@
+package rawsocket
+
+import "golang.org/x/sys/unix"
+
+// PollPeerClosed is the poll event for a received FIN, even behind unread data.
+const PollPeerClosed = unix.POLLRDHUP
