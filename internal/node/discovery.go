@@ -18,7 +18,8 @@ import (
 // member in memory, and return those of the caller's group.
 type discoveryState struct {
 	// seeds has one element for each of Config.Seeds.
-	seeds []seedState
+	seeds  []seedState
+	shared sharedSeeds
 	// startDigest is the digest of the directory that the node read from its disk, or 0. A restart at the same address
 	// does not change the digest.
 	startDigest uint64
@@ -75,6 +76,7 @@ func (n *Node) handleAnnounce(call controlCall[wire.Announcements, wire.Announce
 		}
 	}
 	reply := n.mergeAnnouncements(call.message)
+	reply.Seeds = n.exchangeSeeds(call.message.Seeds)
 	if call.conn.Role() == platform.RoleAdmin && call.message.Group == call.snapshot.Target.Group {
 		reply.Candidates = n.discovery.mergeCandidates(call.message.Candidates)
 	}
@@ -117,13 +119,17 @@ func (n *Node) startAnnouncements() {
 	}
 	if needsSeeds {
 		n.startSeedCalls("announce", n.sendAnnouncements)
+		n.startSharedSeedAnnouncements()
 	}
 }
 
 func (n *Node) sendAnnouncements(endpoint rpc.Endpoint) error {
-	reply, err := rpc.Call(endpoint, wire.Announce, n.getGroupAnnouncements(), nil)
+	request := n.getGroupAnnouncements()
+	request.Seeds = n.exchangeSeeds(nil)
+	reply, err := rpc.Call(endpoint, wire.Announce, request, nil)
 	if err == nil {
 		n.mergeAnnouncements(reply.Message)
+		n.exchangeSeeds(reply.Message.Seeds)
 	}
 	return err
 }
@@ -132,16 +138,21 @@ func (n *Node) sendAnnouncements(endpoint rpc.Endpoint) error {
 // previous call neither failed nor is still running.
 func (n *Node) startSeedCalls(taskName string, call func(rpc.Endpoint) error) {
 	for index, responsiveCount := 0, 0; index < len(n.config.Seeds) && responsiveCount < responsiveSeedCount; index++ {
-		seed := &n.discovery.seeds[index]
-		if !seed.isCalling.Load() && !seed.hasFailed.Load() {
+		if n.startSeedCall(&n.discovery.seeds[index], n.config.Seeds[index], taskName, call) {
 			responsiveCount++
 		}
-		n.startTask(&seed.isCalling, taskName, func() error {
-			err := n.callOnce(n.config.Seeds[index], seedTimeout, call)
-			seed.hasFailed.Store(err != nil)
-			return err
-		})
 	}
+}
+
+// startSeedCall runs call in the background, and reports whether the previous call has succeeded.
+func (n *Node) startSeedCall(seed *seedState, address, taskName string, call func(rpc.Endpoint) error) bool {
+	isResponsive := !seed.isCalling.Load() && !seed.hasFailed.Load()
+	n.startTask(&seed.isCalling, taskName, func() error {
+		err := n.callOnce(address, seedTimeout, call)
+		seed.hasFailed.Store(err != nil)
+		return err
+	})
+	return isResponsive
 }
 
 // callOnce runs call on a connection to the node at address, which may be of any group, and closes that connection.

@@ -49,6 +49,8 @@ func (a Announcement) Supersedes(other Announcement) bool {
 type Announcements struct {
 	Group   directory.GroupID                `json:"group"`
 	Members [quorum.MemberCount]Announcement `json:"members"`
+	// Seeds lists further nodes with which to exchange announcements. Release 0.3.0 ignores it.
+	Seeds []string `json:"seeds,omitempty"`
 	// Candidates holds the nodes that commands are about to make members of the receiver's group, by member index.
 	Candidates [quorum.MemberCount]Candidate `json:"candidates,omitzero"`
 }
