@@ -136,15 +136,7 @@ func (a *attempt) persistIncarnation() error {
 	if current.IsTrusted {
 		incarnation.WriterID += 1 + runtime.Random()%maxRestartIncrement
 	} else {
-		counter := max(incarnation.Counter, current.Group.View[current.Target.MemberIndex].Counter) + 1
-		if a.ForcedSources != nil {
-			// The lost disks may have held higher incarnations, which coordinators and other groups still cache (R19).
-			counter = max(counter, platform.ReadUnixMicroseconds(runtime))
-		}
-		// The top bit of the writer ID is clear, so that restarts cannot overflow it.
-		incarnation = register.Tag{
-			Counter: counter, Sequence: runtime.WallClock(), WriterID: runtime.Random() >> 2 << 1,
-		}
+		incarnation = a.newIncarnation(max(incarnation.Counter, current.Group.View[current.Target.MemberIndex].Counter))
 	}
 	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) {
 		next.Incarnation, next.IsTrusted = incarnation, current.IsTrusted
@@ -156,6 +148,21 @@ func (a *attempt) persistIncarnation() error {
 	own := current.Target
 	member := directory.NewMemberRegister(own.Group, own.MemberIndex, incarnation, a.Replica.Member)
 	return a.Replica.MergeDirectory([]directory.Register{member})
+}
+
+// newIncarnation returns the incarnation of an untrusted disk. Its counter exceeds knownCounter, and reaches the clock
+// to outrank the incarnations that step 1 cannot find: those at a minority and, after the loss of three disks, those
+// that only coordinators and other groups hold (R19).
+func (a *attempt) newIncarnation(knownCounter uint64) register.Tag {
+	runtime := a.Pool.Runtime
+	incarnation := register.Tag{
+		Counter: max(knownCounter+1, platform.ReadUnixMicroseconds(runtime)), Sequence: runtime.WallClock(),
+		WriterID: runtime.Random() >> 2 << 1, // The top bit is clear, so that restarts cannot overflow it.
+	}
+	if a.ForcedSources != nil {
+		incarnation.Sequence = replica.ForcedSequence
+	}
+	return incarnation
 }
 
 func (a *attempt) markTrusted() error {

@@ -1,12 +1,14 @@
 package replica
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
+
+// ForcedSequence is the sequence of an incarnation from a forced recovery, whose counter is at least its time (R19).
+const ForcedSequence = math.MaxUint64
 
 // newRetainingTargets returns a target for each shard that an owner among received takes from the node's group, in a
 // move that preceded a forced recovery and that the recovery could not learn of (R19). The group may have acknowledged
@@ -17,10 +19,14 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 	if !current.IsTrusted || current.Group.State != directory.GroupActive {
 		return nil
 	}
-	// The counter of a forced incarnation is its time, and the sequence of an assignment is the start of its move.
-	recoveryTime := slices.MaxFunc(current.Group.View[:], register.Tag.Compare).Counter
+	var recoveryTime uint64
+	for _, incarnation := range current.Group.View {
+		if incarnation.Sequence == ForcedSequence {
+			recoveryTime = max(recoveryTime, incarnation.Counter)
+		}
+	}
 	for _, entry := range received {
-		moveTime := entry.Tag.Sequence / uint64(time.Microsecond)
+		moveTime := entry.Tag.Sequence / uint64(time.Microsecond) // An owner has the tag of its target.
 		if entry.Key.Kind != directory.KindOwner || moveTime == 0 || moveTime >= recoveryTime {
 			continue
 		}

@@ -202,3 +202,32 @@ func TestF144ReplaceTimesOutWhileClientsWrite(t *testing.T) {
 		s.finishLoad(running)
 	})
 }
+
+func TestF137RecoveredMemberOutranksItsAbandonedIncarnations(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+		// Twice, C loses its disk when only A has stored its new incarnation. D and E answer step 1 of R16 before A.
+		isolation := s.holdPackets(isFrom(a.address), isTo(b, d, e))
+		for range 2 {
+			previous, delay := a.snapshot.Group.View, s.holdPackets(isFrom(c.address), isTo(a, b))
+			restartWithDamage((*disk).Wipe, c)
+			s.waitUntil("C to be invited", hasState(wire.StateRecovering, c))
+			s.RunFor(settleDuration)
+			partition := s.holdPackets(isFrom(c.address), isTo(b, d, e))
+			delay.Discard()
+			s.waitUntil("A to store the incarnation", func() bool { return a.snapshot.Group.View != previous })
+			c.crash()
+			partition.Discard()
+		}
+		a.crash()
+		isolation.Discard()
+		restartWithDamage((*disk).Wipe, c)
+		s.waitUntilServing(c)
+
+		restartWithDamage((*disk).Wipe, d, e)
+		a.start()
+		s.waitUntilServing(s.groups[0]...)
+		s.readAllNames()
+	})
+}
