@@ -9,7 +9,7 @@ A page is fetched in parts of 4 MiB by `STRLEN`, which counted each hash as 0 by
 ## Fix
 
 `HLEN` and `MEMORY USAGE` estimate each hash first. If the estimate exceeds a part, or the server refuses `MEMORY`, `HSCAN`
-measures the hash 32 fields at a time, and stops at 1 MiB. An oversized hash is therefore never fetched whole. The value
+measures the hash 32 fields at a time, and stops at 1 MiB. A hash above 4 MiB is therefore not fetched whole. The value
 still comes from one `HGETALL`, which is atomic.
 
 That costs two round trips per page, and one more per hash without `MEMORY`. One reply of `HSCAN` is not bounded in
