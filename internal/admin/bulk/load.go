@@ -195,7 +195,7 @@ func (l *loader) countResults(operations []coordinator.Operation) error {
 	for index := range operations {
 		operation := &operations[index]
 		delete(l.pendingHashes, operation.Hash())
-		if operation.Err != nil {
+		if operation.Err != nil && !isTimestampRefused(operation) {
 			return fmt.Errorf("write %q: %w", operation.Name, operation.Err)
 		}
 		isConflict := operation.Found && !l.Overwrite

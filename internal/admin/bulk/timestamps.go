@@ -66,10 +66,7 @@ func (l *loader) resolveRefusals(operations []coordinator.Operation) {
 		write.Found, write.Err = result.Found, result.Err
 	}
 	for index, result := range l.runSubstitutes(outdated, newUnconditionalWrite) {
-		outdated[index].Found = errors.Is(result.Err, register.ErrSuperseded)
-		if !isTimestampRefused(&result) {
-			outdated[index].Err = result.Err
-		}
+		outdated[index].Found, outdated[index].Err = errors.Is(result.Err, register.ErrSuperseded), result.Err
 	}
 }
 
