@@ -45,7 +45,7 @@ func (c *callTable) admitCall(call *Call) {
 		current := c.routes.getRoute(operation)
 		operation.SetPlacement(current.placement)
 		queue := c.queues.getQueueOfGroup(current.ownerIndex, operation.IsBulk())
-		if queue.queuedBytes >= c.routes.groupLimitBytes || !queue.admitsCall(call) {
+		if queue.queuedBytes >= c.routes.groupLimitBytes || !queue.admitsCall(call, operation) {
 			c.stats.OverloadCount++
 			operation.Fail(errQueueFull)
 			queue.countResult(&admitted)

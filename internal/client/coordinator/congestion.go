@@ -15,11 +15,16 @@ type congestion struct {
 	// The delays average the round trips of the replies that completed a quorum. A hedge's counts from its own
 	// request, so two faulty members do not raise it.
 	queryDelay, storeDelay pacing.MovingAverage
+	// baseline is the round trip without a queue at sampleTime. It follows a lower sample at once, and higher ones by
+	// 1/baselineRiseDivisor of the elapsed time.
+	baseline, sampleTime time.Duration
 	// The first and the last timeout that were attributed to the congestion occurred at startTime and timeoutTime.
 	startTime, timeoutTime time.Duration
 	// Until endTime, a call is refused if the queue holds at least limitBytes, unless that is 0.
 	endTime    time.Duration
 	limitBytes int
+	// limitsReads reports that a query has timed out too. Slow stores alone refuse only writes.
+	limitsReads bool
 	// admittedCall is the last call that passed the limit, at admissionTime.
 	admittedCall  *Call
 	admissionTime time.Duration
@@ -32,7 +37,16 @@ func (c *congestion) getReplyDelay(kind wire.Kind) *pacing.MovingAverage {
 	return &c.queryDelay
 }
 
-func (c *congestion) recordRoundTrip(kind wire.Kind, roundTrip time.Duration) {
+func (c *congestion) recordRoundTrip(kind wire.Kind, roundTrip, now time.Duration) {
+	if c.sampleTime == 0 {
+		c.baseline = roundTrip
+	}
+	if c.timeoutTime > c.sampleTime || now < c.endTime || roundTrip > DefaultTimeout/2 {
+		c.sampleTime = now // A period with a queue does not raise the baseline.
+	}
+	if roundTrip > 0 {
+		c.baseline, c.sampleTime = min(roundTrip, c.baseline+(now-c.sampleTime)/baselineRiseDivisor), now
+	}
 	c.getReplyDelay(kind).AddSample(min(roundTrip, DefaultTimeout))
 }
 
@@ -45,7 +59,7 @@ func (c *congestion) isSlow(phase abd.Phase) bool {
 func (q *groupQueue) recordUnusedReply(kind wire.Kind, roundTrip time.Duration) {
 	isLate := func(member *link) bool { return member.getBacklogAge(kind) > maxRetryDelay }
 	if roundTrip > maxRetryDelay && q.filterMembers(isLate).IsQuorum() {
-		q.congestion.recordRoundTrip(kind, roundTrip)
+		q.congestion.recordRoundTrip(kind, roundTrip, q.now)
 	}
 }
 
@@ -57,8 +71,12 @@ func (q *groupQueue) isHedgeFutile(b *batch) bool {
 		return false
 	}
 	maxSilence := congestedSilenceFactor * replyDelay
-	if q.congestion.limitBytes == 0 || q.now >= q.congestion.endTime {
-		maxSilence = min(maxSilence, b.minTimeout/2) // Unless operations fail anyway, none fails for lack of a hedge.
+	// Unless operations fail anyway, none fails for lack of a hedge: it leaves time for four further round trips
+	// without a queue.
+	if q.now >= q.congestion.endTime {
+		maxSilence = min(maxSilence, b.minTimeout/2-2*q.congestion.baseline)
+	} else if q.congestion.limitBytes == 0 {
+		maxSilence = min(maxSilence, b.minTimeout/2)
 	}
 	var expected quorum.Set
 	for memberIndex := range b.outstanding.All() {
@@ -74,7 +92,11 @@ func (q *groupQueue) isHedgeFutile(b *batch) bool {
 // that began after an earlier timeout of that kind, so the end of a stall refuses nothing.
 func (q *groupQueue) recordTimeout(call *Call, phase abd.Phase) {
 	state, timeout := &q.congestion, call.getTimeout()
-	if call.submitTime <= state.timeoutTime || timeout < q.config.Timeout/2 || !state.isSlow(phase) {
+	if timeout < q.config.Timeout/2 || !state.isSlow(phase) {
+		return
+	}
+	state.limitsReads = phase != abd.PhaseStore || (state.limitsReads && q.now < state.endTime)
+	if call.submitTime <= state.timeoutTime {
 		return
 	}
 	isAnswering := func(member *link) bool {
@@ -91,14 +113,21 @@ func (q *groupQueue) recordTimeout(call *Call, phase abd.Phase) {
 	state.timeoutTime, state.endTime = q.now, q.now+2*timeout
 }
 
-// recordSuccess lets the limit grow by a quarter per round trip while operations need at most half of their timeouts,
-// and double while they need at most an eighth.
-func (q *groupQueue) recordSuccess(t *task, queuedBytes int) {
+func (c *congestion) isExempt(operation *Operation) bool {
+	return operation.Kind.IsRead() && (!c.limitsReads || !c.isSlow(abd.PhaseQuery))
+}
+
+// raiseLimit applies the end of an operation, whatever its result. Per round trip, the limit doubles while operations
+// need at most an eighth of their timeouts, grows by a quarter up to half of them, and by a sixteenth beyond that.
+func (q *groupQueue) raiseLimit(t *task, queuedBytes int) {
 	switch latency, timeout := q.now-t.call.submitTime, t.call.getTimeout(); {
+	case q.congestion.isExempt(t.operation):
 	case latency <= timeout/8:
 		q.congestion.limitBytes += queuedBytes
 	case latency <= timeout/2:
 		q.congestion.limitBytes += queuedBytes / 4
+	case latency < timeout:
+		q.congestion.limitBytes += queuedBytes / 16
 	}
 }
 
@@ -110,12 +139,13 @@ func (q *groupQueue) isBacklogTooLong(timeout time.Duration) bool {
 	}).IsQuorum()
 }
 
-// admitsCall reports whether the queue accepts an operation of call. The result is the same for all its operations,
+// admitsCall reports whether the queue accepts an operation of call. The limit treats all its operations alike,
 // because a part of them is often of no use to the caller.
-func (q *groupQueue) admitsCall(call *Call) bool {
+func (q *groupQueue) admitsCall(call *Call, operation *Operation) bool {
 	switch state := &q.congestion; {
 	case q.now >= state.endTime:
 		state.limitBytes, state.admittedCall = 0, nil
+	case state.isExempt(operation):
 	case q.now-state.startTime >= minCongestionDuration && q.isBacklogTooLong(call.getTimeout()):
 		return false
 	case state.limitBytes == 0 || q.queuedBytes < state.limitBytes:

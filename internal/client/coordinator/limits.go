@@ -78,6 +78,8 @@ const (
 	// While replies take longer than maxRetryDelay, a request is hedged only for a member that has been silent for
 	// congestedSilenceFactor times as long, or for half of the timeout.
 	congestedSilenceFactor = 3
+	// With baselineRiseDivisor, a round trip that has become 250 ms longer counts as a queue for 10 s.
+	baselineRiseDivisor = 40
 	// minCongestionDuration lets resumed members answer the requests of their pause before a backlog refuses calls.
 	minCongestionDuration = 500 * time.Millisecond
 	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout or was refused for overload.

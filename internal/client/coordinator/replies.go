@@ -56,7 +56,7 @@ func (t *queueTable) handleReply(frame []byte) {
 // recordDuration updates the averages of the phase when b first has a quorum, by a reply that took roundTrip.
 func (q *groupQueue) recordDuration(b *batch, roundTrip time.Duration) {
 	if !b.hasQuorum {
-		q.congestion.recordRoundTrip(getRequestKind(b.phase), roundTrip)
+		q.congestion.recordRoundTrip(getRequestKind(b.phase), roundTrip, q.now)
 	}
 	duration := min(q.now-b.sendTime, maxRetryDelay)
 	switch {

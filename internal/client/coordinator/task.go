@@ -67,8 +67,8 @@ func (q *groupQueue) executeAction(t *task, action abd.Action) {
 		q.deferTask(t)
 	case abd.ActionReturn:
 		q.addQueuedBytes(-queuedBytes)
-		if q.congestion.limitBytes != 0 && t.operation.Err == nil {
-			q.recordSuccess(t, queuedBytes)
+		if q.congestion.limitBytes != 0 {
+			q.raiseLimit(t, queuedBytes)
 		}
 		q.countResult(t)
 		q.calls.releaseTask(t)
