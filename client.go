@@ -37,7 +37,8 @@ type Config struct {
 	Seeds []string
 	// TLS enables mutual TLS. See LoadTLSConfig.
 	TLS *tls.Config
-	// Timeout ends a call whose context has no deadline, and each step of a Scan. The default is 2 s.
+	// Timeout ends a call whose context has no deadline, and a step of a Scan that receives nothing for that long. The
+	// default is 2 s.
 	Timeout time.Duration
 	// Zone makes reads take their values from a replica in this zone, if one is among the three that they ask.
 	Zone string

@@ -10,7 +10,8 @@ var (
 	ErrUnavailable = register.ErrUnavailable
 	// ErrUnknownOutcome reports that a write was sent but not acknowledged by a quorum. It may still take effect.
 	ErrUnknownOutcome = register.ErrUnknownOutcome
-	// ErrOverloaded reports that the Client's queue was full. A write was not applied.
+	// ErrOverloaded reports that the Client's queue was full. That queue shrinks while the calls for a congested group
+	// time out. A write was not applied.
 	ErrOverloaded = register.ErrOverloaded
 	// ErrNoSpace reports that the write would add data to a group at its memory or disk limit. It was not applied.
 	ErrNoSpace = register.ErrNoSpace

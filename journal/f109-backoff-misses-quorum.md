@@ -1,0 +1,16 @@
+# F109: Backoff outlasted an outage
+
+**Found by:** A model acting as an independent tester.
+
+**Symptom:** A waiting operation failed seconds after its quorum had returned. Operations failed when a partition moved
+to two other members.
+
+**Cause:** Retries backed off to 10 s, and a pending dial depended on the kernel's doubling SYN interval.
+
+**Fix:** Retries back off to 400 ms, which is cheap now that they resend nothing to a live member. A further attempt
+accompanies a pending dial every 500 ms.
+
+**Cost:** More dials and directory refreshes during a long outage, and a second descriptor per pending dial.
+
+**Tests:** `simulation.TestF109WaitingOperationEndsSoonAfterItsQuorumReturns` and
+`transport.TestF109DialDoesNotWaitForAPendingAttempt`.
