@@ -13,6 +13,9 @@
 | `CONFIG GET` matched up to 10 MiB of patterns in the dispatcher. | The limit is 16 KiB. |
 | Nothing ended an expensive `MATCH`. | It fails after half of `--timeout`. |
 
+**Failed attempt.** With one budget for all three, scans of an unavailable group made `CLIENT LIST` and `SLOWLOG` fail, as an
+independent tester showed. Scans now have their own.
+
 **Cost.** At most 16 `SCAN` pages run at once, and others get `OVERLOADED` after `--timeout`.
 
 **Not changed.** The 16 MiB of a page are an estimate: a range that is full of tombstones can take about twice that. `CLIENT KILL`

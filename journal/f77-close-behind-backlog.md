@@ -12,8 +12,15 @@ and input from the client's send buffer got new arrival times.
 queue cannot grow, or a turn is over 200 ms late and finds 16 KiB, a backlog begins. Until the sender has caught up, all input
 is as old as the backlog, and a write that finds a later one of another connection is refused.
 
-A query misses a newer write that is still in flight, so a backlogged write's clock is the start of the backlog, but at most
-`--timeout` before the present. That is below any write that can still be acknowledged, and above any that has timed out.
+An independent tester then showed that a queued `DEL` of a closed connection removed a later Create, which has no counter. Such a
+`DEL` is now refused once it has been queued for 200 ms.
+
+**Failed attempt.** A query misses a newer write that is still in flight. The first version therefore gave a backlogged write the
+start of the backlog as its clock, at most `--timeout` ago. The tester showed that older writes then replaced it, with no fault.
+The clock is the arrival time again.
+
+**Still open.** If the newer write is in flight during the query of the abandoned one, and the close is still hidden, the
+abandoned one wins. The gateway sees the same as when the write in flight is the older one, so no clock is right for both.
 
 | Option, rejected by reasoning | Flaw |
 |---|---|
@@ -23,10 +30,9 @@ A query misses a newer write that is still in flight, so a backlogged write's cl
 | End the backlog as after a pause (the first version) | On a slow link, 250 ms of waiting pass long before the send buffer is empty. |
 
 **Cost.** A backlogged connection is refused the names that others have written since its backlog began. Queued input is copied
-once more. If a write is abandoned before its timeout, stays invisible to a query, and its successor goes to a backlogged connection
-within `--timeout`, the abandoned one can win. The gateway sees the same in that history as when the invisible write is the
-newer one, and prefers the case that needs no fault.
+once more. The refusals last for as long as the backlog: `valkey-cli --pipe` with 24 MB over 50 names got about 2,200 for 6,000
+writes while another client wrote 20 of those names. A long pipeline of `DEL`s must not half-close.
 
 **Tests.** `TestF77WriteIsRefusedAlthoughBacklogHidesFIN`, `TestF77BulkLoadWithRepeatedNamesSucceeds`,
-`TestF77ClockOfDelayedInputIsBetweenConcurrentWrites`, `TestF77BacklogLastsWhileSlowLinkDeliversIt`, and the mutation
-`gateway-ignores-backlog`.
+`TestF77WriteBehindBacklogOutranksOlderWrite`, `TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate`,
+`TestF77BacklogLastsWhileSlowLinkDeliversIt`, and the mutation `gateway-ignores-backlog`.

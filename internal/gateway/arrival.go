@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+)
 
 // The times in this file are in Unix microseconds, because R2 and R24 compare them with the counters of tags.
 
@@ -34,29 +38,11 @@ func (c *pollClock) recordPoll(startTime uint64, eventCount int) {
 // because Linux gives coalesced segments the timestamp of the last one, which may be a FIN.
 type arrivalInterval struct {
 	earliestTime, latestTime uint64
-	// isFromBacklog is true if the client may have closed at any time since earliestTime. See socketReader.
-	isFromBacklog bool
 }
 
 // extendTo makes a cover the input that follows it.
 func (a *arrivalInterval) extendTo(next arrivalInterval) {
 	a.earliestTime, a.latestTime = min(a.earliestTime, next.earliestTime), next.latestTime
-	a.isFromBacklog = a.isFromBacklog || next.isFromBacklog
-}
-
-// computeClock returns the clock of R2, which is latestTime unless the client may have given up before that.
-//
-// In that case, a newer write may be in flight, where no query finds it. It began within timeout, or will not be
-// acknowledged. A write that timed out before this input was sent began over timeout ago. The result is between them.
-func (a *arrivalInterval) computeClock(timeout time.Duration) uint64 {
-	abandonmentTime := a.earliestTime
-	if !a.isFromBacklog {
-		abandonmentTime += toMicroseconds(timeout)
-	}
-	if a.latestTime <= abandonmentTime {
-		return a.latestTime
-	}
-	return min(a.latestTime, max(abandonmentTime, readWallClock()-toMicroseconds(timeout)))
 }
 
 // inputTiming tells when the input that is being parsed arrived, and whether a pause delayed it. The receiver updates
@@ -66,12 +52,24 @@ type inputTiming struct {
 	arrival        arrivalInterval
 	invocationTime uint64 // invocationTime is that of the latest batch.
 	delayed        delayedInput
+	// isAbandoned is true if the client has closed, and the input was queued for over maxWriteDelay.
+	isAbandoned bool
 }
 
 // stampBatch sets the times of opened. Unless the wall clock was set back, invocationTime increases with each batch.
-func (t *inputTiming) stampBatch(opened *batch, timeout time.Duration) {
+func (t *inputTiming) stampBatch(opened *batch) {
 	t.invocationTime = min(
-		max(t.arrival.computeClock(timeout), t.invocationTime+1), t.arrival.latestTime+toMicroseconds(maxWriteDelay))
+		max(t.arrival.latestTime, t.invocationTime+1), t.arrival.latestTime+toMicroseconds(maxWriteDelay))
 	opened.readTime, opened.invocationTime = t.readTime, t.invocationTime
 	opened.arrival = arrivalBound{earliestTime: t.arrival.earliestTime, pauseCount: t.delayed.pauseCount}
+}
+
+// refuseAbandonedDeletes fails the accesses of the command that was just parsed, if it is an abandoned DEL. That could
+// undo a later Create, which has no counter of its own for the query to find.
+func (t *inputTiming) refuseAbandonedDeletes(accesses []access) {
+	for index := 0; t.isAbandoned && index < len(accesses); index++ {
+		if current := &accesses[index]; current.kind == coordinator.KindDelete {
+			current.isDone, current.err = true, errAbandoned
+		}
+	}
 }

@@ -84,14 +84,16 @@ func (b *batchBuilder) openNewBatch(class sizeClass) {
 	opened.sizeClass = class
 	opened.prefetchForCommands()
 	opened.deadline, opened.timeoutCount = b.clock.computeDeadline(), b.throttle.timeoutCount
-	b.timing.stampBatch(opened, b.clock.timeout)
+	b.timing.stampBatch(opened)
 	b.openBatch = opened
 }
 
 // addCommand appends a command whose accesses are already in the open batch.
 func (b *batchBuilder) addCommand(added command) {
 	open := b.openBatch
-	b.timing.delayed.refuseDelayedWrites(open.accesses[len(open.accesses)-added.accessCount:])
+	accesses := open.accesses[len(open.accesses)-added.accessCount:]
+	b.timing.refuseAbandonedDeletes(accesses)
+	b.timing.delayed.refuseDelayedWrites(accesses)
 	open.commands = append(reserveCapacity(open.commands, 1), added)
 	if max(len(open.commands), len(open.accesses)) >= maxBatchLength {
 		b.submitBatch()

@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-var errListingsOverloaded = fmt.Errorf("%w: the gateway's %d bytes for SCAN, SLOWLOG and CLIENT LIST are in use",
+var errListingsOverloaded = fmt.Errorf("%w: the gateway's %d bytes for listings of this kind are in use",
 	register.ErrOverloaded, listingBudgetBytes)
 
 // blockingTask is a command that runs on its own goroutine, because a turn must not block. It runs after all earlier
@@ -59,11 +61,11 @@ func (t *blockingTask) computeReply(caller *session) ([]byte, error) {
 	server := caller.server
 	ctx, cancel := context.WithTimeout(context.Background(), server.config.Timeout)
 	defer cancel()
-	if listingBytes := int64(t.estimateListingBytes(server)); listingBytes > 0 {
-		if server.budgets.listings.Acquire(ctx, listingBytes) != nil {
+	if listings, listingBytes := t.selectListingBudget(server); listings != nil {
+		if listings.Acquire(ctx, listingBytes) != nil {
 			return nil, errListingsOverloaded
 		}
-		defer server.budgets.listings.Release(listingBytes)
+		defer listings.Release(listingBytes)
 	}
 	reply, err := t.spec.handle(caller, t.arguments)
 	if err != nil {
@@ -83,17 +85,17 @@ func (t *blockingTask) computeReply(caller *session) ([]byte, error) {
 	return reply, nil
 }
 
-// estimateListingBytes returns the memory that the handler may need, or 0 if that is a few KiB.
-func (t *blockingTask) estimateListingBytes(server *Server) int {
+// selectListingBudget returns the memory that the handler may need and its budget, or nil if that is a few KiB.
+func (t *blockingTask) selectListingBudget(server *Server) (_ *semaphore.Weighted, listingBytes int64) {
 	switch t.spec.name {
 	case "scan":
-		return scanListingBytes
+		return server.budgets.scans, scanListingBytes
 	case "slowlog":
-		return maxSlowLogEntries * listingBytesPerEntry
+		return server.budgets.listings, maxSlowLogEntries * listingBytesPerEntry
 	case "client":
-		return min(server.countConnections()*listingBytesPerEntry, listingBudgetBytes)
+		return server.budgets.listings, min(int64(server.countConnections())*listingBytesPerEntry, listingBudgetBytes)
 	default:
-		return 0
+		return nil, 0
 	}
 }
 

@@ -31,8 +31,8 @@ type budget struct {
 // budgets holds the budget of each stage of a command.
 type budgets struct {
 	input, commands, results, output budget
-	// listings is for blocking tasks, which can wait in order of arrival.
-	listings *semaphore.Weighted
+	// Blocking tasks wait for these in order of arrival. Scans can wait for nodes, so they do not share theirs.
+	scans, listings *semaphore.Weighted
 }
 
 func newBudgets(maxOutputBytes int) *budgets {
@@ -41,6 +41,7 @@ func newBudgets(maxOutputBytes int) *budgets {
 		commands: budget{purpose: "commands in progress", limitBytes: commandBudgetBytes},
 		results:  budget{purpose: "large values", limitBytes: resultBudgetBytes},
 		output:   budget{purpose: "unread replies", limitBytes: outputBudgetFactor * int64(maxOutputBytes)},
+		scans:    semaphore.NewWeighted(listingBudgetBytes),
 		listings: semaphore.NewWeighted(listingBudgetBytes),
 	}
 }

@@ -55,7 +55,7 @@ const (
 	commandBudgetBytes = 512 << 20
 	// resultBudgetBytes is for the results above maxSmallValueBytes.
 	resultBudgetBytes = 256 << 20
-	// listingBudgetBytes is for the blocking commands that are building a large reply.
+	// listingBudgetBytes is for the SCANs that are building a reply, and again for CLIENT LIST and SLOWLOG.
 	listingBudgetBytes = 256 << 20
 	// scanListingBytes covers the largest COUNT: 2.5 MiB from each of three members, a page of 4 MiB, and its reply.
 	scanListingBytes = 16 << 20

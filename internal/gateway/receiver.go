@@ -92,6 +92,7 @@ func (r *receiver) consumeSegment() {
 	r.reader.readAhead()
 	if len(segment.data) > 0 {
 		r.timing.readTime, r.timing.arrival = r.clock.now, segment.arrival
+		r.timing.isAbandoned = r.clock.now-segment.readTime > maxWriteDelay && r.socket.isPeerClosed.Load()
 		r.consumeInput(segment.data)
 	}
 	if delayed := &r.timing.delayed; delayed.isActive {

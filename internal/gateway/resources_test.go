@@ -84,6 +84,9 @@ func TestF104ConcurrentScansAreBounded(t *testing.T) {
 	if actual := connectClient(t, server).RunCommand("SCAN", "0"); !strings.HasPrefix(actual, "-OVERLOADED ") {
 		t.Errorf("SCAN during %d others = %q, expected OVERLOADED", maxConcurrentScanCount, actual)
 	}
+	operator := connectClient(t, server)
+	operator.SendBytes("CLIENT LIST\nSLOWLOG LEN\n")
+	operator.ExpectReplies("$", ":0\r\n")
 	for _, connection := range server.listConnections() {
 		connection.abort()
 	}

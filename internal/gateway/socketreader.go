@@ -2,14 +2,16 @@ package gateway
 
 import (
 	"errors"
+	"time"
 
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 // inputSegment is at most chunkBytes of consecutive input.
 type inputSegment struct {
-	data    []byte
-	arrival arrivalInterval
+	data     []byte
+	arrival  arrivalInterval
+	readTime time.Duration // readTime is the turn that read the first byte.
 }
 
 // socketReader reads the input of one connection, and bounds the time at which the client sent it (R24).
@@ -96,7 +98,7 @@ func (r *socketReader) readAhead() {
 // queueCopy extends the last segment if added fits, so that many small reads become one batch.
 func (r *socketReader) queueCopy(added inputSegment) {
 	if len(r.segments) == 0 || len(r.segments[len(r.segments)-1].data)+len(added.data) > chunkBytes {
-		r.segments = append(r.segments, inputSegment{arrival: added.arrival})
+		r.segments = append(r.segments, inputSegment{arrival: added.arrival, readTime: added.readTime})
 	}
 	last := &r.segments[len(r.segments)-1]
 	previousBytes := cap(last.data)
@@ -112,7 +114,7 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	if r.isEOF {
 		r.socket.isPeerClosed.Store(true)
 	}
-	segment := inputSegment{data: buffer[:byteCount]}
+	segment := inputSegment{data: buffer[:byteCount], readTime: r.clock.now}
 	if byteCount > 0 {
 		segment.arrival = r.recordArrival(byteCount, isDrained)
 	}
@@ -134,7 +136,7 @@ func (r *socketReader) recordArrival(byteCount int, isDrained bool) arrivalInter
 	arrival := arrivalInterval{earliestTime: r.emptyTime, latestTime: arrivalTime}
 	if r.socket.hasBacklog.Load() {
 		r.backlogStartTime = min(r.backlogStartTime, r.emptyTime)
-		arrival.earliestTime, arrival.isFromBacklog = r.backlogStartTime, true
+		arrival.earliestTime = r.backlogStartTime
 	}
 	if isDrained {
 		r.emptyTime = arrivalTime

@@ -87,6 +87,31 @@ func TestF77BulkLoadWithRepeatedNamesSucceeds(t *testing.T) {
 	sender.Wait()
 }
 
+func TestF77WriteBehindBacklogOutranksOlderWrite(t *testing.T) {
+	const paddingCount = 5
+	client := resptest.Dial(t, startGateway(t).Address)
+	replyCount := delayCommands(client, 500*time.Millisecond) + paddingCount
+	client.SendBytes(strings.Repeat(paddingCommand, paddingCount))
+	time.Sleep(2 * countInterval)
+	olderTimestamp := time.Now().UnixMicro()
+	client.SendBytes(fmt.Sprintf("SET a new\nQUOREG.SETAT a %d old\n", olderTimestamp-1))
+	discardReplies(client, replyCount)
+	client.ExpectReplies(resp.OK, ":0\r\n")
+}
+
+func TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate(t *testing.T) {
+	gateway := startGateway(t)
+	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	replyCount := delayCommands(delayed, 500*time.Millisecond) + 1
+	delayed.SendBytes(paddingCommand + "DEL a\n")
+	closeOutput(t, delayed)
+	other.RunCommand("QUOREG.CREATE", "a")
+	discardReplies(delayed, replyCount)
+	if reply, actual := delayed.ReadReply(), other.RunCommand("EXISTS", "a"); actual != ":1\r\n" {
+		t.Errorf("EXISTS after the reply %q = %q, expected 1", reply, actual)
+	}
+}
+
 func TestF78WriteIsRefusedAfterManyOwnCounters(t *testing.T) {
 	const counterCount = 2000
 	gateway := startGateway(t)
