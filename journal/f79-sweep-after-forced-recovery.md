@@ -16,7 +16,7 @@ was usually before the operator ran the command.
 ## Fix
 
 - A node keeps its void values until it has merged the tables of a quorum (R28). Its local record says which sweeps it has freed.
-- `group recover` raises the floor and the fence to the clock that three members have reached, above every earlier F.
+- `group recover` raises the floor and the fence to 10 s before the clock of three members, which no earlier F exceeds.
 - Each forced member reads all disks, void records included, and stores the newest version of each name with that floor as its
   mark (R19). It omits the names that are void under a sweep that three members have freed, so five complete copies bring no
   deleted name back.
@@ -34,7 +34,7 @@ changes every placement, so delayed stores and chunks are refused by R9.
 
 ## Cost
 
-- Timestamped writes from before the recovery expire, also after a move to new volumes. A later `restore` into that group omits
+- Timestamped writes below that fence expire, also after a move to new volumes. A later `restore` into that group omits
   its timestamps and deletes.
 - A forced member reads every disk once more and rewrites its table, which adds 8 bytes per record.
 - A sweep takes one more pass over the table. A member that has missed a mark or a deletion merges two tables before it frees

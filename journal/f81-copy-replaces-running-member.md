@@ -27,7 +27,7 @@ possible while a volume may restart at a new address without a command: the two 
 
 ## Cost
 
-A member that changes its address and has a damaged or copied disk at the same start needs `replace`. Each start makes one more
+A member that changes its address with an untrusted disk needs `replace`, except in the case of F152. Each start makes one more
 connection, and takes 1 s longer if the recorded address neither answers nor refuses.
 
 ## Tests

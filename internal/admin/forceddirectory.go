@@ -26,7 +26,10 @@ func (s *probeRound) hasServingGroup() bool {
 
 // prepareForcedRecovery completes the directory with which the members join, and adds the registers of R19. They
 // outrank what coordinators, commands and other groups may still hold from before the loss of the disks.
-func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan) error {
+func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan, minAge time.Duration) error {
+	if err := checkForcedReleases(plan.sources[:quorum.MemberCount]); err != nil {
+		return err
+	}
 	for _, source := range plan.sources {
 		// A node that is neither a seed nor at a member's address has not sent its directory yet.
 		if isInitialized(source) {
@@ -42,9 +45,21 @@ func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan) e
 	if err != nil {
 		return err
 	}
-	current := plan.connection.Directory()
+	current, fence := plan.connection.Directory(), clock-min(clock, uint64(minAge.Microseconds()))
 	return plan.connection.MergeDirectory(
-		slices.Concat(newFenceRegisters(current, plan.group, clock), newReturnTargets(current, plan.group)))
+		slices.Concat(newFenceRegisters(current, plan.group, fence), newReturnTargets(current, plan.group)))
+}
+
+// checkForcedReleases fails if only some of members mark their records in a forced recovery. The others could form a
+// quorum first, and the former would then free their void values.
+func checkForcedReleases(members []wire.NodeStatus) error {
+	isOld := func(node wire.NodeStatus) bool { return node.RecoveryProgress == 0 }
+	index := slices.IndexFunc(members, isOld)
+	if index < 0 || !slices.ContainsFunc(members, func(node wire.NodeStatus) bool { return !isOld(node) }) {
+		return nil
+	}
+	return fmt.Errorf("%s runs the older version %q, with which the group could lose its remaining records; upgrade it",
+		members[index].Address, members[index].Version)
 }
 
 // syncOtherGroups fails unless a member of every other group, in any state, has sent its directory. A silent group may
@@ -77,7 +92,8 @@ func (c *Client) syncOtherGroups(plan recoveryPlan) error {
 			return nil
 		}
 		return fmt.Errorf("%w: no member of group %v answers, and it may have taken over shards of group %v; "+
-			"start one and add it to --seeds, or recover that group first if it has lost all its disks",
+			"start one and add it to --seeds; if that group was removed or has lost all its disks, "+
+			"recover it first with 5 --empty-nodes",
 			register.ErrUnavailable, groups[index], plan.group)
 	})
 }
@@ -96,10 +112,10 @@ func (c *Client) fetchQuorumClock(ctx context.Context, members []wire.NodeStatus
 	return clocks[len(clocks)-quorum.Size], err
 }
 
-// newFenceRegisters raises the floor and the fence of the shards of group to clock. Every earlier cycle chose its F at
-// least the minimum age before that (R29).
+// newFenceRegisters raises the floor and the fence of the shards of group to fence, which the F of no earlier cycle
+// exceeds (R29).
 func newFenceRegisters(
-	current *directory.Directory, group directory.GroupID, clock uint64,
+	current *directory.Directory, group directory.GroupID, fence uint64,
 ) (registers []directory.Register) {
 	var runs []directory.Move
 	for shard := range current.Manifest.ShardCount {
@@ -108,7 +124,7 @@ func newFenceRegisters(
 		}
 	}
 	for _, run := range runs {
-		fences := directory.NewThresholdRegisters(directory.KindFence, run.FirstShard, run.LastShard, clock)
+		fences := directory.NewThresholdRegisters(directory.KindFence, run.FirstShard, run.LastShard, fence)
 		registers = append(registers, fences...)
 	}
 	return registers

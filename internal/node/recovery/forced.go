@@ -36,7 +36,7 @@ func AppendDiskChunk(
 	// The sweep is read after the records, so it covers every record that they lack.
 	sweep, lastShard := source.GetFreedSweep(layout.GetShard(hashes.First))
 	lastHash := min(hashes.Last, layout.GetHashRange(lastShard, lastShard).Last)
-	return records, wire.TransferReply{LastHash: lastHash, FreedSweep: &sweep}
+	return records, wire.TransferReply{LastHash: lastHash, FreedSweep: sweep}
 }
 
 // markRecords gives each name its newest version on any source, void or not, with the floor of the command as its mark
@@ -142,7 +142,7 @@ func mergeVersions(versions []register.Record, sweep uint64) register.Record {
 func computeQuorumSweep(chunks []diskChunk, shardSweep uint64) uint64 {
 	var sweeps [quorum.MemberCount]uint64
 	for memberIndex := range sweeps {
-		sweeps[memberIndex] = min(*cmp.Or(chunks[memberIndex].FreedSweep, &shardSweep), shardSweep)
+		sweeps[memberIndex] = min(chunks[memberIndex].FreedSweep, shardSweep)
 	}
 	slices.Sort(sweeps[:])
 	return sweeps[quorum.MemberCount-quorum.Size]

@@ -194,8 +194,8 @@ type TransferReply struct {
 	// LastHash ends the range that the chunk covers completely.
 	LastHash uint64 `json:"last_hash"`
 	// FreedSweep answers TransferRequest.IncludesVoid: the node has freed the records of the chunk's range whose marks
-	// are below it. Releases that free every void record omit it.
-	FreedSweep *uint64 `json:"freed_sweep,omitempty"`
+	// are below it. Release 0.3.0 omits it.
+	FreedSweep uint64 `json:"freed_sweep,omitempty"`
 	// RecordBytes is the size of all the records in a summary.
 	RecordBytes int64 `json:"record_bytes,omitempty"`
 	// IsUsage confirms TransferRequest.IsUsage, which earlier releases ignore.

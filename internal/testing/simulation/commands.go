@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/platform"
@@ -80,7 +81,7 @@ func (c *cluster) addReplacement(old *machine) *machine {
 }
 
 func newGroupRecover(group directory.GroupID, emptyMachines ...*machine) procedure {
-	options := admin.RecoverOptions{Group: group, EmptyAddresses: listAddresses(emptyMachines)}
+	options := admin.RecoverOptions{Group: group, EmptyAddresses: listAddresses(emptyMachines), MinAge: time.Microsecond}
 	return procedure{fmt.Sprintf("group recover %v", group), func(client *admin.Client) error {
 		return discardResult(client.RecoverGroup(context.Background(), options))
 	}}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -238,5 +239,27 @@ func TestF80RecoveryNeedsOneMemberOfEveryGroup(t *testing.T) {
 		applyToAll((*machine).start, s.groups[1]...)
 		s.waitUntilServing(s.machines...)
 		s.readAllNames()
+	})
+}
+
+func TestF154RefusalAfterMissedRemovalNamesWorkingProcedure(t *testing.T) {
+	runSchedule(t, 2, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])
+		s.RunFor(settleDuration)
+		applyToAll((*machine).crash, d, e)
+		removed := getGroupID(s.groups[1])
+		s.runCommand(s.newGroupRemove(removed))
+		restartWithDamage((*disk).Wipe, a, b, c)
+		applyToAll((*machine).start, d, e)
+		s.RunFor(time.Second)
+		if err := s.runFailingCommand(newGroupRecover(a.target.Group)); !strings.Contains(err.Error(), "was removed") {
+			s.t.Fatalf("group recover = %v, expected the procedure for a removed group", err)
+		}
+		s.runCommand(newGroupRecover(removed, s.addMachines(len(s.groups[1]))...))
+		s.runCommand(newGroupRecover(a.target.Group))
+		s.runCommand(s.newGroupRemove(removed))
+		s.readAllNames()
+		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamePerShard()))
 	})
 }

@@ -231,3 +231,15 @@ func TestF137RecoveredMemberOutranksItsAbandonedIncarnations(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+func TestF152DamagedVolumeRecoversAtNewAddress(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, _, _ := s.getMembers()
+		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+		a.changeAddress()
+		restartWithDamage(func(d *disk) { s.Fail(d.Mount().Remove(dataDirectory + "/manifest")) }, a)
+		s.waitUntilServing(a)
+		applyToAll((*machine).crash, b, c)
+		s.readAllNames()
+	})
+}
