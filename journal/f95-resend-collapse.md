@@ -18,7 +18,7 @@ average of completed batches saw nothing once all batches expired, so late repli
 caused F148 to F150.
 
 At twice the capacity from 32 simulated clients, whose loops make one or two Gets per second, no call succeeded, and
-failures went on for over 8 s after the load fell. Each loop must learn of the overload from its own timeouts. That part
+failures went on for about 20 s after the load fell. Each loop must learn of the overload from its own timeouts. That part
 is open.
 
 **Cost:** One list entry per request. A lost frame takes one more round trip. In a congested group, a request can wait

@@ -1,0 +1,23 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+)
+
+// Package knownissues runs this test.
+func TestF95OverloadByManyLowRateClientsCompletesWork(t *testing.T) {
+	const duration = 8 * time.Second
+	runOneSeed(t, 1, func(s *schedule) {
+		running := s.startLimitedLoad(coordinator.KindGet, 32, 200)
+		s.RunFor(2 * duration)
+		successCount, _ := s.measureLoad(running, duration)
+		if capacity := int(duration / callTransmissionTime); successCount < capacity/5 {
+			s.t.Errorf("%d calls succeeded under overload, expected a fifth of the capacity of %d", successCount, capacity)
+		}
+	})
+}
