@@ -20,8 +20,8 @@ const (
 	seedCheckTimeout = time.Second
 	// maxCheckedSeeds bounds the connections that Connect opens if a long list has other spellings than the directory.
 	maxCheckedSeeds = 32
-	// maxCheckedMembers bounds the further connections to seeds that the directory lists. A silent one delays Connect by
-	// at least minMemberCheckTimeout.
+	// maxCheckedMembers bounds the further connections to seeds that the directory lists. A silent one delays Connect
+	// by at least minMemberCheckTimeout.
 	maxCheckedMembers     = 5
 	minMemberCheckTimeout = 100 * time.Millisecond
 	// A host name may denote several nodes, and each dial begins with the next one. A seed with a host name gets up to

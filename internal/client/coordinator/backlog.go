@@ -40,7 +40,8 @@ func (l *backlog) recordReply(id requestID, now time.Duration) (roundTrip time.D
 		l.requests = slices.DeleteFunc(l.requests, func(r sentRequest) bool { return r.barrierCount < id.sequence })
 		return 0
 	}
-	if index := slices.IndexFunc(l.requests, func(r sentRequest) bool { return r.sequence == id.sequence }); index >= 0 {
+	index := slices.IndexFunc(l.requests, func(r sentRequest) bool { return r.sequence == id.sequence })
+	if index >= 0 {
 		roundTrip = now - l.requests[index].sendTime
 		l.lastRoundTrip = roundTrip
 		l.requests = slices.Delete(l.requests, 0, index+1)

@@ -81,7 +81,8 @@ func (q *groupQueue) isHedgeFutile(b *batch) bool {
 	var expected quorum.Set
 	for memberIndex := range b.outstanding.All() {
 		member := &q.links[memberIndex]
-		if member.health.GetSilence(q.now) < maxSilence || q.now-member.direct.peer.GetProgressTime(q.now) < maxSilence {
+		if member.health.GetSilence(q.now) < maxSilence ||
+			q.now-member.direct.peer.GetProgressTime(q.now) < maxSilence {
 			expected |= quorum.SetOf(memberIndex)
 		}
 	}
