@@ -36,3 +36,4 @@ writes while another client wrote 20 of those names. A long pipeline of `DEL`s m
 **Tests.** `TestF77WriteIsRefusedAlthoughBacklogHidesFIN`, `TestF77BulkLoadWithRepeatedNamesSucceeds`,
 `TestF77WriteBehindBacklogOutranksOlderWrite`, `TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate`,
 `TestF77BacklogLastsWhileSlowLinkDeliversIt`, and the mutation `gateway-ignores-backlog`.
+`TestF77AbandonedWriteBehindBacklogYieldsToWriteInFlight` and `TestF77OpenConnectionWithBacklogOverwritesEarlierWrite` are expected to fail.
