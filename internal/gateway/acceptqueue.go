@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
 // acceptQueue tracks since when the connections of a listener may have waited to be accepted (R24).
@@ -59,6 +61,6 @@ func (q *acceptQueue) waitForConnection(pauses *pauseDetector) arrivalBound {
 
 func (q *acceptQueue) isEmpty() (isEmpty bool) {
 	// Control fails only for a closed listener, which the next accept reports.
-	_ = q.listener.Control(func(descriptor uintptr) { isEmpty = !hasPollEvent(int(descriptor), unix.POLLIN) })
+	_ = q.listener.Control(func(descriptor uintptr) { isEmpty = !rawsocket.HasPollEvent(int(descriptor), unix.POLLIN) })
 	return isEmpty
 }

@@ -9,15 +9,19 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
+// maxConcurrentHandshakes is about 10 ms of key exchanges and signatures, which other goroutines may wait behind.
+const maxConcurrentHandshakes = 32
+
 // start runs the TLS handshake, which blocks, and passes the connection to the dispatcher. limited is nil without TLS.
-func (c *connection) start(limited *limitedSocket) {
+func (c *connection) start(limited *handshake.Socket) {
 	err := c.runHandshake(limited)
 	if err != nil {
 		// A client that closes before the gateway's first message, as a health check does, has failed no check.
-		if limited == nil || limited.hasWritten || !isDisconnection(err) {
+		if limited == nil || limited.HasWritten() || !isDisconnection(err) {
 			c.server.authenticationFailureCount.Add(1)
 			c.server.logWarning("TLS handshake failed", c.session.remoteAddress, err)
 		}
@@ -41,17 +45,17 @@ func (c *connection) start(limited *limitedSocket) {
 }
 
 func isDisconnection(err error) bool {
-	return errors.Is(err, errHandshakeAbandoned) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+	return errors.Is(err, handshake.ErrAbandoned) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
-func (c *connection) runHandshake(limited *limitedSocket) error {
+func (c *connection) runHandshake(limited *handshake.Socket) error {
 	if limited == nil {
 		return c.session.startSession(tls.ConnectionState{})
 	}
-	defer limited.releaseSlot()
-	if limited.isClosed() {
+	defer limited.ReleaseSlot()
+	if limited.IsClosed() {
 		_ = c.accepted.Close() // This saves the separate FIN of closeAccepted, which nobody would read.
-		return errHandshakeAbandoned
+		return handshake.ErrAbandoned
 	}
 	wrapTLS := func(inner net.Conn) *tls.Conn {
 		limited.Conn = inner

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
@@ -87,7 +88,7 @@ type Server struct {
 	backgroundTasks sync.WaitGroup
 	acceptTask      sync.WaitGroup
 	openSockets     sync.WaitGroup
-	handshakes      handshakeLimiter
+	handshakes      handshake.Limiter
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -119,6 +120,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		config:          config,
 		listener:        listener,
 		acceptQueue:     acceptQueue,
+		handshakes:      handshake.Limiter{SlotCount: maxConcurrentHandshakes},
 		startTime:       time.Now(),
 		budgets:         newBudgets(config.MaxOutputBytes),
 		throttledTokens: tokenBucket{period: config.Timeout, tokenCount: maxThrottledBurstBytes},
@@ -194,8 +196,8 @@ func (s *Server) addConnection(connection *connection) {
 		return
 	}
 	// Under overload, most clients time out while they wait. Without a goroutine or TLS state, they cost little.
-	socket := &limitedSocket{accepted: connection.accepted, limiter: &s.handshakes}
-	s.handshakes.requestSlot(socket, func() { go connection.start(socket) })
+	socket := s.handshakes.NewSocket(connection.accepted)
+	socket.RequestSlot(func() { go connection.start(socket) })
 }
 
 func (s *Server) removeConnection(connection *connection) {

@@ -25,7 +25,7 @@ type clientSocket struct {
 func (s *clientSocket) checkDisconnected(now time.Duration) bool {
 	if !s.isPeerClosed.Load() && now-time.Duration(s.lastPollTime.Load()) > disconnectionPollInterval {
 		// If the descriptor is closed concurrently, isPeerClosed is true whatever this poll reports.
-		if hasPollEvent(s.descriptor, pollPeerClosed) {
+		if rawsocket.HasPollEvent(s.descriptor, rawsocket.PollPeerClosed) {
 			s.isPeerClosed.Store(true)
 		}
 		s.lastPollTime.Store(int64(now))
@@ -36,11 +36,4 @@ func (s *clientSocket) checkDisconnected(now time.Duration) bool {
 func (s *clientSocket) close() {
 	s.isPeerClosed.Store(true)
 	_ = unix.Close(s.descriptor) // No caller can act on a failure to close.
-}
-
-// hasPollEvent reports, without waiting, whether descriptor has one of events or an error.
-func hasPollEvent(descriptor int, events int16) bool {
-	descriptors := [1]unix.PollFd{{Fd: int32(descriptor), Events: events}}
-	eventCount, _ := unix.Poll(descriptors[:], 0) // EINTR is returned only if no event is pending.
-	return eventCount > 0
 }

@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// pollPeerClosed is the poll event for a received FIN, even behind unread data.
-const pollPeerClosed = unix.POLLRDHUP
-
 // getRoundTrip returns the kernel's estimate of the round-trip time of a TCP socket, or 0 if there is none.
 func getRoundTrip(descriptor int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
