@@ -12,9 +12,9 @@ The loader ignored every refused DeleteAt. After a refused PutAt it compared onl
 After any refusal, the loader compares the name's state with the saved one.
 
 - If they differ, it lists the name. That now includes a value in place of a saved delete, also an expired one.
-- If they are equal but the name's version is lower, it repeats the saved write as an ordinary PutAt or DeleteAt. That
-  changes no value, and supersedes the reports in between. One that overlaps it is ordered by its timestamp (F82).
+- If they are equal but the name's version is lower, it lists the name too. The first fix raised the version with an
+  ordinary PutAt. A tester showed that this replaced 1 to 2% of concurrent, acknowledged writes.
 
 A refused delete costs one more query. A restore into a cluster in which a deleted name has a value now exits with 1.
 
-Test: `admin.TestF83RestoreListsOrRaisesANameWithAnOlderReport`.
+Test: `admin.TestF83RestoreListsANameWithAnOlderReport`.

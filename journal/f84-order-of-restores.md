@@ -25,5 +25,8 @@ would have to be above T, T above a PutAt at T - 1, and that PutAt above every v
 tags does that. Storing first without the timestamp and then with it would let older reports replace values that were
 already read. `test/knownissues/restore_test.go` shows the case.
 
+A Restore that finds its own value from an interrupted attempt keeps that tag. Another interrupted restore between the two
+can therefore still replace it, which takes two crashes. Storing the value again with a new tag was not attempted.
+
 Of two restores that overlap on a name, both can report success, and the later query wins. Letting only the first
 succeed is consensus, and neither backup format says which backup is newer.

@@ -10,15 +10,16 @@ resynchronization. The list of flush commands was incomplete.
 
 ## Fix
 
-- The replication ID is part of a server's identity. It changes whenever a replica takes the data of another history.
+- The replication ID is part of a replica's identity. It changes whenever a replica takes the data of another history.
 - A replica's primary gets the same check as the source, from before the first page to after the last.
 - An export ends by checking that every key exists, which covers unknown causes. An import cannot, because live writers
-  delete keys, so the list also has `CLUSTER FLUSHSLOT`, `SFLUSH`, `TRIMSLOTS` and `DEBUG`. Of these, only the first was tested.
+  delete keys, so the list also has `CLUSTER FLUSHSLOT`, `SFLUSH`, `TRIMSLOTS`, `REPLICAOF` and `DEBUG`. Of these, only the first was tested.
 
 ## Cost
 
 An export sends one `EXISTS` per key, and fails if another client deletes an exported key. A primary also changes its
-replication ID when its first replica connects, so that fails a command too. `--allow-replica-lag` omits the primary's
+replication ID when its first replica connects, which failed the first fix during `valkey-cli --rdb`; only a
+replica's ID counts now. `--allow-replica-lag` omits the primary's
 check, so its evictions then go unnoticed.
 
 Tests: `clients.TestF85ImportFromAReplicaChecksItsPrimary`, `TestF85ExportFailsIfAKeyIsMissingAtTheEnd` and

@@ -12,7 +12,8 @@ between lost it.
 ## Fix
 
 Every reply of `PTTL` but -1 and -2 is an expiry, and it is read again after the value. `HPTTL` checks the fields of each
-converted hash; a hash that has lost a field in between is read again. `--delete-missing` keeps and counts expiring keys.
+converted hash; a field that is gone by then is omitted. The first fix read that hash again, which never ended for a
+busy one. `--delete-missing` keeps and counts expiring keys.
 After an import with `--convert expiring`, `--delete-expiring` gives the earlier behavior.
 
 An import sends one more command per key, and a further one per hash.

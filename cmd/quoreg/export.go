@@ -9,10 +9,11 @@ import (
 )
 
 type exportCommand struct {
-	Target         string               `arg:"" help:"A redis:// or rediss:// URL, which may name any node of a Redis cluster."`
-	DeleteMissing  bool                 `env:"-" help:"After a complete copy, delete the target's string keys under --prefix that quoreg lacks and that have no expiry."`
-	DeleteExpiring bool                 `env:"-" help:"Let --delete-missing delete strings with an expiry too, after an import with --convert expiring."`
-	Connection     redisConnectionFlags `embed:"" prefix:"target-"`
+	Target              string               `arg:"" help:"A redis:// or rediss:// URL, which may name any node of a Redis cluster."`
+	DeleteMissing       bool                 `env:"-" help:"After a complete copy, delete the target's string keys under --prefix that quoreg lacks and that have no expiry."`
+	DeleteExpiring      bool                 `env:"-" help:"Let --delete-missing delete strings with an expiry too, after an import with --convert expiring."`
+	AllowIncompleteInfo bool                 `env:"-" help:"Write to a server whose INFO would not reveal a restart, a flush or an eviction."`
+	Connection          redisConnectionFlags `embed:"" prefix:"target-"`
 	copyFlags
 }
 
@@ -24,8 +25,7 @@ type exportResult struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	// Write checks that every key exists, so it needs no evidence from INFO.
-	options := redissource.Options{Prefix: string(c.Prefix), AllowIncompleteInfo: true}
+	options := redissource.Options{Prefix: string(c.Prefix), AllowIncompleteInfo: c.AllowIncompleteInfo}
 	if c.DeleteExpiring && !c.DeleteMissing {
 		return newUsageError("--delete-expiring needs --delete-missing")
 	} else if c.DeleteExpiring {

@@ -81,7 +81,7 @@ func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source,
 			advice = fmt.Sprintf("the backup has a deletion for %d of them, which only quoreg delete applies, "+
 				"and --overwrite replaces any others", deletionCount)
 		}
-		err = fmt.Errorf("skipped %s for which the cluster holds another value or a deletion; %s",
+		err = fmt.Errorf("skipped %s for which the cluster holds another value, a deletion or an older timestamp; %s",
 			formatCount(len(skippedNames), "record"), advice)
 	}
 	return err

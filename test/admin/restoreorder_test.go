@@ -23,11 +23,11 @@ func TestF82RestoreKeepsAWriteBetweenItsQueryAndItsStore(t *testing.T) {
 	c.requireRecords("", map[string]string{"a": "live"})
 }
 
-func TestF83RestoreListsOrRaisesANameWithAnOlderReport(t *testing.T) {
+func TestF83RestoreListsANameWithAnOlderReport(t *testing.T) {
 	t.Parallel()
 	source, path := startCluster(t, localcluster.Options{}), filepath.Join(t.TempDir(), "backup")
 	savedTime := time.Now().Add(-time.Hour).UnixMicro()
-	oldest, older, saved := fmt.Sprint(savedTime-2), fmt.Sprint(savedTime-1), fmt.Sprint(savedTime)
+	oldest, saved := fmt.Sprint(savedTime-2), fmt.Sprint(savedTime)
 	source.requireExit(0, "", "put", "equal/value", "free", "--at", saved)
 	for _, name := range []string{"equal/deleted", "offline", "expired"} {
 		source.requireExit(0, "", "delete", name, "--at", saved)
@@ -37,14 +37,11 @@ func TestF83RestoreListsOrRaisesANameWithAnOlderReport(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	c.requireExit(0, "", "put", "equal/value", "free", "--at", oldest)
 	c.requireExit(0, "", "delete", "equal/deleted", "--at", oldest)
-	c.requireExit(0, "Restored 1 of 1 record", "restore", path, "--prefix=equal/")
-	for _, name := range []string{"equal/value", "equal/deleted"} {
-		c.requireExit(supersededExitCode, "", "put", name, "busy", "--at", older)
-	}
+	c.requireExit(1, "Skipped equal/deleted\nSkipped equal/value\nRestored 0 of 1", "restore", path, "--prefix=equal/")
 
 	c.sweepEmptyShard("expired", time.Now().Add(-time.Minute))
 	c.requireExit(0, "", "put", "expired", "live")
 	c.requireExit(0, "", "put", "offline", "free", "--at", oldest)
-	c.requireExit(1, "Skipped expired\nSkipped offline\nRestored 1 of 1 record", "restore", path)
+	c.requireExit(1, "Skipped expired\nSkipped offline\nRestored 0 of 1 record", "restore", path)
 	c.requireRecords("", map[string]string{"equal/value": "free", "expired": "live", "offline": "free"})
 }

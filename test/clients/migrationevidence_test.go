@@ -104,6 +104,31 @@ func TestF92ImportReportsEveryExpiry(t *testing.T) {
 	m.requireImport(0, "Imported 1 of 1", formatSourceURL("redis", older), "--convert=hash")
 }
 
+func TestF92ImportOmitsAFieldThatIsRemovedWhileItIsRead(t *testing.T) {
+	m := startMigration(t, localcluster.Options{})
+	server := m.startSource()
+	url := m.startObservingProxy(server, func(input []byte) {
+		if input = bytes.ToLower(input); bytes.Contains(input, []byte("hgetall")) {
+			server.HSet(t.Context(), "hash", "offer", "7")
+		} else if bytes.Contains(input, []byte("hpttl")) {
+			server.HDel(t.Context(), "hash", "offer")
+		}
+	})
+	m.runRedisCommand(server, "HSET", "hash", "status", "free")
+	m.requireImport(0, "Imported 1 of 1", url, "--convert=hash")
+	m.expected["hash"] = `{"status":"free"}`
+	m.checkRecords()
+}
+
+func TestF85FirstReplicaOfTheSourceDoesNotFailAnImport(t *testing.T) {
+	t.Parallel()
+	m := &migration{Cluster: &localcluster.Cluster{}, t: t, expected: make(map[string]string)}
+	primary := m.startSource("--repl-diskless-sync-delay", "0")
+	m.writeDrivers(primary, 1)
+	_, err := readSource(t, primary, func() { m.startReplica(primary.Options().Addr) })
+	testkit.RequireNoError(t, err)
+}
+
 func TestF92ExportKeepsExpiringKeys(t *testing.T) {
 	m := startMigration(t, localcluster.Options{})
 	server := m.startSource()
@@ -145,5 +170,6 @@ func TestF131ImportRefusesASourceThatHidesFieldsOfInfo(t *testing.T) {
 	m := startMigration(t, localcluster.Options{GatewayCount: 1})
 	url := "redis://" + m.Gateways[0].Address
 	m.requireImport(1, "--allow-incomplete-info", url)
+	m.requireCommand(1, "--allow-incomplete-info", "export", url)
 	m.requireImport(0, "Imported 0 of 0", url, "--allow-incomplete-info")
 }

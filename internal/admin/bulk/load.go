@@ -20,7 +20,7 @@ type LoadOptions struct {
 	// AllowReclaimed also stores in shards that have been swept, where Load otherwise fails with ErrReclaimed.
 	AllowReclaimed bool
 	// OnConflict, if set, receives each name that holds another value or a tombstone, and is therefore left alone.
-	// That includes the name of a tombstone of the source that holds a value.
+	// That includes the name of a tombstone of the source that holds a value, and a name below its timestamp.
 	OnConflict func(name string)
 }
 

@@ -48,45 +48,25 @@ func isTimestampRefused(operation *coordinator.Operation) bool {
 		errors.Is(err, register.ErrExpired) || errors.Is(err, register.ErrInvalidArgument))
 }
 
-// resolveRefusals gives each refused PutAt or DeleteAt of operations the Found and Err of omitTimestamp. A name that
-// has the saved value or deletion at a lower version then gets the saved version.
+// resolveRefusals gives each refused PutAt or DeleteAt of operations the Found and Err of omitTimestamp. The saved
+// state at a lower version is a conflict too, because raising that version could replace a concurrent write.
 func (l *loader) resolveRefusals(operations []coordinator.Operation) {
-	var refused, outdated []*coordinator.Operation
-	for index := range operations {
-		if isTimestampRefused(&operations[index]) {
-			refused = append(refused, &operations[index])
-		}
-	}
-	for index, result := range l.runSubstitutes(refused, l.omitTimestamp) {
-		write := refused[index]
-		if errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion() &&
-			result.Err == nil && !result.Found {
-			outdated = append(outdated, write)
-		}
-		write.Found, write.Err = result.Found, result.Err
-	}
-	for index, result := range l.runSubstitutes(outdated, newUnconditionalWrite) {
-		outdated[index].Found, outdated[index].Err = errors.Is(result.Err, register.ErrSuperseded), result.Err
-	}
-}
-
-// newUnconditionalWrite returns write without the conditions of a Restore.
-func newUnconditionalWrite(write *coordinator.Operation) coordinator.Operation {
-	return coordinator.Operation{Kind: write.Kind, Name: write.Name, Value: write.Value, Timestamp: write.Timestamp}
-}
-
-// runSubstitutes runs the result of newSubstitute for each of writes, and returns those operations when all have ended.
-func (l *loader) runSubstitutes(
-	writes []*coordinator.Operation, newSubstitute func(*coordinator.Operation) coordinator.Operation,
-) []coordinator.Operation {
-	if len(writes) == 0 {
-		return nil
-	}
+	var refused []*coordinator.Operation
 	batch := newLoadBatch()
-	for _, write := range writes {
-		batch.call.Operations = append(batch.call.Operations, newSubstitute(write))
+	for index := range operations {
+		if write := &operations[index]; isTimestampRefused(write) {
+			refused = append(refused, write)
+			batch.call.Operations = append(batch.call.Operations, l.omitTimestamp(write))
+		}
+	}
+	if len(refused) == 0 {
+		return
 	}
 	l.destination.Submit(&batch.call)
 	<-batch.done
-	return batch.call.Operations
+	for index, write := range refused {
+		result := &batch.call.Operations[index]
+		isOutdated := errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion()
+		write.Found, write.Err = result.Found || isOutdated, result.Err
+	}
 }

@@ -48,7 +48,6 @@ type key struct {
 	value          []byte
 	valueBytes     int
 	isAbsent       bool // It was deleted or has expired since the SCAN.
-	isChanged      bool // A field of the hash was removed before its expiry was read.
 	skippedKind    Kind
 	convertedKinds []Kind
 }
@@ -133,24 +132,9 @@ func (s *Source) applyType(k *key, redisType Kind) {
 	}
 }
 
-// fetchValues sets the value of each selected key.
+// fetchValues sets the value of each selected key. It reads each expiry again, because a key may have been written
+// since classifyKeys.
 func (s *Source) fetchValues(ctx context.Context, keys []key) error {
-	err := s.fetchValuesOnce(ctx, keys)
-	for index := range keys {
-		for attemptCount := 1; err == nil && keys[index].isChanged; attemptCount++ {
-			if attemptCount == maxFetchAttemptCount {
-				return fmt.Errorf("hash %q lost a field during each of %d reads, so its expiries are unknown; "+
-					"repeat the import", keys[index].name, attemptCount)
-			}
-			keys[index].isChanged = false
-			err = s.fetchValuesOnce(ctx, keys[index:index+1])
-		}
-	}
-	return err
-}
-
-// fetchValuesOnce reads each expiry again, because a key may have been written since classifyKeys.
-func (s *Source) fetchValuesOnce(ctx context.Context, keys []key) error {
 	replies, expiries := make([]redis.Cmder, len(keys)), make([]*redis.DurationCmd, len(keys))
 	pipeline := s.client.Pipeline()
 	for index, k := range keys {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/go-json-experiment/json"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -85,12 +86,14 @@ func (s *Source) scanHashLength(ctx context.Context, k *key) error {
 }
 
 // checkFieldExpiries applies KindExpiring to each hash of replies that has a field with an expiry. A field that is
-// gone by now may have expired, so that hash is left with isChanged.
+// gone by now may have expired, so it is omitted.
 func (s *Source) checkFieldExpiries(ctx context.Context, keys []key, replies []redis.Cmder) error {
 	expiries, pipeline := make([]*redis.IntSliceCmd, len(keys)), s.client.Pipeline()
+	fields := make([][]string, len(keys))
 	for index, reply := range replies {
 		if hash, isHash := reply.(*redis.MapStringStringCmd); isHash && keys[index].isSelected() {
-			expiries[index] = pipeline.HPTTL(ctx, keys[index].name, slices.Collect(maps.Keys(hash.Val()))...)
+			fields[index] = slices.Collect(maps.Keys(hash.Val()))
+			expiries[index] = pipeline.HPTTL(ctx, keys[index].name, fields[index]...)
 		}
 	}
 	_, err := pipeline.Exec(ctx)
@@ -101,12 +104,21 @@ func (s *Source) checkFieldExpiries(ctx context.Context, keys []key, replies []r
 		switch k := &keys[index]; {
 		case expiry == nil:
 		case redis.HasErrorPrefix(expiry.Err(), "unknown command"): // Fields expire from Redis 7.4 and Valkey 9.0 on.
-		case expiry.Err() != nil && !isWrongType(expiry.Err()):
+		case expiry.Err() != nil:
 			return fmt.Errorf("HPTTL of %q: %w", k.name, expiry.Err())
 		case slices.ContainsFunc(expiry.Val(), hasExpiry):
 			s.applyKind(k, KindExpiring)
-		default:
-			k.isChanged = len(expiry.Val()) == 0 || slices.Contains(expiry.Val(), absentTTL)
+		case len(expiry.Val()) == 0:
+			k.isAbsent = true
+		case slices.Contains(expiry.Val(), absentTTL):
+			hash := replies[index].(*redis.MapStringStringCmd).Val()
+			for fieldIndex, field := range fields[index] {
+				if fieldIndex < len(expiry.Val()) && expiry.Val()[fieldIndex] == absentTTL {
+					delete(hash, field)
+				}
+			}
+			k.value, _ = json.Marshal(hash, json.Deterministic(true)) // It has succeeded with all fields.
+			k.isAbsent = len(hash) == 0
 		}
 	}
 	return nil

@@ -39,6 +39,9 @@ func (o Options) addPrimaryChecks(task serverTask) serverTask {
 		if err := task(ctx, server); err != nil {
 			return err
 		}
+		if err := checkServer(ctx, server); err != nil { // It must still follow that primary.
+			return err
+		}
 		if err := checkServer(ctx, primary); err != nil {
 			return fmt.Errorf("check the primary of the replica %s: %w", address, err)
 		}

@@ -15,7 +15,9 @@ import (
 var errServerChanged = errors.New("the server has restarted or failed over, so keys can be missing; repeat the command")
 
 // flushCommands can remove or replace all keys of a database or a slot. INFO does not tell which one.
-var flushCommands = []string{"flushdb", "flushall", "swapdb", "cluster|flushslot", "sflush", "trimslots", "debug"}
+var flushCommands = []string{
+	"flushdb", "flushall", "swapdb", "cluster|flushslot", "sflush", "trimslots", "debug", "replicaof", "slaveof",
+}
 
 // requiredFields are the fields of INFO without which a serverCheck would miss a loss of keys.
 var requiredFields = []struct{ section, field string }{
@@ -32,8 +34,12 @@ type serverIdentity struct{ runID, replicationID, role, primaryHost, primaryPort
 
 func (i serverInfo) getIdentity() serverIdentity {
 	replication := i["Replication"]
+	var replicationID string
+	if replication["master_host"] != "" { // A primary changes its ID without a loss, when its first replica connects.
+		replicationID = replication["master_replid"]
+	}
 	return serverIdentity{
-		runID: i["Server"]["run_id"], replicationID: replication["master_replid"], role: replication["role"],
+		runID: i["Server"]["run_id"], replicationID: replicationID, role: replication["role"],
 		primaryHost: replication["master_host"], primaryPort: replication["master_port"],
 	}
 }

@@ -23,8 +23,6 @@ const (
 	maxConcurrentPages = 4
 	pageKeyCount       = 1000
 	maxFetchBytes      = 4 << 20
-	// maxFetchAttemptCount bounds the reads of a hash whose fields are removed while it is read.
-	maxFetchAttemptCount = 100
 	// maxWriteBytes bounds the names and values of one pipeline of Write, except for its last record.
 	maxWriteBytes = 256 << 10
 )
