@@ -31,3 +31,10 @@ func expectUnsafeStop(t *testing.T, handleWrite func() error) {
 func TestF103CheckStopOmitsAMemberThatLacksAResource(t *testing.T) {
 	expectUnsafeStop(t, func() error { return syscall.ENOMEM })
 }
+
+func TestF103CheckStopOmitsAMemberWhoseDiskHangs(t *testing.T) {
+	expectUnsafeStop(t, func() error {
+		<-t.Context().Done()
+		return nil
+	})
+}

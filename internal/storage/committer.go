@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
@@ -9,7 +10,7 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// committer is the task that writes batches, one at a time. Other tasks use only its signal.
+// committer is the task that writes batches, one at a time. Other tasks use only its signal and stallTime.
 type committer struct {
 	store     *Store
 	signal    platform.Signal
@@ -17,6 +18,8 @@ type committer struct {
 	applier   applier
 	marker    commitMarker
 	policy    pacing.CommitPolicy
+	// stallTime is the time from which the current commit counts as stalled, or 0 between commits.
+	stallTime atomic.Int64
 	// active is the segment of the last batch, or nil before the first.
 	active *segment
 	// nextBulkTime is the earliest start of the next bulk batch.
@@ -35,7 +38,9 @@ func (c *committer) run() {
 		c.store.recordFailure(c.resetMarker())
 	}
 	for next := c.waitForBatch(); next != nil; next = c.waitForBatch() {
+		c.stallTime.Store(int64(c.store.runtime.Now() + commitStallThreshold))
 		c.commitBatch(next)
+		c.stallTime.Store(0)
 	}
 	c.applier.waitUntilIdle()
 }

@@ -2,11 +2,16 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 )
+
+// commitStallThreshold is the default timeout of an operation, which a longer commit fails.
+const commitStallThreshold = 2 * time.Second
 
 // shortageErrors report the lack of a resource, which says nothing about the state of the disk.
 var shortageErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN}
@@ -20,14 +25,17 @@ func isShortage(err error) bool {
 		slices.ContainsFunc(shortageErrors, func(shortage error) bool { return errors.Is(err, shortage) })
 }
 
-// Shortage returns the error of a file operation that is being repeated for lack of descriptors, space or memory.
+// Shortage returns the error of a file operation that is being repeated for lack of descriptors, space or memory, or
+// an error for a commit that has run for commitStallThreshold.
 // Otherwise it returns the ErrNoSpace of a commit that was refused within spaceWarningInterval, or nil.
 func (s *Store) Shortage() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
+	switch stallTime := time.Duration(s.committer.stallTime.Load()); {
 	case s.retryingTaskCount > 0:
 		return s.lastShortage
+	case stallTime != 0 && s.runtime.Now() >= stallTime:
+		return fmt.Errorf("the disk has not finished a commit within %v", commitStallThreshold)
 	case s.runtime.Now()-s.lastRefusalTime < spaceWarningInterval:
 		return s.lastRefusal
 	}
