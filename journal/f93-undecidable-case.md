@@ -61,3 +61,8 @@ With fewer than three serving members, a restart now lasts as long as the transf
 
 `TestF93*` in `internal/storage` and `internal/testing/simulation`, and `TestCheckQuorum`. The simulator flips bits in the last
 batch in both fault models. The mutations are `acknowledgement-without-marker`, `slow-peer-not-awaited` and `stalled-peer-not-asked`.
+
+**Independent check.** A second model showed that a holder whose chunk took over one grace period still counted as
+silent. Arriving bytes now end the silence (`simulation.TestF93RecoveryAwaitsAChunkThatOutlastsTheGracePeriod`). It also
+judged the changed pacing tests and the changed test of F45 to be weaker than before. The original test of F45 is kept
+as the expected failure of F157.

@@ -65,9 +65,14 @@ func (s *source) getEndpoint() rpc.Endpoint {
 		target.Group, target.MemberIndex = r.start.Target.Group, s.index
 	}
 	if r.ForcedSources != nil {
-		return rpc.Endpoint{Peer: r.Pool.GetPeer(r.ForcedSources[s.index]), Target: target}
+		return rpc.Endpoint{Peer: r.Pool.GetPeer(r.ForcedSources[s.index]), Target: target, OnProgress: s.recordReply}
 	}
-	return rpc.Endpoint{Peer: r.Pool.GetPeer(r.GetAddress(s.index)), Target: target}
+	return rpc.Endpoint{Peer: r.Pool.GetPeer(r.GetAddress(s.index)), Target: target, OnProgress: s.recordReply}
+}
+
+// recordReply ends the silence of the peer. A part of a chunk counts, because a whole one can outlast the grace period.
+func (s *source) recordReply() {
+	s.round.updateState(func() { s.lastReplyTime = s.round.Pool.Runtime.Now() })
 }
 
 // renewAnswer obtains a new answer unless the current one still describes the peer.
@@ -159,7 +164,7 @@ func (s *source) mergeState(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
 func (s *source) syncDirectory(endpoint rpc.Endpoint) error {
 	_, err := rpc.SyncDirectory(endpoint, s.round.Replica)
 	if err == nil {
-		s.round.updateState(func() { s.lastReplyTime = s.round.Pool.Runtime.Now() })
+		s.recordReply()
 	}
 	return err
 }

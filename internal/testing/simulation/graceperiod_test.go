@@ -93,6 +93,18 @@ func TestF93RecoveryMergesEveryPeerThatStillAnswers(t *testing.T) {
 	}
 }
 
+func TestF93RecoveryAwaitsAChunkThatOutlastsTheGracePeriod(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, _, c, d, e := s.getMembers()
+		s.loseOperationWithoutEvidence(&operation{kind: coordinator.KindPut, name: testName, paddingBytes: largeValueBytes})
+		s.limitBandwidth(largeValueBytes/8, isFrom(a.address))
+		c.start()
+		s.RunFor(10 * time.Second)
+		s.waitUntilServing(c)
+		s.runThrough(s.connectClient(), coordinator.KindGet, c, d, e)
+	})
+}
+
 func TestF93DamagedLastBatchFormsNoQuorum(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		a, b, c, d, e := s.getMembers()
@@ -113,13 +125,15 @@ func TestF93DamagedLastBatchFormsNoQuorum(t *testing.T) {
 
 // loseWriteWithoutEvidence completes a write at A, B and C, and rolls C back before a peer has recorded its progress.
 // C, D and E then have trusted disks that lack the write, so C is safe only if it waits for A or B.
-func (s *schedule) loseWriteWithoutEvidence() {
+func (s *schedule) loseWriteWithoutEvidence() { s.loseOperationWithoutEvidence(newPut()) }
+
+func (s *schedule) loseOperationWithoutEvidence(write *operation) {
 	a, b, c, d, e := s.getMembers()
 	s.holdTransferRequests(d, e)
 	probes := s.holdPackets(isFrom(c.address), hasKind(wire.Probe.Kind))
 	c.disk.saveImage()
 	writer := s.connectClient()
-	s.runThrough(writer, coordinator.KindPut, a, b, c)
+	s.expectWriteThrough(nil, writer, write, a, b, c)
 	writer.Crash()
 	c.damageDisk((*disk).restoreImage)
 	probes.Discard()
