@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -107,12 +106,7 @@ func (n *Node) hasOldTombstones(bound uint64) bool {
 			}
 		}
 	}
-	records.RLock()
-	defer records.RUnlock()
-	hashes := register.HashRange{First: runtime.Random(), Last: math.MaxUint64}
-	if records.VisitRange(hashes, sampleBytes, countRecord) == hashes.Last {
-		records.VisitRange(register.HashRange{Last: hashes.First}, sampleBytes, countRecord)
-	}
+	records.VisitSample(runtime.Random(), sampleBytes, countRecord)
 	return oldCount > 0 && oldCount*maxScannedPerReclaimed >= tombstoneCount
 }
 
