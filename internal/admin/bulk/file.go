@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 // StandardStream is the path that denotes standard input or output.
@@ -24,7 +24,7 @@ func OpenFile(ctx context.Context, path string) (*File, error) {
 	if path == StandardStream {
 		return spoolInput(ctx, os.Stdin)
 	}
-	file, err := process.RunCancelable(ctx, func() (*os.File, error) { return os.Open(path) })
+	file, err := platform.RunCancelable(ctx, func() (*os.File, error) { return os.Open(path) })
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ type cancelableWriter struct {
 
 func (w cancelableWriter) Write(content []byte) (int, error) {
 	content = bytes.Clone(content) // A canceled write continues after the return.
-	return process.RunCancelable(w.ctx, func() (int, error) { return w.output.Write(content) })
+	return platform.RunCancelable(w.ctx, func() (int, error) { return w.output.Write(content) })
 }
 
 // NewSource returns the records that decode finds in the file.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -20,6 +21,8 @@ const (
 	attemptDelay = 250 * time.Millisecond
 	// redialInterval is the longest time between two SYNs of a dial. It is a quarter of an operation's default timeout.
 	redialInterval = 500 * time.Millisecond
+	// maxShortAttemptCount covers one dial to each node of a cluster of 200.
+	maxShortAttemptCount = 256
 	// maxNameServerCount is the number of name servers that resolv.conf can list.
 	maxNameServerCount = 3
 	// resolutionTimeout covers six search domains with a name server that answers just within its 5 s.
@@ -84,10 +87,12 @@ func (d *hostDialer) dialAddress(ctx context.Context, address string) (net.Conn,
 	}
 	// A refusal is a result too, so that it ends the race.
 	result, _ := raceAttempts(ctx, 2, func(ctx context.Context, index int) (dialResult, error) {
-		dialer := d.socketDialer
-		dialer.Timeout = time.Duration(index) * redialInterval
+		dial := d.socketDialer.DialContext
+		if index > 0 {
+			dial = d.runShortAttempt
+		}
 		for {
-			connection, err := dialer.DialContext(ctx, "tcp", address)
+			connection, err := dial(ctx, "tcp", address)
 			isTimeout := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 			if !isTimeout || ctx.Err() != nil {
 				return dialResult{connection, err}, nil
@@ -99,6 +104,19 @@ func (d *hostDialer) dialAddress(ctx context.Context, address string) (net.Conn,
 		}
 	})
 	return result.connection, result.err
+}
+
+// shortAttempts bounds the additional descriptors of a process. On a saturated machine, every dial looks pending.
+var shortAttempts = semaphore.NewWeighted(maxShortAttemptCount)
+
+func (d *hostDialer) runShortAttempt(ctx context.Context, network, address string) (net.Conn, error) {
+	if err := shortAttempts.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer shortAttempts.Release(1)
+	dialer := d.socketDialer
+	dialer.Timeout = redialInterval
+	return dialer.DialContext(ctx, network, address)
 }
 
 // resolveHost returns the IP addresses of host. Each attempt skips one more name server than the previous one.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 const pollInterval = 250 * time.Millisecond
@@ -27,7 +27,7 @@ func readContent(path string) ([]byte, error) {
 	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
 		return os.ReadFile(path)
 	}
-	return process.RunCancelable(pipeContext, func() ([]byte, error) { return os.ReadFile(path) })
+	return platform.RunCancelable(pipeContext, func() ([]byte, error) { return os.ReadFile(path) })
 }
 
 // Read returns the content of path without byte order marks, of which a concatenation of files has several. It decodes
