@@ -11,3 +11,6 @@ does not count such a member as remaining.
 **Cost.** A node is unready during such a stall. A frozen disk shows only once a write has reached it.
 
 **Test.** `admin.TestF103CheckStopOmitsAMemberThatLacksAResource`, `admin.TestF103CheckStopOmitsAMemberWhoseDiskHangs`.
+
+**Independent check.** A second model showed that the first fix took "no space left on device" for the refusal of
+growth, and counted a member on a full volume (`wire.TestF103FullVolumePreventsCommits`).

@@ -37,3 +37,6 @@ writes while another client wrote 20 of those names. A long pipeline of `DEL`s m
 `TestF77WriteBehindBacklogOutranksOlderWrite`, `TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate`,
 `TestF77BacklogLastsWhileSlowLinkDeliversIt`, and the mutation `gateway-ignores-backlog`.
 `TestF77AbandonedWriteBehindBacklogYieldsToWriteInFlight` and `TestF77OpenConnectionWithBacklogOverwritesEarlierWrite` are expected to fail.
+
+**Review.** A model that read the code suspects that a closed client's DEL can still undo a newer Create if it waits in
+the kernel behind 4 MiB of input, because its age counts from the socket read. This was not reproduced.

@@ -19,3 +19,6 @@ After an import with `--convert expiring`, `--delete-expiring` gives the earlier
 An import sends one more command per key, and a further one per hash.
 
 Tests: `clients.TestF92ImportReportsEveryExpiry` and `TestF92ExportKeepsExpiringKeys`.
+
+**Review.** A model that read the correction found that a hash whose fields were all replaced between HGETALL and HPTTL
+was omitted. Such a hash is now read again (`clients.TestF92ImportKeepsAHashWhoseFieldsAreReplacedWhileItIsRead`).

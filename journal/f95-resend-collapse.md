@@ -27,3 +27,6 @@ for a paused member for half of its timeout, or longer once calls are being refu
 
 **Tests:** `simulation.TestF95*` and `transport.TestF95OutputOfAllConnectionsIsBounded`.
 `TestF95SilentlyDroppedFramesAreSentAgain` guards the resends, and passes without the fix too.
+
+**Review.** A model that read the code found that exempt reads alone could fill the limit, while each refused write
+extended it. A refusal now extends it only within one timeout of an admission. This was not reproduced, and has no test.

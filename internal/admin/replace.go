@@ -138,6 +138,9 @@ func (r MemberReplacement) needsJoin(current *directory.Directory) bool {
 // as the member too.
 func (s *probeRound) checkStopped(r MemberReplacement) error {
 	old := s.byAddress[r.getMemberAddress(s.connection.Directory())]
+	if old == nil { // Only the members of live groups are probed.
+		return newUnknownGroupError(r.member.Group)
+	}
 	isMember := old.err == nil && (old.node.Target == r.member || !isInitialized(old.node))
 	if isMember && old.node.StartID != r.node.StartID {
 		return newStillAnswersError(old)

@@ -56,7 +56,7 @@ func planRun(first *access) (planned run, kind coordinator.Kind, value []byte, t
 	}
 }
 
-// planPutRun ends the run at the last access after which the name exists. A Delete may complete as a Get (R5), so it
+// planPutRun ends the run at the last access after which the name exists. A Delete may be refused for space (R5), so it
 // cannot stand for the Puts before it.
 func planPutRun(first *access) (planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
 	planned, value, timestamp = run{first: first, last: first}, first.value, first.batch.invocationTime

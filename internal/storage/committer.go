@@ -38,7 +38,6 @@ func (c *committer) run() {
 		c.store.recordFailure(c.resetMarker())
 	}
 	for next := c.waitForBatch(); next != nil; next = c.waitForBatch() {
-		c.stallTime.Store(int64(c.store.runtime.Now() + commitStallThreshold))
 		c.commitBatch(next)
 		c.stallTime.Store(0)
 	}
@@ -191,6 +190,7 @@ func (c *committer) payCompactionDebt() error {
 // persistBatch adds a step of compaction to a batch and makes it durable.
 func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	store, written := c.store, writtenBatch{commitBatch: current}
+	c.stallTime.Store(int64(store.runtime.Now() + commitStallThreshold))
 	if store.table.MayCombine(current.records()) { // The log holds the merged tag and mark (R28).
 		c.applier.waitUntilIdle()
 		store.table.VisitCombined(current.records(), func(record register.Record) { current.appendRecords(record) })

@@ -120,6 +120,21 @@ func TestF92ImportOmitsAFieldThatIsRemovedWhileItIsRead(t *testing.T) {
 	m.checkRecords()
 }
 
+func TestF92ImportKeepsAHashWhoseFieldsAreReplacedWhileItIsRead(t *testing.T) {
+	m := startMigration(t, localcluster.Options{})
+	server := m.startSource()
+	url := m.startObservingProxy(server, func(input []byte) {
+		if bytes.Contains(bytes.ToLower(input), []byte("hpttl")) {
+			server.HSet(t.Context(), "hash", "new", "2")
+			server.HDel(t.Context(), "hash", "old")
+		}
+	})
+	m.runRedisCommand(server, "HSET", "hash", "old", "1")
+	m.requireImport(0, "Imported 1 of 1", url, "--convert=hash")
+	m.expected["hash"] = `{"new":"2"}`
+	m.checkRecords()
+}
+
 func TestF85FirstReplicaOfTheSourceDoesNotFailAnImport(t *testing.T) {
 	t.Parallel()
 	m := &migration{Cluster: &localcluster.Cluster{}, t: t, expected: make(map[string]string)}

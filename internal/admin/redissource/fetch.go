@@ -48,6 +48,7 @@ type key struct {
 	value          []byte
 	valueBytes     int
 	isAbsent       bool // It was deleted or has expired since the SCAN.
+	isChanged      bool // A field of the hash was removed before its expiry was read.
 	skippedKind    Kind
 	convertedKinds []Kind
 }
@@ -132,9 +133,26 @@ func (s *Source) applyType(k *key, redisType Kind) {
 	}
 }
 
-// fetchValues sets the value of each selected key. It reads each expiry again, because a key may have been written
-// since classifyKeys.
+// fetchValues sets the value of each selected key. A hash that loses a field during every read lacks that field.
 func (s *Source) fetchValues(ctx context.Context, keys []key) error {
+	const maxAttemptCount = 10
+	err := s.fetchValuesOnce(ctx, keys)
+	for index := range keys {
+		k := &keys[index]
+		for attemptCount := 1; err == nil && k.isChanged && attemptCount < maxAttemptCount; attemptCount++ {
+			k.isChanged, k.isAbsent = false, false
+			err = s.fetchValuesOnce(ctx, keys[index:index+1])
+		}
+		if err == nil && k.isChanged && k.isAbsent {
+			return fmt.Errorf("hash %q lost all its fields during each of %d reads; repeat the import",
+				k.name, maxAttemptCount)
+		}
+	}
+	return err
+}
+
+// fetchValuesOnce reads each expiry again, because a key may have been written since classifyKeys.
+func (s *Source) fetchValuesOnce(ctx context.Context, keys []key) error {
 	replies, expiries := make([]redis.Cmder, len(keys)), make([]*redis.DurationCmd, len(keys))
 	pipeline := s.client.Pipeline()
 	for index, k := range keys {

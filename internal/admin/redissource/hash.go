@@ -118,7 +118,7 @@ func (s *Source) checkFieldExpiries(ctx context.Context, keys []key, replies []r
 				}
 			}
 			k.value, _ = json.Marshal(hash, json.Deterministic(true)) // It has succeeded with all fields.
-			k.isAbsent = len(hash) == 0
+			k.isChanged, k.isAbsent = true, len(hash) == 0
 		}
 	}
 	return nil

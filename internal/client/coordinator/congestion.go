@@ -152,7 +152,9 @@ func (q *groupQueue) admitsCall(call *Call, operation *Operation) bool {
 	case state.limitBytes == 0 || q.queuedBytes < state.limitBytes:
 		state.admittedCall, state.admissionTime = call, q.now
 	case call != state.admittedCall || q.now != state.admissionTime:
-		state.endTime = max(state.endTime, q.now+q.config.Timeout)
+		if q.now-state.admissionTime < q.config.Timeout { // Otherwise exempt reads alone fill the limit.
+			state.endTime = max(state.endTime, q.now+q.config.Timeout)
+		}
 		return false
 	}
 	return true

@@ -102,8 +102,10 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *Socket) Write(data []byte) (int, error) {
-	s.ReleaseSlot()
-	s.hasWritten = true
+	if !s.hasWritten { // After the handshake, Read runs concurrently.
+		s.ReleaseSlot()
+		s.hasWritten = true
+	}
 	return s.Conn.Write(data)
 }
 

@@ -27,17 +27,21 @@ func (s *snapshot) addAuthorities(bundle []*x509.Certificate) error {
 	}
 	compareExpiry := func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }
 	var firstToExpire []*x509.Certificate // It has one element per path from the certificate to the bundle.
-	for _, authority := range bundle {
-		s.authorities.AddCert(authority)
-		for index, certificate := range chain {
-			if index > 0 && chain[index-1].CheckSignatureFrom(certificate) != nil {
-				break
-			}
-			if certificate.CheckSignatureFrom(authority) == nil {
-				issuers := append(slices.Clone(chain[1:index+1]), authority)
-				firstToExpire = append(firstToExpire, slices.MinFunc(issuers, compareExpiry))
+	var extendPath func(path []*x509.Certificate)
+	extendPath = func(path []*x509.Certificate) {
+		for index, issuer := range slices.Concat(bundle, chain[1:]) {
+			switch extended := append(slices.Clone(path), issuer); {
+			case slices.Contains(path, issuer) || path[len(path)-1].CheckSignatureFrom(issuer) != nil:
+			case index < len(bundle):
+				firstToExpire = append(firstToExpire, slices.MinFunc(extended[1:], compareExpiry))
+			default:
+				extendPath(extended)
 			}
 		}
+	}
+	extendPath(chain[:1])
+	for _, authority := range bundle {
+		s.authorities.AddCert(authority)
 	}
 	s.hasIssuer, s.caExpiry = len(firstToExpire) > 0, slices.MaxFunc(bundle, compareExpiry).NotAfter
 	if s.hasIssuer {

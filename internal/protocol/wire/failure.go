@@ -9,5 +9,5 @@ import (
 // CanCommit reports whether a node with the NodeStatus.State state and the NodeStatus.Failure failure acknowledges
 // stores. A full node does, except for growth.
 func CanCommit(state State, failure string) bool {
-	return state == StateServing && (failure == "" || strings.Contains(failure, register.ErrNoSpace.Error()))
+	return state == StateServing && (failure == "" || strings.HasPrefix(failure, register.ErrNoSpace.Error()+":"))
 }
