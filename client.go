@@ -1,6 +1,6 @@
 // Package quoreg is the client of a leaderless store of linearizable, durable named registers.
 //
-// Each name has five replicas, and every operation finishes while any three of them are reachable. There is no
+// Each name has five replicas, and every operation finishes while any three of them serve. There is no
 // ordering across names and no read-modify-write.
 package quoreg
 
@@ -164,8 +164,8 @@ func (c *Client) Put(ctx context.Context, name string, value []byte) error {
 // PutAt sets the value of name unless name holds a later version, in which case it returns ErrSuperseded. A Put or
 // Delete has the version of its own time. Repeating a PutAt is harmless, also after ErrUnknownOutcome.
 //
-// timestamp counts in microseconds. It must be after the year 2000 and at most a minute in the future. A timestamp from
-// before the last reclamation of tombstones gives ErrExpired.
+// timestamp counts in microseconds. It must be after the year 2000 and at most a minute in the future. A timestamp at
+// or before the newest reclaimed tombstone gives ErrExpired.
 func (c *Client) PutAt(ctx context.Context, name string, timestamp time.Time, value []byte) error {
 	return c.writeAt(ctx, coordinator.KindPutAt, name, timestamp, value)
 }

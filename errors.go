@@ -19,7 +19,7 @@ var (
 	ErrInvalidArgument = register.ErrInvalidArgument
 	// ErrSuperseded reports that a PutAt or DeleteAt changed nothing, because the name holds a later version.
 	ErrSuperseded = register.ErrSuperseded
-	// ErrExpired reports that the timestamp of a PutAt or DeleteAt precedes the last reclamation of tombstones, so
+	// ErrExpired reports that the timestamp of a PutAt or DeleteAt is not after the newest reclaimed tombstone, so
 	// that it cannot be ordered against a Delete. This attempt was not applied.
 	ErrExpired = register.ErrExpired
 	// ErrClosed reports that the Client was closed. A write that had been sent also matches ErrUnknownOutcome.

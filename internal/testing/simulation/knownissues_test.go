@@ -1,0 +1,58 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/node/recovery"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+func TestF93RollbackWithBothOtherHoldersDownLosesNoWrite(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, _, c, _, _ := s.getMembers()
+		s.loseWriteWithoutEvidence()
+		a.crash()
+		c.start()
+		s.RunFor(3 * recovery.DefaultGracePeriod)
+		s.waitUntil("the Get to end", s.connectClient().startOperation(coordinator.KindGet, testName).hasEnded)
+	})
+}
+
+func TestF133CreateThatOutlastsACycleSucceeds(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		caller := s.connectClient()
+		s.runOperation(caller, coordinator.KindDelete, testName)
+		caller.timeout = time.Minute
+		stores := s.holdPackets(isFrom(caller.Address), hasKind(wire.KindStore))
+		create := caller.startOperation(coordinator.KindCreate, testName)
+		s.reclaimTombstones()
+		stores.Release()
+		s.expectResult(nil, create)
+	})
+}
+
+func TestF134PutAtSucceedsWithTwoWrongClocksAndTwoMembersDown(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, _, d, e := s.getMembers()
+		caller := s.connectClient()
+		applyToAll(func(m *machine) { m.setClockOffset(-wrongClockOffset) }, a, b)
+		applyToAll((*machine).crash, d, e)
+		s.expectResult(nil, caller.startTimestamped(coordinator.KindPutAt, testName, 0))
+	})
+}
+
+func TestF157SlowPeersDelayARestartByOneMoreGracePeriod(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, c, _, _ := s.getMembers()
+		writer := s.connectClient()
+		c.crash()
+		s.putLargeValues(writer)
+		s.delayPackets(slowReplyDelay, isFrom(a.address, b.address), hasFrame)
+		s.expectRestartWithin(c, slowReplyDelay+recovery.DefaultGracePeriod+200*time.Millisecond)
+		s.readAllNames()
+	})
+}
