@@ -16,17 +16,20 @@ The counter stays the sweep, because the mutation `restore-at-floor` shows that 
 - Otherwise the sequence must stay 1. The writer ID holds the clock in milliseconds and 21 bits of the hash. Two different
   values share a tag only if their loads query one name in the same millisecond, and then once in 2 million cases.
 
-No format changes. Tests: `abd.TestF84RestoreOutranksAnEarlierRestore`, and the mutation `restore-ignores-clock`.
+A second tester then interrupted a restore of each backup, and repeated the newer one. That found its own value and kept
+its tag, so the older backup still won. A Restore that reads its value at the tag of a Restore now stores it again with a
+new one. The cost: a repeated `restore` or `import` writes the names that it used to only read.
 
-## Open
+No format changes. Tests: `abd.TestF84RestoreOutranksAnEarlierRestore` and
+`abd.TestF84RepeatedRestoreOutranksAnAbandonedRestore`, with the mutations `restore-ignores-clock` and
+`repeated-restore-keeps-tag`.
+
+## No fix
 
 If the interrupted restore has a timestamp T for a name and the later one has none, the first still wins. The later one
 would have to be above T, T above a PutAt at T - 1, and that PutAt above every value without a timestamp. No order of
 tags does that. Storing first without the timestamp and then with it would let older reports replace values that were
 already read. `test/knownissues/restore_test.go` shows the case.
-
-A Restore that finds its own value from an interrupted attempt keeps that tag. Another interrupted restore between the two
-can therefore still replace it, which takes two crashes. Storing the value again with a new tag was not attempted.
 
 Of two restores that overlap on a name, both can report success, and the later query wins. Letting only the first
 succeed is consensus, and neither backup format says which backup is newer.

@@ -145,6 +145,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 func (o *Operation) finishQuery() Action {
 	o.Found = o.exists && !o.restoresValue()
 	switch {
+	case o.hasReadOwnRestore():
 	case !o.overwrites(o.selection.Tag, o.exists):
 		return o.completeAsGet()
 	case o.restoresValue() && o.placement.Sweep > 0 && !o.AllowsReclaimed:

@@ -20,13 +20,7 @@ const (
 	MinTimestamp = 978_307_200_000_000
 )
 
-const (
-	// restoreSequence orders a Restore after a Create of a new name and before every Put with the same counter.
-	restoreSequence  = 1
-	minWriteSequence = 2
-	// restoreHashBits leaves 42 bits of a writer ID for a time in Unix milliseconds, which last until the year 2109.
-	restoreHashBits = 22
-)
+const minWriteSequence = 2
 
 // ErrStaleWrite (R26) must not match register.ErrUnavailable, which promises that a write was not applied.
 var ErrStaleWrite = errors.New("tombstone reclamation raised the fence above the write while it was being stored")
@@ -63,7 +57,7 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 		o.selection.Tag = o.selection.Tag.Successor()
 		o.raiseMarkToFloor()
 	case KindRestore:
-		o.selection.Tag = o.getRestoreTag(o.placement.Sweep, round)
+		o.selection.Tag = o.selectRestoreTag(round)
 		o.raiseMarkToFloor()
 	case KindPutAt, KindDeleteAt:
 		o.selection.Tag, o.selection.Mark = o.getTimestampedTag(), o.Timestamp
@@ -75,16 +69,6 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 	}
 	o.exists, o.isWrite = !o.Kind.IsDelete(), true
 	return o.startStore()
-}
-
-// getRestoreTag orders Restores by the members' clocks, so that one outranks those abandoned before it began (R5).
-func (o *Operation) getRestoreTag(counter uint64, round *Round) register.Tag {
-	clock := round.capClock(math.MaxUint64)
-	if counter == 0 { // No Put or PutAt has this counter, so every sequence is below theirs.
-		return register.Tag{Sequence: clock, WriterID: o.valueHash[1]}
-	}
-	writerID := (clock/1000)<<restoreHashBits | o.valueHash[1]%(1<<restoreHashBits)
-	return register.Tag{Counter: counter, Sequence: restoreSequence, WriterID: writerID}
 }
 
 // raiseMarkToFloor gives a value the floor of its query (R25).
