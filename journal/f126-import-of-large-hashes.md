@@ -8,11 +8,12 @@ A page is fetched in parts of 4 MiB by `STRLEN`, which counted each hash as 0 by
 
 ## Fix
 
-`HLEN` and `MEMORY USAGE` estimate each hash first. If the estimate exceeds a part, or the server refuses `MEMORY`, `HSCAN`
-measures the hash 32 fields at a time, and stops at 1 MiB. A hash above 4 MiB is therefore not fetched whole. The value
+`HLEN` and `MEMORY USAGE` estimate each hash first. If the estimate exceeds a part, or the server refuses `MEMORY`, `HKEYS`
+and `HSTRLEN` measure it. A first `HKEYS` is only counted, so that large field names take no memory either. A hash above 4 MiB is therefore not fetched whole. The value
 still comes from one `HGETALL`, which is atomic.
 
-That costs two round trips per page, and one more per hash without `MEMORY`. One reply of `HSCAN` is not bounded in
-bytes, so fields of many megabytes each still take that much memory.
+That costs two round trips per page, and three more per hash without `MEMORY`.
 
-Test: `clients.TestF126ImportFetchesHashesInBoundedParts`.
+The first attempt measured with `HSCAN`, 32 fields at a time. A second tester showed that one such reply held 300 MB.
+
+Tests: `clients.TestF126ImportFetchesHashesInBoundedParts` and `clients.TestF126ImportDoesNotHoldLargeFieldsInMemory`.

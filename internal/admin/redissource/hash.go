@@ -18,8 +18,6 @@ const (
 	minFieldBytes = 6
 	// fieldOverheadBytes is the memory of one fetched field, apart from its name and value.
 	fieldOverheadBytes = 128
-	// scanFieldCount is the COUNT of an HSCAN.
-	scanFieldCount = 32
 )
 
 func (k *key) isSelectedHash() bool {
@@ -46,7 +44,7 @@ func (s *Source) measureHashes(ctx context.Context, keys []key) error {
 			usages[index] = pipeline.MemoryUsage(ctx, keys[index].name, 0)
 		}
 	}
-	_, _ = pipeline.Exec(ctx) // A hash without a result is scanned, because a server may disable MEMORY.
+	_, _ = pipeline.Exec(ctx) // A server may disable MEMORY, so measureFields handles an absent result.
 	for index, usage := range usages {
 		if usage == nil {
 			continue
@@ -54,7 +52,7 @@ func (s *Source) measureHashes(ctx context.Context, keys []key) error {
 		k := &keys[index]
 		k.valueBytes = int(usage.Val())
 		if k.valueBytes == 0 || k.valueBytes > maxFetchBytes {
-			if err := s.scanHashLength(ctx, k); err != nil {
+			if err := s.measureFields(ctx, k); err != nil {
 				return err
 			}
 		}
@@ -63,26 +61,42 @@ func (s *Source) measureHashes(ctx context.Context, keys []key) error {
 	return nil
 }
 
-// scanHashLength sets valueBytes to a lower bound of the length of the converted hash. It stops once that is oversized.
-func (s *Source) scanHashLength(ctx context.Context, k *key) error {
-	k.valueBytes = 0
-	fieldBytes := make(map[string]int) // HSCAN can return a field twice.
-	for cursor := uint64(0); ; {
-		items, nextCursor, err := s.client.HScan(ctx, k.name, cursor, "", scanFieldCount).Result()
-		if err != nil && !isWrongType(err) {
-			return fmt.Errorf("HSCAN of %q: %w", k.name, err)
-		}
-		for index := 0; index+1 < len(items); index += 2 {
-			field, length := items[index], len(items[index])+len(items[index+1])+minFieldBytes
-			k.valueBytes += length - fieldBytes[field]
-			fieldBytes[field] = length
-		}
-		s.checkLengths(k)
-		if nextCursor == 0 || !k.isSelected() {
-			return nil
-		}
-		cursor = nextCursor
+// byteCounter is an io.Writer that keeps only the length of its input.
+type byteCounter int
+
+func (c *byteCounter) Write(content []byte) (int, error) {
+	*c += byteCounter(len(content))
+	return len(content), nil
+}
+
+// measureFields sets valueBytes to a lower bound of the length of the converted hash. It fetches no value, and keeps
+// the names of the fields only after it has counted their bytes.
+func (s *Source) measureFields(ctx context.Context, k *key) error {
+	var replyBytes byteCounter
+	if err := s.client.Process(ctx, redis.NewRawWriteToCmd(ctx, &replyBytes, "hkeys", k.name)); err != nil {
+		return fmt.Errorf("HKEYS of %q: %w", k.name, err)
 	}
+	if replyBytes > maxFetchBytes {
+		s.applyKind(k, KindOversized)
+		return nil
+	}
+	fields, err := s.client.HKeys(ctx, k.name).Result()
+	if err != nil && !isWrongType(err) {
+		return fmt.Errorf("HKEYS of %q: %w", k.name, err)
+	}
+	lengths, pipeline := make([]*redis.IntCmd, len(fields)), s.client.Pipeline()
+	for index, field := range fields {
+		lengths[index] = pipeline.HStrLen(ctx, k.name, field)
+	}
+	if err := executePipeline(ctx, pipeline); err != nil {
+		return err
+	}
+	k.valueBytes = 0
+	for index, field := range fields {
+		k.valueBytes += len(field) + int(lengths[index].Val()) + minFieldBytes
+	}
+	s.checkLengths(k)
+	return nil
 }
 
 // checkFieldExpiries applies KindExpiring to each hash of replies that has a field with an expiry. A field that is
