@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/admin/backup"
 	"github.com/korimo/quoreg/internal/admin/bulk"
 )
@@ -39,7 +41,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	case c.DryRun:
 		return c.describeBackup(ctx, source.OmitTombstones(), result)
 	}
-	return c.restoreRecords(ctx, source.DeferTombstones(), result)
+	return c.restoreRecords(ctx, source.DeferTombstones(), file.Sweep, result)
 }
 
 func (c *restoreCommand) describeBackup(ctx context.Context, source bulk.Source, result restoreResult) (err error) {
@@ -58,7 +60,24 @@ func (c *restoreCommand) describeBackup(ctx context.Context, source bulk.Source,
 	})
 }
 
-func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source, result restoreResult) error {
+// expireTimestamps stands in for the tombstones below sweep, which the backup lacks.
+func (c *restoreCommand) expireTimestamps(ctx context.Context, sweep uint64) error {
+	if sweep == 0 || c.Overwrite {
+		return nil
+	}
+	_, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (struct{}, error) {
+		return struct{}{}, client.RaiseFence(ctx, sweep)
+	})
+	if err != nil {
+		return fmt.Errorf("the records are restored, but timestamps that had expired in the backup's cluster are "+
+			"still accepted, so repeat the command: %w", err)
+	}
+	return nil
+}
+
+func (c *restoreCommand) restoreRecords(
+	ctx context.Context, source bulk.Source, sweep uint64, result restoreResult,
+) error {
 	var skippedNames []string
 	loaded, err := c.loadRecords(ctx, "Restoring", source, func(name string) {
 		skippedNames = append(skippedNames, name)
@@ -75,6 +94,7 @@ func (c *restoreCommand) restoreRecords(ctx context.Context, source bulk.Source,
 		}
 		fmt.Fprintf(output, "Restored %d of %s.\n", result.RestoredCount, formatCount(result.SelectedCount, "record"))
 	})
+	err = cmp.Or(err, c.expireTimestamps(ctx, sweep))
 	if err == nil && len(skippedNames) > 0 {
 		advice := "--overwrite replaces those"
 		if deletionCount := int64(len(skippedNames)) - loaded.ConflictCount; deletionCount > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
@@ -32,6 +33,7 @@ func (*scanCommand) Help() string {
 func (c *scanCommand) Run(ctx context.Context) error {
 	cluster, err := c.connectCoordinator(ctx, c.Timeout, c.Zone)
 	if err != nil {
+		printInvalidLine(c.JSON)
 		return err
 	}
 	defer cluster.Close()
@@ -55,14 +57,16 @@ func appendTextRecord(line, name, value []byte) []byte {
 // printRecords writes one line per record of source to stdout. JSON output ends within an object until it is complete,
 // so that import refuses the output of a command that has failed or was killed.
 func printRecords(ctx context.Context, source bulk.Source, isJSON bool) error {
-	appendLine, withheldBytes := appendTextRecord, 0
+	appendLine, withheldBytes, output := appendTextRecord, 0, io.Writer(os.Stdout)
 	if isJSON {
-		appendLine, withheldBytes = jsonlines.AppendRecord, len("}\n")
+		appendLine, withheldBytes, output = jsonlines.AppendRecord, len("}\n"), jsonlines.Writer{Output: output}
 	}
-	output := bulk.NewCancelableWriter(ctx, os.Stdout)
+	output = bulk.NewCancelableWriter(ctx, output)
+	hasOutput := false
 	var buffer []byte
 	flushBuffer := func(remainingBytes int) error {
 		length := max(len(buffer)-remainingBytes, 0)
+		hasOutput = hasOutput || (length > 0 && ctx.Err() == nil)
 		_, err := output.Write(buffer[:length])
 		buffer = append(buffer[:0], buffer[length:]...)
 		return err
@@ -74,8 +78,18 @@ func printRecords(ctx context.Context, source bulk.Source, isJSON bool) error {
 		}
 		return flushBuffer(withheldBytes)
 	}, bulk.IgnoreProgress)
-	if err != nil {
-		return cmp.Or(err, flushBuffer(withheldBytes))
+	if err == nil {
+		withheldBytes = 0
 	}
-	return flushBuffer(0)
+	if err = cmp.Or(err, flushBuffer(withheldBytes)); err != nil && !hasOutput {
+		printInvalidLine(isJSON)
+	}
+	return err
+}
+
+// printInvalidLine distinguishes the JSON output of a command that fails before its first record from an empty result.
+func printInvalidLine(isJSON bool) {
+	if isJSON {
+		fmt.Println("{")
+	}
 }

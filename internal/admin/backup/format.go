@@ -5,7 +5,8 @@
 //	file:  "QUOREGBK" | format version (4) | entry... | 6 zero bytes | checksum (32)
 //	entry: name length (2) | value length (3) | kind (1) | name | value | timestamp (8, unless kind is 0)
 //
-// Kind 1 is the value of a PutAt, 2 the tombstone of a DeleteAt, and 0 any other value. Format 1 has only kind 0.
+// Kind 1 is the value of a PutAt, 2 the tombstone of a DeleteAt, and 0 any other value. Format 1 has only kind 0. An
+// entry of kind 2 with the timestamp 1 is no tombstone: its name of 8 bytes is the highest sweep (R25) of the source.
 package backup
 
 import (
@@ -58,6 +59,8 @@ type Summary struct {
 	RecordCount int64
 	FileBytes   int64
 	Checksum    [sha256.Size]byte
+	// Sweep is above the timestamp of every tombstone that the source had reclaimed. It is 0 if there was none.
+	Sweep uint64
 }
 
 // checksummer is an io.Writer that computes the Summary of a file.
@@ -72,6 +75,7 @@ func (c *checksummer) Write(content []byte) (int, error) {
 }
 
 func (c *checksummer) countRecord(record bulk.Record) {
+	c.Sweep = max(c.Sweep, record.GetSweep())
 	if !record.IsTombstone {
 		c.RecordCount++
 	}
@@ -186,10 +190,13 @@ func decode(input io.Reader, visit bulk.Visitor) (Summary, error) {
 		if record.Name == nil {
 			break
 		}
+		sum.countRecord(record)
+		if record.GetSweep() != 0 {
+			continue
+		}
 		if err := visit(record); err != nil {
 			return Summary{}, err
 		}
-		sum.countRecord(record)
 	}
 	sum.finish()
 	trailer, err := io.ReadAll(io.LimitReader(buffered, sha256.Size+1))

@@ -15,8 +15,16 @@ func NewClusterSource(cluster *coordinator.Coordinator, prefix string) Source {
 }
 
 // NewBackupSource is NewClusterSource for all names, with their timestamps and with the tombstones that have one.
+// If tombstones have been reclaimed, it ends with a record for Record.GetSweep.
 func NewBackupSource(cluster *coordinator.Coordinator) Source {
-	return scanRecords(cluster, "", abd.GetTimestamp)
+	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
+		err := scanRecords(cluster, "", abd.GetTimestamp)(ctx, visit, onProgress)
+		// The directory has every sweep under which the scan has read a shard (R9).
+		if sweep := cluster.Cluster().Directory().GetHighestSweep(); err == nil && sweep > abd.MinTimestamp {
+			return visit(NewSweepRecord(sweep))
+		}
+		return err
+	}
 }
 
 func scanRecords(cluster *coordinator.Coordinator, prefix string, getTimestamp func(register.Record) uint64) Source {
