@@ -78,6 +78,9 @@ type Client struct {
 
 // Dial reads the cluster's directory from one of config.Seeds. It fails with ErrUnavailable when every seed
 // has refused, when ctx ends, or after config.Timeout if ctx has no deadline.
+//
+// After a timeout, the connections stay open for 5 s, and a Dial with the same Seeds and the same TLS pointer continues
+// with them. Repeating Dial therefore succeeds even if the handshakes take longer than each call.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.Timeout < 0 {
 		return nil, fmt.Errorf("%w: Config.Timeout=%v is negative", ErrInvalidArgument, config.Timeout)
@@ -92,13 +95,14 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	connected, err := coordinator.Connect(ctx, coordinator.Config{
-		Runtime: platform.System{}, Network: transport.Dialer{TLS: config.TLS},
-		Seeds: seeds, Zone: config.Zone, Timeout: timeout, Logger: config.Logger,
-	})
+	network := transport.Dialer{TLS: config.TLS}
+	client, err := connectToCluster(ctx, network, seeds)
 	if err != nil {
 		return nil, err
 	}
+	connected := coordinator.New(client, coordinator.Config{
+		Runtime: platform.System{}, Network: network, Zone: config.Zone, Timeout: timeout, Logger: config.Logger,
+	})
 	return &Client{coordinator: connected, timeout: timeout}, nil
 }
 

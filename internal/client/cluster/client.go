@@ -3,27 +3,18 @@
 package cluster
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/health"
 	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-const (
-	// pollInterval paces retries and hedges, and bounds the delay in noticing a canceled context.
-	pollInterval = 25 * time.Millisecond
-	// maxReportedSeeds bounds the length of the error of Connect.
-	maxReportedSeeds = 5
-)
+// pollInterval paces retries and hedges, and bounds the delay in noticing a canceled context.
+const pollInterval = 25 * time.Millisecond
 
 // Client holds the connections to one cluster and a cache of its directory. It is safe for concurrent use.
 type Client struct {
@@ -44,43 +35,6 @@ func NewClient(pool *rpc.Pool, seeds []string, initial *directory.Directory) *Cl
 	client := &Client{Pool: pool, seeds: seeds, health: make(map[directory.GroupID]health.Group)}
 	client.directory.Store(initial)
 	return client
-}
-
-// Connect reads the directory from the first seed that has one. It contacts twice as many seeds at each step, and
-// fails with register.ErrUnavailable when all have failed or ctx ends. Seeds that answer for different clusters are a
-// register.ErrInvalidArgument.
-func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, error) {
-	if len(seeds) == 0 {
-		return nil, fmt.Errorf("%w: the seed list is empty", register.ErrInvalidArgument)
-	}
-	attempts := platform.NewInbox[connectResult](pool.Runtime)
-	offset := int(pool.Runtime.Random() % uint64(len(seeds)))
-	// A seed that many clients dial at once is slow, so it gets all the time that the caller allows. Its timeout
-	// ends after the deadline, so that the error matches ctx.Err().
-	timeout := rpc.DefaultTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = max(timeout, time.Until(deadline)+timeout)
-	}
-	var failures []error
-	startTime := pool.Runtime.Now()
-	for startedCount := 0; len(failures) < len(seeds) && ctx.Err() == nil; {
-		for limit := min(2*startedCount+1, len(seeds)); startedCount < limit; startedCount++ {
-			address := seeds[(offset+startedCount)%len(seeds)]
-			pool.Runtime.Go(func() { attempts.Put(connectToSeed(pool, seeds, address, timeout)) })
-		}
-		for _, result := range attempts.Take(4 * pollInterval) {
-			if result.err == nil {
-				if err := result.client.checkSeeds(ctx, offset, pool.Runtime.Now()-startTime); err != nil {
-					return nil, err
-				}
-				return result.client, nil
-			}
-			failures = append(failures, result.err)
-		}
-	}
-	failures = append(failures[:min(len(failures), maxReportedSeeds)], ctx.Err())
-	return nil, fmt.Errorf("%w: none of %d seeds returned a directory: %w",
-		register.ErrUnavailable, len(seeds), errors.Join(failures...))
 }
 
 // Directory returns the cached directory, which may be stale.

@@ -60,17 +60,22 @@ type Coordinator struct {
 
 // Connect reads the directory from one of config.Seeds.
 func Connect(ctx context.Context, config Config) (*Coordinator, error) {
-	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	config.MinRelayedGroupCount = cmp.Or(config.MinRelayedGroupCount, defaultMinRelayedGroupCount)
-	config.Pacing = cmp.Or(config.Pacing, pacing.DefaultParameters)
-	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	pool := rpc.NewPool(config.Runtime, config.Network)
 	client, err := cluster.Connect(ctx, pool, config.Seeds)
 	if err != nil {
 		pool.Close()
 		return nil, err
 	}
+	return New(client, config), nil
+}
+
+// New returns a Coordinator that owns client, which uses config.Runtime and config.Network.
+func New(client *cluster.Client, config Config) *Coordinator {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.MinRelayedGroupCount = cmp.Or(config.MinRelayedGroupCount, defaultMinRelayedGroupCount)
+	config.Pacing = cmp.Or(config.Pacing, pacing.DefaultParameters)
+	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Coordinator{config: config, client: client, hasher: client.Directory().Manifest.Hasher}
 	c.routes.Store(new(routingTable).update(client.Directory()))
 	c.activeLoopCount.Store(uint32(config.MinLoopCount))
@@ -78,7 +83,7 @@ func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 		c.loops[index] = newLoop(c, index)
 	}
 	client.OnChange = c.updateRoutes
-	return c, nil
+	return c
 }
 
 // Cluster returns the cached directory and the connections for control calls.

@@ -1,0 +1,106 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	// Connect contacts further seeds after maxStepInterval, or sooner if its deadline leaves time for fewer than
+	// minStepCount steps, which reach 15 seeds.
+	maxStepInterval = 4 * pollInterval
+	minStepCount    = 4
+	// maxReportedSeeds bounds the length of the error of Connect.
+	maxReportedSeeds = 5
+)
+
+// Connector finds a cluster from its seeds. It is not safe for concurrent use.
+type Connector struct {
+	Pool *rpc.Pool
+
+	seeds   []string
+	results *platform.Inbox[seedResult]
+	// The first startedCount seeds from firstIndex on have been contacted. Each has a pending attempt, unless it is in
+	// failedSeeds.
+	firstIndex, startedCount int
+	failedSeeds              []string
+	// callCount counts the calls of Connect.
+	callCount int
+}
+
+// seedResult is the result of an attempt that began when Connector.callCount was callCount.
+type seedResult struct {
+	connectResult
+	address   string
+	callCount int
+}
+
+// NewConnector returns a Connector that has contacted no seed.
+func NewConnector(pool *rpc.Pool, seeds []string) *Connector {
+	return &Connector{Pool: pool, seeds: seeds, results: platform.NewInbox[seedResult](pool.Runtime)}
+}
+
+// Connect is Connector.Connect for a caller that does not repeat it.
+func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Client, error) {
+	return NewConnector(pool, seeds).Connect(ctx)
+}
+
+// Connect reads the directory from the first seed that has one. It contacts twice as many seeds at each step, and
+// fails with register.ErrUnavailable when all have failed or ctx ends. Seeds that answer for different clusters are a
+// register.ErrInvalidArgument. A call after the end of ctx continues the attempts that are still pending.
+func (c *Connector) Connect(ctx context.Context) (*Client, error) {
+	runtime, seedCount := c.Pool.Runtime, len(c.seeds)
+	if seedCount == 0 {
+		return nil, fmt.Errorf("%w: the seed list is empty", register.ErrInvalidArgument)
+	}
+	if c.callCount == 0 {
+		c.firstIndex = int(runtime.Random() % uint64(seedCount))
+	}
+	c.callCount++
+	// A seed that many clients dial at once is slow, so it gets all the time that the caller allows. Its timeout
+	// ends after the deadline, so that the error matches ctx.Err().
+	timeout, stepInterval := rpc.DefaultTimeout, maxStepInterval
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		remaining := max(time.Until(deadline), time.Millisecond)
+		timeout, stepInterval = timeout+remaining, min(stepInterval, remaining/minStepCount)
+	}
+	for _, address := range c.failedSeeds {
+		c.startAttempt(address, timeout)
+	}
+	c.failedSeeds = nil
+	var failures []error
+	for startTime := runtime.Now(); len(failures) < seedCount && ctx.Err() == nil; {
+		for limit := min(2*c.startedCount+1, seedCount); c.startedCount < limit; c.startedCount++ {
+			c.startAttempt(c.seeds[(c.firstIndex+c.startedCount)%seedCount], timeout)
+		}
+		for _, result := range c.results.Take(stepInterval) {
+			switch {
+			case result.err == nil:
+				if err := result.client.checkSeeds(ctx, c.firstIndex, runtime.Now()-startTime); err != nil {
+					return nil, err
+				}
+				return result.client, nil
+			case result.callCount != c.callCount: // The failure may precede this call.
+				c.startAttempt(result.address, timeout)
+			default:
+				failures, c.failedSeeds = append(failures, result.err), append(c.failedSeeds, result.address)
+			}
+		}
+	}
+	failures = append(failures[:min(len(failures), maxReportedSeeds)], ctx.Err())
+	return nil, fmt.Errorf("%w: none of %d seeds returned a directory: %w",
+		register.ErrUnavailable, seedCount, errors.Join(failures...))
+}
+
+func (c *Connector) startAttempt(address string, timeout time.Duration) {
+	callCount := c.callCount
+	c.Pool.Runtime.Go(func() {
+		c.results.Put(seedResult{connectToSeed(c.Pool, c.seeds, address, timeout), address, callCount})
+	})
+}

@@ -1,0 +1,45 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+)
+
+// silentNetwork counts its connections, which accept every frame and receive none.
+type silentNetwork struct{ dialCount atomic.Int64 }
+
+func (n *silentNetwork) Dial(string, platform.Handler) platform.Conn {
+	n.dialCount.Add(1)
+	return silentConn{}
+}
+
+type silentConn struct{ platform.Conn }
+
+func (silentConn) Send(_, _ []byte) bool { return true }
+func (silentConn) Flush()                {}
+func (silentConn) Close()                {}
+
+func TestF111ShortTimeoutReachesTheSeedsBehindAPausedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := new(silentNetwork)
+		pool := rpc.NewPool(platform.System{}, network)
+		defer pool.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		seeds := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
+		if _, err := cluster.Connect(ctx, pool, seeds); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("Connect returned %v, expected %v", err, context.DeadlineExceeded)
+		}
+		if actual := network.dialCount.Load(); actual != int64(len(seeds)) {
+			t.Errorf("Connect dialed %d seeds, expected %d", actual, len(seeds))
+		}
+	})
+}
