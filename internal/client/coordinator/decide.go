@@ -33,6 +33,9 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 		} else {
 			action = q.decideQuery(b, t, isFinal)
 		}
+		if action == abd.ActionAdmitWrite {
+			action = q.admitWrite(b, t)
+		}
 		if action == abd.ActionNone {
 			undecided = append(undecided, *t)
 		} else {
@@ -64,11 +67,6 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 		return abd.ActionNone
 	case action == abd.ActionAwaitClocks:
 		return abd.ActionSyncDirectory
-	case action == abd.ActionAdmitWrite && t.isTooLate(q.now):
-		return operation.Fail(errAbandoned)
-	case action == abd.ActionAdmitWrite:
-		t.valueLength = int32(len(operation.Value))
-		return t.startWrite(&q.table.writer, &b.round)
 	case operation.IsWriteBack():
 		t.valueLength = int32(operation.StoredValueLength()) // An earlier group may have returned the value (R10).
 		q.stats.WriteBackCount++
@@ -76,6 +74,16 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 		operation.GroupIndex() == 0 && !q.isBulk:
 		q.stats.OneRoundReadCount++
 	}
+	return action
+}
+
+// admitWrite follows ActionAdmitWrite, which b has decided.
+func (q *groupQueue) admitWrite(b *batch, t *task) abd.Action {
+	if t.isTooLate(q.now) {
+		return t.operation.Fail(errAbandoned)
+	}
+	action := t.startWrite(&q.table.writer, &b.round)
+	t.valueLength = int32(t.operation.StoredValueLength())
 	return action
 }
 

@@ -1,8 +1,9 @@
 // Package abd is the coordinator's side of docs/internals/protocol.md. It performs no I/O, takes no lock and reads no clock: the
 // caller passes in the replies of a group, and executes the Action that it gets back.
 //
-// An Operation runs a query phase and at most one store phase. Each phase visits the groups of the shard's placement in
-// turn (R10). A Round collects the replies of one group to one request, which many operations may share (R7).
+// An Operation runs a query phase, and then stores a write-back, its own version or both (R2). Each phase visits the
+// groups of the shard's placement in turn (R10). A Round collects the replies of one group to one request, which many
+// operations may share (R7).
 package abd
 
 import (
@@ -108,6 +109,8 @@ type Operation struct {
 	// lacksClocks reports that the last query did not decide whether Timestamp is valid (R23). In state it would add
 	// 8 bytes.
 	lacksClocks bool
+	// confirmsCounter reports that a Put or Delete needs the highest version of its query at a quorum first (R2).
+	confirmsCounter bool
 
 	state
 
@@ -145,7 +148,7 @@ type state struct {
 // passes the placement for Hash to SetPlacement, unless the result is ActionReturn.
 func (o *Operation) Start(wallClock uint64, hasher register.Hasher) Action {
 	o.state = state{hash: hasher.HashNameString(o.Name)}
-	o.Found, o.lacksClocks, o.Location = false, false, nil
+	o.Found, o.lacksClocks, o.confirmsCounter, o.Location = false, false, false, nil
 	switch {
 	case o.Kind == KindGet:
 		o.Value = o.Value[:0]

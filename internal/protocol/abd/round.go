@@ -135,12 +135,12 @@ func (r *Round) IsAcknowledged(entryIndex int) bool {
 	return acknowledged.IsQuorum()
 }
 
-// Select applies R9, R4 and R27 to the counted answers for one entry of a query, and overwrites result. operation is
-// any of those that share the entry. The counted members must be a quorum.
+// Select applies R9, R4 and R27 to the counted answers for one entry of a query, and overwrites result, which is valid
+// for operation. The counted members must be a quorum.
 func (r *Round) Select(entryIndex int, operation *Operation, result *QueryResult) {
 	result.round = r
 	if !r.selectUnanimous(entryIndex, result) {
-		r.selectAmongVersions(entryIndex, operation.placement.Fence, result)
+		r.selectAmongVersions(entryIndex, operation, result)
 	}
 	r.selectedCount = max(r.selectedCount, entryIndex+1)
 }
@@ -175,7 +175,7 @@ func preferValue(selected, other wire.Answer) wire.Answer {
 	return selected
 }
 
-func (r *Round) selectAmongVersions(entryIndex int, fence uint64, result *QueryResult) {
+func (r *Round) selectAmongVersions(entryIndex int, operation *Operation, result *QueryResult) {
 	var answers [quorum.MemberCount]wire.Answer
 	var matching quorum.Set
 	versions := make([]register.Version, 0, quorum.MemberCount)
@@ -191,7 +191,10 @@ func (r *Round) selectAmongVersions(entryIndex int, fence uint64, result *QueryR
 	if !matching.IsQuorum() {
 		return
 	}
-	result.Selection = selectVersion(versions, fence)
+	result.Selection = selectVersion(versions, operation.placement.Fence)
+	if operation.confirmsCounter && result.Tag.Counter != result.HighestCounter {
+		result.Selection = selectHighestVersion(versions)
+	}
 	for memberIndex := range matching.All() {
 		if answer := answers[memberIndex]; answer.Tag() == result.Tag {
 			result.answer = preferValue(result.answer, answer)

@@ -108,7 +108,7 @@ func (r *trace) sendStore() memberState {
 	store, err := wire.ParseStore(r.sendRequest())
 	testkit.RequireNoError(r.t, err)
 	record := register.FirstRecord(store.Records)
-	expected := r.Kind == abd.KindDelete || (r.Kind == abd.KindDeleteAt && !r.IsWriteBack())
+	expected := r.Kind.IsDelete() && !r.IsWriteBack()
 	if record.IsTombstone() != expected {
 		r.t.Fatalf("IsTombstone = %t, expected %t", !expected, expected)
 	}

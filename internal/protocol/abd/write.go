@@ -108,6 +108,8 @@ func (o *Operation) HandleStoreResult(isAcknowledged, isFinal bool) Action {
 		return ActionReturn
 	case o.selection.Tag.Counter < o.placement.Fence:
 		return o.restartQuery() // Only a query can confirm a counter below the fence (R27).
+	case o.confirmsCounter:
+		return ActionAdmitWrite
 	}
 	return o.finishRead()
 }

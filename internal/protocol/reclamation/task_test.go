@@ -114,12 +114,15 @@ func (t *task) runRound(operation *abd.Operation, writer *abd.Writer) (abd.Actio
 	if !hasQuorum {
 		return abd.ActionSend, err
 	}
+	var action abd.Action
 	if isStore {
-		return operation.HandleStoreResult(round.IsAcknowledged(0), true), nil
+		action = operation.HandleStoreResult(round.IsAcknowledged(0), true)
+	} else {
+		var result abd.QueryResult
+		round.Select(0, operation, &result)
+		action = operation.HandleQueryResult(&result, true)
 	}
-	var result abd.QueryResult
-	round.Select(0, operation, &result)
-	if action := operation.HandleQueryResult(&result, true); action != abd.ActionAdmitWrite {
+	if action != abd.ActionAdmitWrite {
 		return action, nil
 	}
 	return operation.StartWrite(writer, &round), nil
