@@ -3,10 +3,17 @@
 **Found.** From the manual and earlier journal entries. Reads once stalled for 2 s during `replace --host`, and scans
 took 30 s under continuous reclamation.
 
-**Cause.** Unknown.
+## Slow scans
 
-**Fix.** Open. Not attempted.
+**Cause.** Each run of shards with equal thresholds costs a scan one round trip. A cycle with few tombstones raises only
+their shards. The runs that one cycle added were bounded, but their sum over many cycles was not.
 
-**Cost.** None yet.
+**Fix.** A cycle raises all shards of its group if they would otherwise have over 64 boundaries between different thresholds.
 
-**Test.** None.
+**Cost.** Such a cycle marks every value of the group, about once per 32 shards that cycles have swept singly.
+
+**Test.** `reclamation.TestF138SuccessiveCyclesDoNotFragmentThePlacements`.
+
+## Stalled reads
+
+Open. The cause is unknown.

@@ -16,9 +16,9 @@ const (
 	// maxRememberedCount ends the first scan at the next shard boundary. At about 20 bytes per tombstone, it bounds the
 	// memory of a cycle to about 20 MB.
 	maxRememberedCount = 900_000
-	// maxAddedRunCount bounds the runs of shards that a cycle creates by skipping the shards without tombstones. Each
-	// run has its own placement, and costs every later scan one round trip.
-	maxAddedRunCount = 16
+	// maxBoundaryCount bounds the adjacent shards of a group whose thresholds differ because cycles have skipped the
+	// shards without tombstones. Each such boundary costs every scan one round trip.
+	maxBoundaryCount = 64
 )
 
 // Cluster performs the I/O of a cycle.
@@ -155,10 +155,27 @@ func (c *cycle) selectShards(scanned []int) []int {
 		return current.GetPlacement(shard).Floor >= c.threshold
 	})
 	needed := slices.DeleteFunc(slices.Clone(eligible), func(shard int) bool { return c.counts[shard] == 0 })
-	if c.isRepetition || len(splitIntoRuns(needed)) > len(splitIntoRuns(eligible))+maxAddedRunCount {
+	if c.isRepetition || c.countBoundaries(current, eligible) > maxBoundaryCount {
 		return eligible
 	}
 	return needed
+}
+
+// countBoundaries returns how many adjacent shards would differ in their floors if the cycle raised only those of the
+// shards with tombstones.
+func (c *cycle) countBoundaries(current *directory.Directory, shards []int) (boundaryCount int) {
+	getFloor := func(shard int) uint64 {
+		if c.counts[shard] > 0 {
+			return c.threshold
+		}
+		return current.GetPlacement(shard).Floor
+	}
+	for index := 1; index < len(shards); index++ {
+		if shard := shards[index]; shards[index-1] == shard-1 && getFloor(shard-1) != getFloor(shard) {
+			boundaryCount++
+		}
+	}
+	return boundaryCount
 }
 
 // markValues is the second scan. It returns the shards that may be swept.

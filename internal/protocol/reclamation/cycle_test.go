@@ -139,3 +139,23 @@ func TestPlacementDoesNotDependOnTheOrderOfMerges(t *testing.T) {
 		}
 	}
 }
+
+func TestF138SuccessiveCyclesDoNotFragmentThePlacements(t *testing.T) {
+	c := newQuietCluster()
+	shards := c.directory.ListOwnedShards(c.directory.GetPlacement(0).Owner.Group)
+	for shard := range testShardCount {
+		counter := uint64(10 * (shard + 1))
+		c.table = table.New()
+		c.table.Merge(c.encodeTombstone(shard, counter), 0)
+		if result, err := reclamation.Run(c, shards, counter+1); result.ReclaimedCount != 1 || err != nil {
+			t.Fatalf("Run = %+v, %v, expected 1 reclaimed tombstone", result, err)
+		}
+		runCount := 0
+		for firstShard := 0; firstShard < testShardCount; firstShard = c.directory.GetLastShardOfRun(firstShard) + 1 {
+			runCount++
+		}
+		if runCount > 65 {
+			t.Fatalf("%d cycles have left %d runs of equal placements, expected at most 65", shard+1, runCount)
+		}
+	}
+}
