@@ -23,10 +23,10 @@ The authorization of `replace` had no end. A superseded node took the equality o
 Retiring a node that another node ID has superseded was rejected: an old disk that is restored at the member's real address has
 to recover by itself. The replaced node stays `recovering` instead, and logs why.
 
-## What stays open
-
-The authorization stays valid if the old node resumes without a restart, and the new node reaches three peers but not the old
-node. Stop the new node after a `replace` that you give up.
+The old node may resume without a restart while a firewall separates it from the new one. The new node therefore also asks it
+through each peer that has answered step 1. The authorization thus takes effect only while the old node answers none of them and
+the group has a quorum without it, which is the condition under which a repeated `replace` succeeds. Peers of release 0.3.0 do not
+forward the question.
 
 ## Cost
 
@@ -36,3 +36,4 @@ A node with a damaged disk waits for a peer's heartbeat. `replace` takes 1 s lon
 
 `TestF102*` in the simulator, and the mutation `replacement-covers-restart`. `TestReplacementLearnsOfConcurrentReplacements`
 required a pending replacement to supersede a node that answers again. It now also cuts that link, and asserts the same.
+It also drops the forwarded requests, with which the replacement would need no new address of a peer.

@@ -20,6 +20,8 @@ type discoveryState struct {
 	// seeds has one element for each of Config.Seeds.
 	seeds  []seedState
 	shared sharedSeeds
+	// isCallingRecorded is set during an announcement to the recorded address of a member that has announced another.
+	isCallingRecorded [quorum.MemberCount]atomic.Bool
 	// startDigest is the digest of the directory that the node read from its disk, or 0. A restart at the same address
 	// does not change the digest.
 	startDigest uint64
@@ -114,6 +116,13 @@ func (n *Node) startAnnouncements() {
 				err := n.sendAnnouncements(endpoint)
 				peer.hasAnnouncementFailed.Store(err != nil)
 				return err
+			})
+		}
+		// A clone may have made the announcement before it found its original, whose reply then outranks it.
+		recorded := current.Group.Members[memberIndex].Address
+		if memberIndex != own.MemberIndex && recorded != "" && recorded != member.Address {
+			n.startTask(&n.discovery.isCallingRecorded[memberIndex], "announce", func() error {
+				return n.callOnce(recorded, rpc.DefaultTimeout, n.sendAnnouncements)
 			})
 		}
 	}

@@ -27,10 +27,11 @@ func (j *pendingJoin) getTarget() wire.Target {
 
 func (j *pendingJoin) isReplacing() bool { return j.Replace || j.Force != nil }
 
-// isRepetition reports whether j gives a node in the state current no authority that it lacks.
-func (j *pendingJoin) isRepetition(current *replica.Snapshot) bool {
+// isRepetition reports whether j gives a node at address, in the state current, no authority that it lacks.
+func (j *pendingJoin) isRepetition(current *replica.Snapshot, address string) bool {
 	isExtension := current.MayReplace && current.Metadata.ReplacedIncarnation.Less(j.ReplacedIncarnation)
-	return current.Target == j.getTarget() && j.Force == nil && !current.NeedsCommand && !isExtension
+	isFirstCommand := j.Replace && !current.HasCommand() && current.GetRecordedAddress() != address
+	return current.Target == j.getTarget() && j.Force == nil && !current.NeedsCommand && !isExtension && !isFirstCommand
 }
 
 func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err error) {
@@ -51,7 +52,7 @@ func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err e
 		return err
 	}
 	// A repeated join must not interrupt the recovery that the first one started.
-	if join.isRepetition(call.snapshot) {
+	if join.isRepetition(call.snapshot, n.config.Address) {
 		return n.replica.StartDirectoryMerge(join.directory.Registers(), join.done)
 	}
 	if n.pendingJoinCount.Load() >= maxPendingJoins {
@@ -139,6 +140,7 @@ func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
 	lastRestart := group.View[join.MemberIndex]
 	lastRestart.WriterID = math.MaxUint64
 	next.IsReplacing, next.ReplacedIncarnation = true, cmp.Or(join.ReplacedIncarnation, lastRestart)
+	next.IsSelfAuthorized = false
 	if member := group.Members[join.MemberIndex]; member.Address != n.config.Address {
 		next.ReplacedAddress, next.ReplacedHost = member.Address, member.Host
 	}

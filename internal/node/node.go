@@ -58,7 +58,8 @@ type Node struct {
 	isDraining       atomic.Bool
 	isClosed         atomic.Bool
 	// isReachable is recovery.Config.IsReachable.
-	isReachable atomic.Bool
+	isReachable         atomic.Bool
+	pendingForwardCount atomic.Int32
 
 	peers       [quorum.MemberCount]peerState
 	repair      repairState

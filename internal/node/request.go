@@ -84,6 +84,8 @@ func (n *Node) handleRequest(r request, body []byte) error {
 		return handleControl(r, body, wire.Transfer, n.handleTransfer)
 	case wire.Announce.Kind:
 		return handleControl(r, body, wire.Announce, n.handleAnnounce)
+	case wire.Forward.Kind:
+		return handleControl(r, body, wire.Forward, n.handleForward)
 	case wire.Move.Kind:
 		return handleControl(r, body, wire.Move, n.handleMove)
 	case wire.GetHotNames.Kind:

@@ -1,4 +1,4 @@
-// Package recovery_test measures the recovery of real processes.
+// Package recovery_test tests recovery on real connections, and measures the recovery of real processes.
 package recovery_test
 
 import (

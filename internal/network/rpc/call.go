@@ -15,6 +15,8 @@ const DefaultTimeout = 2 * time.Second
 type Endpoint struct {
 	Peer   *Peer
 	Target wire.Target
+	// ForwardAddress, if set, is the address of Target, and Peer is another member that forwards each call to it.
+	ForwardAddress string
 	// Timeout bounds each call. Zero means DefaultTimeout. For wire.Transfer and wire.Move, which need a Peer without a
 	// Listener, it bounds the time without progress.
 	Timeout time.Duration
@@ -37,11 +39,7 @@ type Reply[M wire.Message] struct {
 func Call[Request, Response wire.Message](
 	endpoint Endpoint, method wire.Method[Request, Response], request Request, payload []byte,
 ) (reply Reply[Response], err error) {
-	if endpoint.Timeout == 0 {
-		endpoint.Timeout = DefaultTimeout
-	}
-	requestHeader := wire.RequestHeader{Kind: method.Kind, Target: endpoint.Target}
-	header, body, err := endpoint.Peer.roundTrip(endpoint, requestHeader, wire.EncodeControl(request, payload))
+	header, body, err := CallEncoded(endpoint, method.Kind, wire.EncodeControl(request, payload))
 	if err != nil {
 		return reply, err
 	}

@@ -1,11 +1,15 @@
 package recovery
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -14,30 +18,88 @@ import (
 // duplicateTimeout is the delay that a member's address adds to a recovery if it neither answers nor refuses.
 const duplicateTimeout = time.Second
 
-// findDuplicate returns the status of another process that acts as the member at its recorded address. It uses a new
-// connection, because a host name may have moved since the last one.
-func (a *attempt) findDuplicate() (status wire.NodeStatus, isFound bool) {
-	current := a.Replica.Snapshot()
-	address := current.Group.Members[current.Target.MemberIndex].Address
-	peer := rpc.NewPeer(a.Pool.Runtime, a.Pool.Network, address, nil)
-	defer peer.Close()
-	reply, err := rpc.Call(rpc.Endpoint{Peer: peer, Timeout: duplicateTimeout}, wire.GetStatus, wire.Empty{}, nil)
-	return reply.Message, err == nil && reply.Message.IsDuplicate(current.Target, a.StartID)
+// addressCheck is the result of asking the member's recorded address for its status.
+type addressCheck struct {
+	// duplicate is the status of another process that acts as the member, or nil.
+	duplicate *wire.NodeStatus
+	// isPaused reports that a process there has accepted the request, and has not answered.
+	isPaused bool
 }
 
-// detectClone marks the disk untrusted if the member runs on another trusted disk that is no older (R18). A block-level
-// clone shows no other evidence.
+// newRecordedPeer returns a Peer with a connection of its own, because a host name may have moved since the last one.
+func (a *attempt) newRecordedPeer() *rpc.Peer {
+	return rpc.NewPeer(a.Pool.Runtime, a.Pool.Network, a.Replica.Snapshot().GetRecordedAddress(), nil)
+}
+
+// findDuplicate returns the status of another process that acts as the member at its recorded address, or nil.
+func (a *attempt) findDuplicate() *wire.NodeStatus {
+	recorded := a.newRecordedPeer()
+	defer recorded.Close()
+	duplicate, _ := a.fetchDuplicate(rpc.Endpoint{Peer: recorded}) // A failure shows no duplicate.
+	return duplicate
+}
+
+// checkAddress asks recorded directly, and through each peer that has replied to the attempt, because a firewall may
+// separate this node from it.
+func (a *attempt) checkAddress(recorded *rpc.Peer) addressCheck {
+	current, runtime := a.Replica.Snapshot(), a.Pool.Runtime
+	duplicates, pendingCount := platform.NewInbox[*wire.NodeStatus](runtime), 0
+	for memberIndex := range quorum.MemberCount {
+		a.mutex.Lock()
+		hasReplied := a.contacts[memberIndex].hasReplied
+		a.mutex.Unlock()
+		if !hasReplied {
+			continue
+		}
+		pendingCount++
+		runtime.Go(func() {
+			duplicate, _ := a.fetchDuplicate(rpc.Endpoint{ // A failure shows no duplicate.
+				Peer:   a.Pool.GetPeer(a.getSourceAddress(memberIndex)),
+				Target: current.Target, ForwardAddress: current.GetRecordedAddress(),
+			})
+			duplicates.Put(duplicate)
+		})
+	}
+	direct, err := a.fetchDuplicate(rpc.Endpoint{Peer: recorded})
+	check := addressCheck{duplicate: direct, isPaused: errors.Is(err, rpc.ErrTimeout) && recorded.IsAcknowledged()}
+	for pendingCount > 0 && check.duplicate == nil {
+		for _, duplicate := range duplicates.Take(platform.NoTimeout) {
+			pendingCount, check.duplicate = pendingCount-1, cmp.Or(check.duplicate, duplicate)
+		}
+	}
+	return check
+}
+
+// fetchDuplicate returns the status of the node at endpoint if it is another process that acts as the member.
+func (a *attempt) fetchDuplicate(endpoint rpc.Endpoint) (duplicate *wire.NodeStatus, _ error) {
+	endpoint.Timeout = duplicateTimeout
+	reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
+	if err == nil && reply.Message.IsDuplicate(a.start.Target, a.StartID) {
+		duplicate = &reply.Message
+	}
+	return duplicate, err
+}
+
+// detectClone keeps a clone whose original answers from contacting any peer.
 func (a *attempt) detectClone() error {
 	if !a.start.IsTrusted {
 		return nil
 	}
-	original, isFound := a.findDuplicate()
-	if !isFound || !original.IsTrusted || original.Incarnation.Less(a.start.Metadata.Incarnation) {
+	return a.distrustClone(a.findDuplicate())
+}
+
+// distrustClone marks the disk untrusted, and ends the attempt, if original runs on another trusted disk that is no
+// older (R18). A block-level clone shows no other evidence. original may be nil.
+func (a *attempt) distrustClone(original *wire.NodeStatus) error {
+	current := a.Replica.Snapshot()
+	if original == nil || !current.IsTrusted || !original.IsTrusted ||
+		original.Incarnation.Less(current.Metadata.Incarnation) {
 		return nil
 	}
 	a.Replica.Logger.Warn("disk is untrusted", "evidence", "another process runs as this member",
 		"member_address", original.Address)
-	return a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted, next.IsIntactCopy = false, true })
+	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted, next.IsIntactCopy = false, true })
+	return cmp.Or(err, ErrInterrupted)
 }
 
 // waitForCommand keeps an untrusted node from contacting its peers while the member has another address.
@@ -46,21 +108,44 @@ func (a *attempt) waitForCommand() error {
 		func() bool { return !a.Replica.Snapshot().NeedsCommand })
 }
 
-// checkReplacedMember durably voids the authorization of a replacement if the old node answers again. The command may
-// have failed long ago, and a node that was only paused or cut off has taken no higher incarnation.
-func (a *attempt) checkReplacedMember() error {
-	if !a.Replica.Snapshot().MayReplace {
+// checkRecordedAddress is the last check before the node moves the member to its own address. A process that is paused
+// at the recorded address may be the original of this disk, so only a command overrides it.
+func (a *attempt) checkRecordedAddress() error {
+	current := a.Replica.Snapshot()
+	if current.NeedsCommand || (!current.MayReplace && current.GetRecordedAddress() == a.Replica.Member.Address) {
 		return nil
 	}
-	old, isFound := a.findDuplicate()
-	if !isFound {
-		return nil
-	}
-	a.Replica.Logger.Warn("replacement is canceled, because the old node answers", "member_address", old.Address)
-	if err := a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsReplacing = false }); err != nil {
+	// One connection serves all checks, so a proxy that gives up on its backend ends the wait.
+	recorded := a.newRecordedPeer()
+	defer recorded.Close()
+	var check addressCheck
+	err := a.waitUntil("a process at the member's recorded address accepts connections and does not answer; "+
+		"resume or stop it, or run replace", func() bool {
+		check = a.checkAddress(recorded)
+		return check.duplicate != nil || !check.isPaused || current.HasCommand()
+	})
+	switch {
+	case err != nil || check.duplicate == nil:
 		return err
+	case current.MayReplace:
+		return a.cancelReplacement()
 	}
-	return ErrInterrupted
+	return a.distrustClone(check.duplicate)
+}
+
+// cancelReplacement durably voids the authorization of a replacement whose old node answers again. The command may
+// have failed long ago, and a node that was only paused or cut off has taken no higher incarnation.
+func (a *attempt) cancelReplacement() error {
+	current := a.Replica.Snapshot()
+	a.Replica.Logger.Warn("replacement is canceled, because the old node answers",
+		"member_address", current.GetRecordedAddress())
+	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) {
+		next.IsReplacing, next.IsSelfAuthorized = false, false
+		if !current.IsTrusted && current.HasCommand() && current.HasUnpublishedIncarnation() {
+			next.Incarnation = register.Tag{} // The old node's incarnation then retires this node.
+		}
+	})
+	return cmp.Or(err, ErrInterrupted)
 }
 
 // waitUntilReachable delays an untrusted node until the member's address is known to lead to this process. A copy, or a
@@ -71,11 +156,7 @@ func (a *attempt) waitUntilReachable() error {
 	}
 	return a.waitUntil("no peer reaches this node at the member's address, which another node may have taken over",
 		func() bool {
-			if !a.IsReachable.Swap(false) {
-				return false
-			}
-			_, isFound := a.findDuplicate()
-			return !isFound
+			return a.IsReachable.Swap(false) && a.findDuplicate() == nil
 		})
 }
 
@@ -89,7 +170,7 @@ func (a *attempt) waitUntil(reason string, condition func() bool) error {
 		}
 		if now := runtime.Now(); now-lastLogTime >= logInterval {
 			lastLogTime = now
-			a.Replica.Logger.Warn(reason, "member_address", current.Group.Members[current.Target.MemberIndex].Address)
+			a.Replica.Logger.Warn(reason, "member_address", current.GetRecordedAddress())
 		}
 	}
 	return nil

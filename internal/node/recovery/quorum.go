@@ -39,8 +39,12 @@ func (r *round) checkQuorum(own *replica.Snapshot, now time.Duration) (isComplet
 }
 
 // isTransferring reports whether further records can be expected from peer in step 3. It may hold the only remaining
-// copy of an acknowledged write, so its speed does not matter.
+// copy of an acknowledged write, so its speed does not matter. Once its state has been merged, this node has every
+// write that completed before its start, whether or not the peer ever counts.
 func (r *round) isTransferring(peer *source, now time.Duration) bool {
+	if peer.hasSentRecords && peer.hasSentDirectory {
+		return false
+	}
 	return r.receiver != nil && (!peer.hasFailed || (peer.lastChunkTime != 0 && now-peer.lastChunkTime < r.GracePeriod))
 }
 

@@ -87,6 +87,9 @@ func TestCheckQuorum(t *testing.T) {
 		"peer that transfers after a failure": {"TSSRN", replyInStep3(func(peer *source, now time.Duration) {
 			peer.hasFailed, peer.lastChunkTime = true, now
 		}), never},
+		"peer that has sent everything and does not count": {"TSSRT", replyInStep3(func(peer *source, _ time.Duration) {
+			peer.hasSentRecords, peer.hasSentDirectory, peer.round.observed[4].CommitSequence = true, true, 1
+		}), DefaultGracePeriod},
 		"peer that answers only probes": {
 			"TSSRN", replyInStep3(func(peer *source, _ time.Duration) { peer.hasFailed = true }), DefaultGracePeriod,
 		},

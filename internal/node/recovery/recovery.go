@@ -88,7 +88,7 @@ func Run(config Config) error {
 		a.detectClone,
 		a.waitForCommand,
 		a.newRound(nil).run,
-		a.checkReplacedMember,
+		a.checkRecordedAddress,
 		a.waitUntilReachable,
 		a.persistIncarnation,
 		a.Replica.BeginTransfer,
@@ -170,7 +170,7 @@ func (a *attempt) markTrusted() error {
 		return nil
 	}
 	return a.Replica.UpdateMetadata(func(next *replica.Metadata) {
-		next.IsTrusted, next.IsIntactCopy, next.IsReplacing = true, false, false
+		next.IsTrusted, next.IsIntactCopy, next.IsReplacing, next.IsSelfAuthorized = true, false, false, false
 	})
 }
 

@@ -22,6 +22,9 @@ type contact struct {
 	hasReplied    bool
 	// lastProbe is zero if the last probe failed.
 	lastProbe wire.ProbeReply
+	// isForwarded reports that requests go through the member with forwarderIndex.
+	isForwarded    bool
+	forwarderIndex int
 }
 
 // source is the task that obtains one peer's answer in a round, and renews it when the peer changes.
@@ -40,8 +43,9 @@ type source struct {
 	// lastChunkTime is the time of the latest chunk. From maxTransferFailureCount on, it must have had a newer record.
 	lastChunkTime        time.Duration
 	transferFailureCount int
-	// hasSentRecords reports that the whole table of the peer has been merged once. It belongs to the source's task.
-	hasSentRecords bool
+	// hasSentRecords and hasSentDirectory report that the whole table and the directory of the peer have been merged
+	// once. Only the source's task writes hasSentRecords.
+	hasSentRecords, hasSentDirectory bool
 }
 
 // isAbsent reports that no process of the member listens at its address.
@@ -52,8 +56,18 @@ func (s *source) isAbsent() bool {
 
 func (s *source) run() {
 	for delay := minPollDelay; !s.round.hasEnded(); delay = min(2*delay, maxPollDelay) {
-		err := s.renewAnswer()
-		s.round.updateState(func() { s.failure, s.hasFailed = err, s.hasFailed || err != nil })
+		endpoint := s.getRoutedEndpoint()
+		err := s.renewAnswer(endpoint)
+		s.round.updateState(func() {
+			// The failure of a forwarder says nothing about the peer, which may still be absent.
+			if err == nil || endpoint.ForwardAddress == "" || s.failure == nil {
+				s.failure = err
+			}
+			if err != nil && !s.round.isOver {
+				s.hasFailed = true
+				s.selectRoute()
+			}
+		})
 		platform.Sleep(s.round.Pool.Runtime, delay)
 	}
 }
@@ -64,10 +78,14 @@ func (s *source) getEndpoint() rpc.Endpoint {
 	if s.index < quorum.MemberCount {
 		target.Group, target.MemberIndex = r.start.Target.Group, s.index
 	}
-	if r.ForcedSources != nil {
-		return rpc.Endpoint{Peer: r.Pool.GetPeer(r.ForcedSources[s.index]), Target: target, OnProgress: s.recordReply}
+	return rpc.Endpoint{Peer: r.Pool.GetPeer(r.getSourceAddress(s.index)), Target: target, OnProgress: s.recordReply}
+}
+
+func (a *attempt) getSourceAddress(index int) string {
+	if a.ForcedSources != nil {
+		return a.ForcedSources[index]
 	}
-	return rpc.Endpoint{Peer: r.Pool.GetPeer(r.GetAddress(s.index)), Target: target, OnProgress: s.recordReply}
+	return a.GetAddress(index)
 }
 
 // recordReply ends the silence of the peer. A part of a chunk counts, because a whole one can outlast the grace period.
@@ -76,8 +94,8 @@ func (s *source) recordReply() {
 }
 
 // renewAnswer obtains a new answer unless the current one still describes the peer.
-func (s *source) renewAnswer() error {
-	r, endpoint := s.round, s.getEndpoint()
+func (s *source) renewAnswer(endpoint rpc.Endpoint) error {
+	r := s.round
 	before, err := s.sendProbe(endpoint)
 	if err != nil {
 		return err
@@ -165,6 +183,7 @@ func (s *source) syncDirectory(endpoint rpc.Endpoint) error {
 	_, err := rpc.SyncDirectory(endpoint, s.round.Replica)
 	if err == nil {
 		s.recordReply()
+		s.round.updateState(func() { s.hasSentDirectory = true })
 	}
 	return err
 }
@@ -203,7 +222,7 @@ func (s *source) mergeTable(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
 		r.updateState(func() { s.transferFailureCount++ })
 		return err
 	}
-	s.hasSentRecords = true
+	r.updateState(func() { s.hasSentRecords = true })
 	return nil
 }
 

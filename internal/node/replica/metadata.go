@@ -30,6 +30,8 @@ type Metadata struct {
 	// IsReplacing lets the next incarnation supersede one that has another address and is at most ReplacedIncarnation.
 	IsReplacing         bool         `json:"is_replacing"`
 	ReplacedIncarnation register.Tag `json:"replaced_incarnation,omitzero"`
+	// IsSelfAuthorized reports that no command has set IsReplacing, but a damaged disk at a new address.
+	IsSelfAuthorized bool `json:"is_self_authorized,omitempty"`
 	// ReplacedAddress is the address that the member had before this node took it over.
 	ReplacedAddress string `json:"replaced_address,omitempty"`
 	// ReplacedHost is the host name that belongs to ReplacedAddress.

@@ -114,7 +114,7 @@ func (r *Replica) load() error {
 		err = r.UpdateMetadata(func(next *Metadata) {
 			next.IsTrusted, next.IsIntactCopy = false, hasAllSweeps
 			if hasMoved {
-				next.IsReplacing, next.ReplacedIncarnation = true, metadata.Incarnation
+				next.IsReplacing, next.IsSelfAuthorized, next.ReplacedIncarnation = true, true, metadata.Incarnation
 			}
 		})
 	}

@@ -37,6 +37,18 @@ func (s *Snapshot) AppliesLiveStores() bool {
 		s.transferIncarnation == s.Group.View[s.Target.MemberIndex]
 }
 
+// HasCommand reports whether a command, and not the node itself, is the source of MayReplace.
+func (s *Snapshot) HasCommand() bool { return s.MayReplace && !s.Metadata.IsSelfAuthorized }
+
+// GetRecordedAddress returns the address that the directory holds for the node's member.
+func (s *Snapshot) GetRecordedAddress() string { return s.Group.Members[s.Target.MemberIndex].Address }
+
+// HasUnpublishedIncarnation reports whether the directory lacks the incarnation in the metadata, as after a crash
+// during step 2 of R16.
+func (s *Snapshot) HasUnpublishedIncarnation() bool {
+	return s.Group.View[s.Target.MemberIndex].Less(s.Metadata.Incarnation)
+}
+
 // derive computes the fields that follow from Metadata, Directory and isRecovered.
 func (s *Snapshot) derive(address string) {
 	if s.Metadata.Manifest == nil {
@@ -56,9 +68,10 @@ func (s *Snapshot) derive(address string) {
 	s.IsTrusted = s.Metadata.IsTrusted && !isSuperseded
 	s.isRecovered = s.isRecovered && s.IsTrusted
 	s.MayReplace = s.Metadata.IsReplacing && !s.Metadata.ReplacedIncarnation.Less(s.Group.View[s.Target.MemberIndex])
-	s.NeedsCommand = !s.IsTrusted && !s.MayReplace && s.Group.Members[s.Target.MemberIndex].Address != address
+	s.NeedsCommand = !s.IsTrusted && !s.MayReplace && s.GetRecordedAddress() != address
 	switch {
-	case isSuperseded && s.NeedsCommand:
+	// A void replacement retires even if it has already chosen a higher incarnation.
+	case s.NeedsCommand && (isSuperseded || (s.Metadata.IsReplacing && s.HasUnpublishedIncarnation())):
 		s.State = wire.StateRetired
 	case s.isRecovered:
 		s.State = wire.StateServing

@@ -16,7 +16,7 @@ const maxMessageBytes = 128 << 10
 // Message is the JSON part of a control request or reply. Unknown fields are ignored, so releases can add fields.
 type Message interface {
 	Empty | NodeStatus | ExchangeReply | JoinRequest | ProbeRequest | ProbeReply |
-		TransferRequest | TransferReply | MoveRequest | HotNames | Announcements
+		TransferRequest | TransferReply | MoveRequest | HotNames | Announcements | ForwardRequest | ForwardReply
 }
 
 // Method describes one control request. Its body and the body of its reply are:
@@ -50,6 +50,8 @@ var (
 	GetHotNames = Method[Empty, HotNames]{Kind: 10, Role: platform.RoleClient}
 	// Announce exchanges the latest known addresses of the members of one group with a node of any group.
 	Announce = Method[Announcements, Announcements]{Kind: 11, Role: platform.RoleNode}
+	// Forward passes a request to another member of the node's group, and returns its reply. Release 0.3.0 refuses it.
+	Forward = Method[ForwardRequest, ForwardReply]{Kind: 12, Role: platform.RoleNode}
 )
 
 // EncodeControl returns the body of a control request or reply.

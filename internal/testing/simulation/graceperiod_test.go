@@ -49,8 +49,19 @@ func TestF45SilenceCountsOnceAndFromLatestContact(t *testing.T) {
 	}
 }
 
-// The peers answer probes, and send no records.
 func TestF45SlowPeersGetOneMoreGracePeriod(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, _, _ := s.getMembers()
+		writer := s.connectClient()
+		c.crash()
+		s.putLargeValues(writer)
+		s.delayPackets(slowReplyDelay, isFrom(a.address, b.address), hasFrame)
+		s.expectRestartWithin(c, slowReplyDelay+recovery.DefaultGracePeriod+200*time.Millisecond)
+		s.readAllNames()
+	})
+}
+
+func TestF45PeersThatSendNoRecordsGetOneMoreGracePeriod(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		a, b, c, _, _ := s.getMembers()
 		writer := s.connectClient()
@@ -171,5 +182,39 @@ func TestF45SilentPeerThatStartsAtTheSameTimeIsAwaited(t *testing.T) {
 		packets.Release()
 		s.waitUntilServing(c)
 		s.runThrough(s.connectClient(), coordinator.KindGet, c, d, e)
+	})
+}
+
+func TestF137RecoveryReachesPeerThroughAnother(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.RunFor(heartbeatDuration)
+		c.crash()
+		s.runThrough(s.connectClient(), coordinator.KindPut, a, b, d)
+		applyToAll((*machine).losePower, a, b)
+		s.holdPackets(isFrom(c.address), isTo(d))
+		s.holdPackets(isFrom(d.address), isTo(c))
+		s.expectRestartWithin(c, 2*recovery.DefaultGracePeriod+200*time.Millisecond)
+		s.runThrough(s.connectClient(), coordinator.KindGet, c, d, e)
+	})
+}
+
+// A has been rolled back, and reaches no member that has the evidence. C sees that evidence, and does not count A.
+func TestF157PeerThatDoesNotCountIsAwaitedForOneGracePeriod(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, _, _ := s.getMembers()
+		s.RunFor(heartbeatDuration)
+		a.disk.saveImage()
+		writer := s.connectClient()
+		for range 20 {
+			s.runOperation(writer, coordinator.KindPut, testName)
+		}
+		s.RunFor(heartbeatDuration)
+		s.holdPackets(isFrom(a.address), negate(isReply))
+		restartWithDamage((*disk).restoreImage, a)
+		b.crash()
+		s.RunFor(settleDuration)
+		s.expectRestartWithin(c, 2*recovery.DefaultGracePeriod+200*time.Millisecond)
+		s.readAllNames()
 	})
 }

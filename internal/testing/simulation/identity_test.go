@@ -243,3 +243,62 @@ func TestF152DamagedVolumeRecoversAtNewAddress(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+func TestF81CloneReplacesNoMemberThatOnlyItsPeersReach(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+		s.RunFor(heartbeatDuration)
+		var clone *machine
+		s.expectStableMembers(func() {
+			clone = s.startCopy(a, true)
+			s.holdPackets(isFrom(clone.address), isTo(a))
+		})
+
+		// The clone has announced its address to the peers, and a restart must still find the original.
+		applyToAll((*machine).crash, clone, d, e)
+		c.restart()
+		s.waitUntilServing(a, b, c)
+		s.readAllNames()
+	})
+}
+
+func TestF102PendingReplacementAsksOldNodeThroughPeers(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		old := s.groups[0][0]
+		old.host.Pause()
+		replacement, replace := s.newReplace(old)
+		s.holdPackets(isFrom(replacement.address), isTo(old))
+		firewall := s.holdPackets(isFrom(replacement.address), isTo(s.groups[0][1:]...))
+		_ = s.runFailingCommand(replace)
+		old.host.Resume()
+		s.expectStableMembers(firewall.Discard)
+		s.waitUntil("the replacement to retire", hasState(wire.StateRetired, replacement))
+		old.crash()
+		s.runCommand(replace)
+	})
+}
+
+func TestF163VoidReplacementWithUnpublishedIncarnationRetires(t *testing.T) {
+	for name, outage := range outages {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, 1, func(s *schedule) {
+				old := s.groups[0][0]
+				outage.begin(old)
+				replacement, replace := s.newReplace(old)
+				started := s.startCommand(replace)
+				s.waitUntil("an incarnation in the metadata", func() bool {
+					return replacement.snapshot != nil && !replacement.snapshot.Metadata.Incarnation.IsZero()
+				})
+				started.Crash()
+				replacement.crash()
+				outage.end(old)
+				s.waitUntilServing(old)
+				s.expectStableMembers(replacement.start)
+				s.waitUntil("the replacement to retire", hasState(wire.StateRetired, replacement))
+				old.crash()
+				s.runCommand(replace)
+			})
+		})
+	}
+}

@@ -45,14 +45,22 @@ func TestF134PutAtSucceedsWithTwoWrongClocksAndTwoMembersDown(t *testing.T) {
 	})
 }
 
-func TestF157SlowPeersDelayARestartByOneMoreGracePeriod(t *testing.T) {
+// The originals are cut off from every node, as the former hosts of three moved volumes are.
+func TestF81ClonesOfUnreachableMembersReceiveNoWrite(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
-		a, b, c, _, _ := s.getMembers()
+		a, b, c, d, e := s.getMembers()
+		s.RunFor(heartbeatDuration)
+		outgoing, incoming := s.holdPackets(isFrom(a.address, b.address, c.address)), s.holdPackets(isTo(a, b, c))
+		clones := []*machine{s.startCopy(a, true), s.startCopy(b, true), s.startCopy(c, true)}
+		s.RunFor(15 * time.Second)
+		s.seeds = listAddresses([]*machine{d, e})
 		writer := s.connectClient()
-		c.crash()
-		s.putLargeValues(writer)
-		s.delayPackets(slowReplyDelay, isFrom(a.address, b.address), hasFrame)
-		s.expectRestartWithin(c, slowReplyDelay+recovery.DefaultGracePeriod+200*time.Millisecond)
+		applyToAll((*machine).crash, d, e)
+		s.waitUntil("the Put to end", writer.startOperation(coordinator.KindPut, testName).hasEnded)
+		applyToAll((*machine).decommission, clones...)
+		outgoing.Discard()
+		incoming.Discard()
+		s.seeds = listAddresses(s.groups[0])
 		s.readAllNames()
 	})
 }

@@ -118,6 +118,7 @@ func TestReplacementLearnsOfConcurrentReplacements(t *testing.T) {
 		a.host.Pause()
 		first, replace := s.newReplace(a)
 		s.holdPackets(isFrom(first.address), isTo(a, b, c)) // An answer from A would cancel the replacement (R20).
+		s.holdPackets(isFrom(first.address), hasKind(wire.Forward.Kind))
 		s.startCommand(replace)
 		s.waitUntil("the first replacement to join", hasState(wire.StateRecovering, first))
 		s.RunFor(settleDuration)

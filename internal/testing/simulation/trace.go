@@ -14,6 +14,7 @@ var frameKindNames = map[wire.Kind]string{
 	wire.ExchangeDirectory.Kind: "exchange", wire.Join.Kind: "join", wire.Probe.Kind: "probe",
 	wire.Transfer.Kind: "transfer",
 	wire.Move.Kind:     "move",
+	wire.Forward.Kind:  "forward",
 }
 
 // getFrameKind returns the kind of the request or reply in packet, or 0 if it has no frame.
