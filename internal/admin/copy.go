@@ -101,7 +101,7 @@ func (c *copier) copyChunk(ctx context.Context, hashes register.HashRange) (last
 		shard := current.GetShard(hashes.First)
 		placement := current.GetPlacement(shard)
 		if placement.AssignmentFingerprint != c.placement.AssignmentFingerprint ||
-			current.GetGroupState(c.destination) != directory.GroupActive {
+			!current.CanReceive(c.destination, shard) {
 			return 0, cluster.ErrObsolete
 		}
 		hashes.Last = min(hashes.Last, current.GetHashRange(shard, current.GetLastShardOfRun(shard)).Last)
@@ -157,14 +157,14 @@ func splitIntoFrames(entries []transfer.Entry) (payloads [][]byte) {
 
 func (c *copier) storeRecords(ctx context.Context, request wire.MoveRequest, records []byte) error {
 	checkFailures := func(failures error) error {
-		if !errors.Is(failures, wire.StatusNoSpace) {
-			return nil
+		if !errors.Is(failures, wire.StatusNoSpace) || c.destination == c.placement.Owner.Group {
+			return nil // The limits do not apply to an owner, so they do not show that its other members will refuse.
 		}
-		return c.checkSpace(ctx, c.destination)
+		return c.checkSpace(ctx, c.destination, spaceRequirement{})
 	}
 	err := transfer.StoreChunk(ctx, c.connection, c.destination, request, records, c.config.Timeout, checkFailures)
 	if errors.Is(err, wire.StatusNoSpace) {
-		return newNoSpaceError(c.destination)
+		return newNoSpaceError(c.destination, 0)
 	}
 	return err
 }

@@ -1,19 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // mover performs the moves of one procedure, one at a time.
@@ -27,35 +25,44 @@ type mover struct {
 }
 
 // moveRun moves shards that have one placement (R11). It returns cluster.ErrObsolete if another command changes that
-// placement or drains the destination, and register.ErrNoSpace if the destination is full.
+// placement or drains the destination. If the destination is too small, it returns register.ErrNoSpace after the owner
+// has taken the shards back.
 func (m *mover) moveRun(ctx context.Context, snapshot *directory.Directory, run directory.Move) error {
-	if !snapshot.GetPlacement(run.FirstShard).Contains(run.Destination) {
+	placement, err := m.attemptMove(ctx, snapshot, run)
+	if !errors.Is(err, register.ErrNoSpace) || len(placement.Targets) == 0 {
+		return err
+	}
+	if run.Destination == placement.Owner.Group {
+		// A plan continues after register.ErrNoSpace, and would repeat this step.
+		return fmt.Errorf("the owner cannot take the shards back: %s", err.Error())
+	}
+	// While a full group is a target, the shards accept no new names, and the write-backs of reads can fail.
+	current := m.connection.Directory()
+	if !hasAssignments(current, run, placement) {
+		return cluster.ErrObsolete
+	}
+	run.Destination = placement.Owner.Group
+	return cmp.Or(m.moveRun(ctx, current, run), err)
+}
+
+// attemptMove performs the steps of R11. It returns the placement that the shards had when it ended or set the owner.
+func (m *mover) attemptMove(
+	ctx context.Context, snapshot *directory.Directory, run directory.Move,
+) (*directory.Placement, error) {
+	placement := snapshot.GetPlacement(run.FirstShard)
+	owner := placement.Owner.Group
+	usesReserve := owner == run.Destination || snapshot.GetGroupState(owner) != directory.GroupActive
+	if !placement.Contains(run.Destination) {
 		// A target takes part in every operation on its shards (R10), so it must be able to before it is added.
-		if err := m.checkSpace(ctx, run.Destination); err != nil {
-			return err
+		if err := m.checkStepSpace(ctx, run, usesReserve); err != nil {
+			return placement, err
 		}
 	}
 	placement, err := m.addTarget(ctx, snapshot, run)
 	if err != nil {
-		return err
+		return placement, err
 	}
-	err = m.finishMove(ctx, placement, run, placement.Owner.Group == run.Destination)
-	if !errors.Is(err, register.ErrNoSpace) {
-		return err
-	}
-	// While a full group is a target, the shards accept no new names. A draining owner cannot take them back (R12).
-	current := m.connection.Directory()
-	if current.GetGroupState(run.Source) != directory.GroupActive || run.Source == run.Destination {
-		return m.finishMove(ctx, placement, run, true)
-	}
-	run.Destination = run.Source
-	if !hasAssignments(current, run, placement) {
-		return cluster.ErrObsolete
-	}
-	if cancellationErr := m.moveRun(ctx, current, run); cancellationErr != nil {
-		return cancellationErr
-	}
-	return err
+	return placement, m.finishMove(ctx, placement, run, usesReserve)
 }
 
 func hasPlacement(current *directory.Directory, run directory.Move, placement *directory.Placement) bool {
@@ -100,7 +107,7 @@ func (m *mover) finishMove(
 	if err := m.syncGroups(ctx, sources); err != nil {
 		return err
 	}
-	if m.connection.Directory().GetGroupState(owner.Group) != directory.GroupActive {
+	if !m.connection.Directory().CanReceive(owner.Group, run.FirstShard) {
 		return cluster.ErrObsolete
 	}
 	if err := m.copyRecords(ctx, placement, run, usesReserve); err != nil {
@@ -140,26 +147,4 @@ func (c *Client) sleepUntil(ctx context.Context, resumeTime time.Duration) {
 	for runtime := c.config.Runtime; ctx.Err() == nil && runtime.Now() < resumeTime; {
 		platform.Sleep(runtime, min(resumeTime-runtime.Now(), cancellationInterval))
 	}
-}
-
-// checkSpace fails unless a quorum of group serves and is below its memory and disk limits.
-func (m *mover) checkSpace(ctx context.Context, group directory.GroupID) error {
-	nodes, err := m.fetchQuorumStatus(ctx, m.connection, group)
-	if err != nil || !slices.ContainsFunc(nodes, func(node wire.NodeStatus) bool { return node.IsNearLimit }) {
-		return err
-	}
-	var unusableCount atomic.Int32
-	addresses := m.connection.Directory().GetGroup(group).Addresses()
-	return m.runConcurrently(len(addresses), func(index int) error {
-		member := runProbe(addresses[index], m.getEndpoint(addresses[index])).node
-		if (member.State != wire.StateServing || member.IsNearLimit) && unusableCount.Add(1) == quorum.Size {
-			return newNoSpaceError(group)
-		}
-		return nil
-	})
-}
-
-func newNoSpaceError(group directory.GroupID) error {
-	return fmt.Errorf("%w: fewer than %d members of group %v are below their memory and disk limits",
-		register.ErrNoSpace, quorum.Size, group)
 }

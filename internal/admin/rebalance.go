@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -148,7 +147,9 @@ func countShards(moves []directory.Move) (shardCount int) {
 }
 
 // executePlan performs one step and plans again, until the plan is empty under a directory that it has just exchanged
-// with every group. It skips the moves to a full group, and returns register.ErrNoSpace if only those remain.
+// with every group. It starts no further move to a full group, and returns register.ErrNoSpace if only those remain.
+//
+// Before it succeeds, it has thus stored a directory with an empty plan at every group, on which R12 depends.
 func (m *mover) executePlan(ctx context.Context, plan planner) error {
 	runtime := m.config.Runtime
 	spaceErrors := make(map[directory.GroupID]error)
@@ -162,26 +163,24 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 		if m.OnProgress != nil {
 			m.OnProgress(m.result.ShardCount, m.result.ShardCount+countShards(moves))
 		}
-		moveIndex := slices.IndexFunc(moves, func(move directory.Move) bool {
-			return spaceErrors[move.Destination] == nil
-		})
+		move, hasMove := selectMove(current, moves, spaceErrors)
 		switch {
-		case moveIndex < 0 && isSynced && len(moves) > 0:
+		case !hasMove && isSynced && len(moves) > 0:
 			return spaceErrors[moves[0].Destination]
-		case moveIndex < 0 && isSynced:
+		case !hasMove && isSynced:
 			return lastSpaceError
-		case moveIndex < 0:
+		case !hasMove:
 			isSynced, err = true, m.syncAllGroups(ctx, m.connection)
 		default:
-			isSynced, err = false, m.executeStep(ctx, current, moves[moveIndex])
+			isSynced, err = false, m.executeStep(ctx, current, move)
 		}
 		switch {
 		case err == nil:
 			lastProgressTime = runtime.Now()
 		case errors.Is(err, register.ErrNoSpace):
-			spaceErrors[moves[moveIndex].Destination], lastSpaceError = err, err
+			spaceErrors[move.Destination], lastSpaceError = err, err
 		case errors.Is(err, cluster.ErrObsolete):
-			if err := m.waitAfterConflict(ctx, moves[moveIndex].LastShard, lastProgressTime); err != nil {
+			if err := m.waitAfterConflict(ctx, move.LastShard, lastProgressTime); err != nil {
 				return err
 			}
 		default:
@@ -189,6 +188,21 @@ func (m *mover) executePlan(ctx context.Context, plan planner) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// selectMove returns the first of moves whose destination has no element in spaceErrors. Of the others it returns only
+// the shards that have a target, which must either move or return to their owner.
+func selectMove(
+	current *directory.Directory, moves []directory.Move, spaceErrors map[directory.GroupID]error,
+) (selected directory.Move, exists bool) {
+	for _, move := range moves {
+		for ; move.LastShard >= move.FirstShard; move.LastShard-- {
+			if spaceErrors[move.Destination] == nil || len(current.GetPlacement(move.LastShard).Targets) > 0 {
+				return move, true
+			}
+		}
+	}
+	return directory.Move{}, false
 }
 
 // waitAfterConflict prevents a livelock of commands that supersede each other's targets of shard. Its backoff has no

@@ -105,8 +105,16 @@ func (m *mover) removeGroups(ctx context.Context, groups []directory.GroupID) (M
 	if err != nil || m.DryRun {
 		return preview, err
 	}
+	isActive := func(group directory.GroupID) bool {
+		return m.connection.Directory().GetGroupState(group) == directory.GroupActive
+	}
+	if slices.ContainsFunc(groups, isActive) { // Draining is irreversible, so the destinations are checked first.
+		if err := m.checkPlanSpace(ctx, preview.Moves); err != nil && !errors.Is(err, cluster.ErrObsolete) {
+			return m.result, fmt.Errorf("check the destinations before draining: %w", err)
+		}
+	}
 	for _, r := range removals {
-		if err := r.startDraining(ctx, preview.Moves); err != nil {
+		if err := r.startDraining(ctx); err != nil {
 			return m.result, err
 		}
 	}
@@ -140,19 +148,8 @@ func (m *mover) newRemovalPlan(ctx context.Context, groups []directory.GroupID) 
 }
 
 // startDraining makes a quorum of the group refuse moves, and merges its directory. The cache then holds the target of
-// every move that can still make the group an owner. Draining is irreversible, so the destinations are checked first.
-func (r removal) startDraining(ctx context.Context, moves []directory.Move) error {
-	var destinations []directory.GroupID
-	for _, move := range moves {
-		if r.connection.Directory().GetGroupState(r.group) == directory.GroupActive &&
-			!slices.Contains(destinations, move.Destination) {
-			destinations = append(destinations, move.Destination)
-		}
-	}
-	err := r.runConcurrently(len(destinations), func(index int) error { return r.checkSpace(ctx, destinations[index]) })
-	if err != nil && !errors.Is(err, cluster.ErrObsolete) {
-		return err
-	}
+// every move that can still make the group the owner of a further shard.
+func (r removal) startDraining(ctx context.Context) error {
 	return r.storeRegisters(ctx, r.newStateRegister(directory.GroupDraining), r.group)
 }
 

@@ -126,8 +126,7 @@ func TestClusterServesWhileEveryGroupIsDraining(t *testing.T) {
 	connection, err := client.connectToAllGroups(t.Context())
 	c.requireSuccess(err)
 	for _, group := range groups { // Two removals reach this state if both check before either drains.
-		c.requireSuccess(removal{client.newMover(connection, MoveOptions{}), group.Group}.startDraining(t.Context(),
-			nil))
+		c.requireSuccess(removal{client.newMover(connection, MoveOptions{}), group.Group}.startDraining(t.Context()))
 	}
 	c.requireError(getError(client.RemoveGroup(t.Context(), groups[0].Group, MoveOptions{})),
 		"no other group is active")

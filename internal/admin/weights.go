@@ -55,13 +55,20 @@ func (m *mover) newWeightedPlanner(ctx context.Context) (*directory.WeightedPlan
 
 // fetchGroupBytes returns the usage at each member of a quorum of group, or nothing if the group has been removed.
 func (m *mover) fetchGroupBytes(ctx context.Context, group directory.GroupID) ([][]wire.ShardUsage, error) {
+	return m.fetchRangeBytes(ctx, group, register.HashRange{Last: math.MaxUint64})
+}
+
+// fetchRangeBytes is fetchGroupBytes for the records with hashes.
+func (m *mover) fetchRangeBytes(
+	ctx context.Context, group directory.GroupID, hashes register.HashRange,
+) ([][]wire.ShardUsage, error) {
 	members, err := cluster.Gather(ctx, m.connection, cluster.Request[[]wire.ShardUsage]{
 		Group: group, Timeout: m.config.Timeout,
 		IsObsolete: func(current *directory.Directory) bool {
 			return current.GetGroupState(group) == directory.GroupRemoved
 		},
 		CallMember: func(endpoint rpc.Endpoint) ([]wire.ShardUsage, quorum.Stamp, error) {
-			return m.fetchUsage(endpoint, register.HashRange{Last: math.MaxUint64})
+			return m.fetchUsage(endpoint, hashes)
 		},
 	})
 	switch {

@@ -6,6 +6,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
 )
 
 // handleMove stores one chunk of a move (R11, R12).
@@ -15,8 +16,8 @@ func (n *Node) handleMove(call controlCall[wire.MoveRequest, wire.Empty]) error 
 	}
 	check := func() error {
 		current := n.Snapshot()
-		if state := current.Group.State; state != directory.GroupActive {
-			return wire.StatusDraining.Refuse(fmt.Sprintf("group %v is %v", current.Group.ID, state))
+		if !current.Directory.CanReceive(current.Group.ID, current.Directory.GetShard(call.message.Hashes.First)) {
+			return wire.StatusDraining.Refuse(fmt.Sprintf("group %v is %v", current.Group.ID, current.Group.State))
 		}
 		return checkPlacement(current.Directory, call.message.Hashes, call.message.Fingerprint)
 	}
@@ -26,7 +27,7 @@ func (n *Node) handleMove(call controlCall[wire.MoveRequest, wire.Empty]) error 
 	if err := check(); err != nil {
 		return err
 	}
-	if n.replica.Store.IsNearLimit() && !call.message.UsesReserve && n.addsNames(call.payload) {
+	if n.isFullForMove(call.message) && n.addsNames(call.payload) {
 		return wire.StatusNoSpace.Refuse("it is near its memory or disk limit")
 	}
 	return n.replica.Store.CommitBulk(call.payload, call.deferReply(func() error {
@@ -37,6 +38,17 @@ func (n *Node) handleMove(call controlCall[wire.MoveRequest, wire.Empty]) error 
 		n.replica.RecordAcknowledgement()
 		return call.respond(wire.Empty{}, nil)
 	}))
+}
+
+// isFullForMove reports whether the limits forbid new names from request. They never stop an owner from taking its
+// shards back. A target keeps the space above its limits for the write-backs of reads.
+func (n *Node) isFullForMove(request wire.MoveRequest) bool {
+	current, store := n.Snapshot(), n.replica.Store
+	owner := current.Directory.GetPlacement(current.Directory.GetShard(request.Hashes.First)).Owner.Group
+	if owner == current.Group.ID && request.UsesReserve || !store.IsNearLimit() {
+		return false
+	}
+	return !request.UsesReserve || store.Stats().LimitUsage >= storage.ReserveLimitUsage
 }
 
 func (n *Node) addsNames(records []byte) (isAdding bool) {

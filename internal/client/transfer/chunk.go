@@ -65,8 +65,8 @@ func ReadChunk(
 }
 
 // StoreChunk stores records, which must fit in one frame, at a quorum of group as one chunk of a move (R11). It returns
-// cluster.ErrObsolete if the placement changes or group is no longer active. records must not be modified afterwards.
-// checkFailures is cluster.Request.CheckFailures.
+// cluster.ErrObsolete if the placement changes or group can no longer receive the shards. records must not be modified
+// afterwards. checkFailures is cluster.Request.CheckFailures.
 func StoreChunk(
 	ctx context.Context, client *cluster.Client, group directory.GroupID, request wire.MoveRequest, records []byte,
 	timeout time.Duration, checkFailures func(failures error) error,
@@ -75,7 +75,7 @@ func StoreChunk(
 	_, err := cluster.Gather(ctx, client, cluster.Request[wire.Empty]{
 		Group: group, Timeout: timeout, IsBulk: true, CheckFailures: checkFailures,
 		IsObsolete: func(current *directory.Directory) bool {
-			return hasPlacementChanged(current) || current.GetGroupState(group) != directory.GroupActive
+			return hasPlacementChanged(current) || !current.CanReceive(group, current.GetShard(request.Hashes.First))
 		},
 		CallMember: func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
 			reply, err := rpc.Call(endpoint, wire.Move, request, records)
