@@ -19,6 +19,9 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 	if o.Kind == KindGet && len(o.placement.Groups) == 1 && result.hasReturnableValue(o.placement.Fence) {
 		return o.returnValue(result)
 	}
+	if o.startConfirmation(result) {
+		return ActionSend
+	}
 	if !o.isConclusive(result, isFinal && o.phase == PhaseWideQuery) {
 		return o.repeatQuery(isFinal)
 	}
@@ -109,7 +112,7 @@ func (o *Operation) restoresValue() bool {
 
 // needsValue reports whether the operation needs the selected value, as its result or for a write-back.
 func (o *Operation) needsValue(result *QueryResult) bool {
-	if !result.answer.Has(wire.AnswerExists) || o.overwrites(result.Tag, true) {
+	if !result.answer.Has(wire.AnswerExists) || (o.overwrites(result.Tag, true) && !o.confirmsCounter) {
 		return false
 	}
 	mayWriteBack := result.needsWriteBack(true, o.placement.Fence) || len(o.placement.Groups) > 1
@@ -152,6 +155,8 @@ func (o *Operation) finishQuery() Action {
 		return o.Fail(ErrReclaimed)
 	case o.lacksSpace && (o.Kind != KindDelete || o.selection.Tag.IsZero()):
 		return o.Fail(errGroupFull)
+	case o.confirmsCounter && !o.selection.IsConfirmed:
+		return o.completeAsGet()
 	}
 	return ActionAdmitWrite
 }

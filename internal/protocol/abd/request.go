@@ -91,7 +91,7 @@ func (o *Operation) supersedes(other *Operation) bool {
 // asksForValue reports whether the operation's query requests the value, as its result or for a possible write-back.
 func (o *Operation) asksForValue() bool {
 	if o.phase == PhaseWideQuery {
-		return !o.Kind.IsOverwrite()
+		return !o.Kind.IsOverwrite() || o.confirmsCounter
 	}
 	return o.Kind == KindGet || o.Kind == KindRestore
 }

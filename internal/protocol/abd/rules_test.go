@@ -22,7 +22,12 @@ func TestR2CounterExceedsTheQueryTheClockAndTheFloor(t *testing.T) {
 	} {
 		r := startTrace(t, abd.KindPut, "x", testCase.invocationTime)
 		r.SetPlacement(newPlacement(2, 1, testCase.floor))
-		r.answerQuery(abd.ActionAdmitWrite, older, older, older, newState(testCase.highestCounter, "y"))
+		highest := newState(testCase.highestCounter, "y")
+		if testCase.highestCounter > now {
+			r.checkConfirmation(highest, older, older, older, highest)
+		} else {
+			r.answerQuery(abd.ActionAdmitWrite, older, older, older, highest)
+		}
 		tag := r.acknowledgeStore(abd.ActionReturn).tag
 		if tag.Counter != testCase.expected || tag.Sequence < 2 || tag.WriterID%2 != 0 {
 			t.Errorf("tag = %v for %+v, expected that counter, a sequence from 2 and an even writer ID", tag, testCase)
