@@ -1,11 +1,39 @@
 # F101: a removal fills its destination
 
-**Found.** By a model acting as an independent tester. Reads, overwrites and `backup` of the moving shards then fail.
+**Found.** By a model acting as an independent tester. Reads, overwrites and `backup` of the moving shards then failed, and
+the removal could not be undone.
 
-**Cause.** The reserve has no bound, and a read needs a write-back at the full destination.
+**Cause.** Every read of a name that a target lacks writes it back there (R10). A move from a draining owner copied without a
+bound, and R12 forbade that owner to take the shards back. Two related faults affected every kind of move:
 
-**Fix.** Open. Not attempted.
+- A move added its target whatever the size of the shards. After an interruption, reads alone filled a small destination.
+- After one refusal, a plan skipped all moves to that group, also those that already had a target.
 
-**Cost.** None yet.
+**Fix.**
 
-**Test.** `test/knownissues/scripts/admin/f101_remove_into_full_group_blocks_reads.py`.
+- A draining group receives the shards that it still owns, so every owner can cancel a move.
+- A removal measures its shards, and refuses before `draining` unless they fit. Each step does the same before it adds a target.
+- A node refuses chunks beyond its 10% reserve, unless its group owns the shards.
+- A plan finishes or cancels each of its moves that has a target.
+
+**Why R12 stays safe.** The danger is a delayed command that makes a removed group G the owner. It must first store a chunk at
+a quorum of G, whose members then hold its target and have G as the owner. A removal finishes only after it has stored a
+directory in which G owns nothing at a quorum of G, and found no active target of G in the replies. The two quorums share a
+member. If that member stored the chunk first, the removal sees the target, and moves the shard again. Otherwise the member
+refuses the chunk. Without a quorum of G, the same holds for the command's read at a quorum of the next owner.
+
+**Rejected.**
+
+- Reads that omit the write-back at a full target. The chunk may have been read before the value was written, so the value
+  would disappear when the move finishes.
+- A cancellation without a copy. After `group recover`, a target can hold writes that the owner lacks (R19).
+
+**Open.** A command is interrupted after it has added a target, the destination then grows, and the rest of the step exceeds the
+space between its limit and its physical capacity. Reads then fail until a repeated command returns the shards. Nodes do not run
+moves, and a step that is small enough to exclude this would make large hash tags immovable.
+
+**Cost.** A removal reads the sizes of its shards once more, and each step the status of its source. The memory of a shard is an
+estimate. A draining group of 0.3.0 still refuses to take shards back, and the command then exits with 3.
+
+**Test.** `admin.TestF101*`, `simulation.TestF101DelayedReturnOfAShardLeavesNoRemovedOwner`, and the mutation
+`draining-group-receives-any-shard`.
