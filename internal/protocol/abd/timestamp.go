@@ -25,12 +25,17 @@ func GetTimestamp(record register.Record) uint64 {
 // HasReadLowerVersion reports whether the version that superseded a restored PutAt or DeleteAt is below its own (R5).
 func (o *Operation) HasReadLowerVersion() bool { return o.selection.Tag.Less(o.getTimestampedTag()) }
 
+// GetExpiryThreshold returns the timestamp below which writes have expired under the operation's last placement (R23).
+// It is the floor, because the fence can reach the floor at any time, and a write that it passes while it is being
+// stored has an unknown outcome (R26).
+func (o *Operation) GetExpiryThreshold() uint64 { return o.placement.Floor }
+
 // checkTimestamp refuses a PutAt or DeleteAt that has expired, or that would supersede the writes of the next minute
 // and more (R23). isDecided is false if it needs the clock of a further member.
 func (o *Operation) checkTimestamp(round *Round) (isDecided bool, err error) {
-	if fence := o.placement.Fence; o.Timestamp < fence {
+	if threshold := o.GetExpiryThreshold(); o.Timestamp < threshold {
 		return true, fmt.Errorf("%w: timestamp %d is before %d, up to which deletions may have been reclaimed",
-			register.ErrExpired, o.Timestamp, fence)
+			register.ErrExpired, o.Timestamp, threshold)
 	}
 	reachedCount, behindCount := round.countClocks(o.Timestamp - MaxTimestampLead)
 	if behindCount >= quorum.Size {

@@ -17,17 +17,30 @@ func TestR30DeleteAt(t *testing.T) {
 		"absent name":     {"deleteat60 ABC*; putat50 CDE*", superseded},
 		"below the fence": {"putat40 ABC*; cycle1 ABC*; deleteat50 CDE*", expired},
 		"value is marked at one member": {
-			"putat40 BCD*; cycle1 CDE CDE; get1 ABC A; deleteat50 CDE*; cycle1 CDE*; get2 ABC*", absent,
+			"putat40 BCD*; deleteat50 CDE; cycle1 CDE CDE; get1 ABC A; deleteat50 CDE*; cycle1 CDE*; get2 ABC*", absent,
 		},
 		"repetition overlaps a sweep": {
 			"deleteat50 ABCDE*; cycle1 ABC ABC; deleteat50= ABC; cycle1 ABC*; deleteat50= E; create1 ABC*; get1 CDE*",
 			"",
+		},
+		"repetition spans a cycle": {
+			"deleteat50 ABCDE*; deleteat50= ABC; cycle1 ABC*; deleteat50= E; create1 ABC*; get1 CDE*", "",
 		},
 		"repetition follows a Create": {"deleteat50 ABC*; create1 ABC*; deleteat50= CDE*", superseded},
 	} {
 		actual, err := runSchedule(testCase.schedule)
 		if actual != testCase.expected && !strings.HasPrefix(actual, testCase.expected+":") || err != nil {
 			t.Errorf("safety violation: %s: result = %q, %v, expected %q", name, actual, err, testCase.expected)
+		}
+	}
+}
+
+// The write queries under the floor, and would store after the fence has passed it.
+func TestF133TimestampBelowTheFloorHasExpired(t *testing.T) {
+	for _, write := range []string{"putat50", "deleteat50"} {
+		actual, err := runSchedule("cycle1 ABC ABC; " + write + " ABC; cycle1 ABC*; " + write + " ABC*")
+		if expected := register.ErrExpired.Error(); !strings.HasPrefix(actual, expected) || err != nil {
+			t.Errorf("%s: result = %q, %v, expected %q", write, actual, err, expected)
 		}
 	}
 }
