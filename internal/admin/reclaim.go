@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/reclaimer"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -44,7 +45,7 @@ func (c *Client) Reclaim(ctx context.Context, options ReclaimOptions) (reclamati
 	r := &reclaimRun{Client: c, ReclaimOptions: options, coordinator: client, snapshot: client.Cluster().Directory()}
 	for groups := range slices.Chunk(r.snapshot.ListLiveGroups(), maxConcurrentCycles) {
 		err := c.runConcurrently(len(groups), func(index int) error {
-			if err := r.reclaimGroup(ctx, groups[index]); err != nil {
+			if err := r.reclaimShards(ctx, groups[index], r.snapshot.ListOwnedShards(groups[index])); err != nil {
 				return fmt.Errorf("reclaim the tombstones of group %v: %w", groups[index], err)
 			}
 			return nil
@@ -69,13 +70,30 @@ type reclaimRun struct {
 	scannedShardCount int
 }
 
-func (r *reclaimRun) reclaimGroup(ctx context.Context, group directory.GroupID) error {
+// reclaimShards is reclaimGroup. If group has been removed, it uses the clocks of the new owners of shards instead.
+func (r *reclaimRun) reclaimShards(ctx context.Context, group directory.GroupID, shards []int) error {
+	if err := r.reclaimGroup(ctx, group, shards); !errors.Is(err, cluster.ErrObsolete) {
+		return err
+	}
+	current := r.coordinator.Cluster().Directory()
+	for _, owner := range current.ListLiveGroups() {
+		isForeign := func(shard int) bool { return current.GetPlacement(shard).Owner.Group != owner }
+		if owned := slices.DeleteFunc(slices.Clone(shards), isForeign); len(owned) > 0 {
+			if err := r.reclaimShards(ctx, owner, owned); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reclaimRun) reclaimGroup(ctx context.Context, group directory.GroupID, shards []int) error {
 	nodes, err := r.fetchQuorumStatus(ctx, r.coordinator.Cluster(), group)
 	if err != nil {
 		return err
 	}
 	options := reclaimer.Options{
-		Group: group, Shards: r.snapshot.ListOwnedShards(group), MinAge: r.MinAge, FenceDelay: r.FenceDelay,
+		Group: group, Shards: shards, MinAge: r.MinAge, FenceDelay: r.FenceDelay,
 		Timeout: r.config.Timeout, OnScan: r.reportScan,
 	}
 	if options.MinAge == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
@@ -14,6 +15,7 @@ import (
 const maxClockSkew = time.Second
 
 // fetchConfirmedClock returns a time, in Unix microseconds, that the clocks of three members have reached (R29).
+// It returns cluster.ErrObsolete if the group has been removed.
 func (r *reclaimer) fetchConfirmedClock() (uint64, error) {
 	clocks, err := r.fetchClocks(0, r.Timeout)
 	if err != nil {
@@ -32,6 +34,9 @@ func (r *reclaimer) fetchConfirmedClock() (uint64, error) {
 func (r *reclaimer) fetchClocks(minClock uint64, timeout time.Duration) ([]uint64, error) {
 	clocks, err := cluster.Gather(r.ctx, r.Client, cluster.Request[uint64]{
 		Group: r.Group, Timeout: timeout,
+		IsObsolete: func(current *directory.Directory) bool {
+			return current.GetGroupState(r.Group) == directory.GroupRemoved
+		},
 		CallMember: func(endpoint rpc.Endpoint) (uint64, quorum.Stamp, error) {
 			reply, err := rpc.SyncDirectory(endpoint, r.Client)
 			if err == nil && reply.Clock < minClock {

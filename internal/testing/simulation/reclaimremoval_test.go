@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/korimo/quoreg/internal/admin"
+	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/simulation/network"
+)
+
+func TestReclaimFollowsTheShardsOfARemovedGroup(t *testing.T) {
+	for name, delayedKind := range map[string]wire.Kind{
+		"before the status": wire.GetStatus.Kind, "before the clocks": wire.ExchangeDirectory.Kind,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOneSeed(t, 2, func(s *schedule) {
+				shard, groups := s.listGroupsFromOwner()
+				s.runOperation(s.connectClient(), coordinator.KindDelete, testName)
+				s.RunFor(2 * testTombstoneAge)
+				// The command exchanges the directory, reads the status, and reads the clocks in a second exchange.
+				var hasExchanged, hasRequestedStatus bool
+				reclaim, resume := s.pauseCommandAt(s.newReclaim(admin.ReclaimOptions{MinAge: testTombstoneAge}),
+					func(packet *network.Packet) bool {
+						if !isTo(groups[0]...)(packet) {
+							return false
+						}
+						hasExchanged = hasExchanged || hasKind(wire.ExchangeDirectory.Kind)(packet)
+						hasRequestedStatus = hasRequestedStatus || hasExchanged && hasKind(wire.GetStatus.Kind)(packet)
+						return hasRequestedStatus && hasKind(delayedKind)(packet)
+					})
+				s.runCommand(s.newGroupRemove(getGroupID(groups[0])))
+				resume()
+				s.finishCommand(reclaim)
+				if s.versions.merged.GetPlacement(shard).Sweep == 0 {
+					s.t.Error("the shard of the removed group has no sweep, expected one")
+				}
+			})
+		})
+	}
+}
