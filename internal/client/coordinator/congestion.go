@@ -5,7 +5,6 @@ import (
 
 	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/abd"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -61,32 +60,6 @@ func (q *groupQueue) recordUnusedReply(kind wire.Kind, roundTrip time.Duration) 
 	if roundTrip > maxRetryDelay && q.filterMembers(isLate).IsQuorum() {
 		q.congestion.recordRoundTrip(kind, roundTrip, q.now)
 	}
-}
-
-// isHedgeFutile reports whether the whole group is slow, and the members that b waits for are no exception. A hedge
-// would then add to the load that delays them.
-func (q *groupQueue) isHedgeFutile(b *batch) bool {
-	replyDelay, counted := q.congestion.getReplyDelay(getRequestKind(b.phase)).Mean(), b.round.Counted()
-	if !q.congestion.isSlow(b.phase) || counted.IsQuorum() {
-		return false
-	}
-	maxSilence := congestedSilenceFactor * replyDelay
-	// Unless operations fail anyway, none fails for lack of a hedge: it leaves time for four further round trips
-	// without a queue.
-	if q.now >= q.congestion.endTime {
-		maxSilence = min(maxSilence, b.minTimeout/2-2*q.congestion.baseline)
-	} else if q.congestion.limitBytes == 0 {
-		maxSilence = min(maxSilence, b.minTimeout/2)
-	}
-	var expected quorum.Set
-	for memberIndex := range b.outstanding.All() {
-		member := &q.links[memberIndex]
-		if member.health.GetSilence(q.now) < maxSilence ||
-			q.now-member.direct.peer.GetProgressTime(q.now) < maxSilence {
-			expected |= quorum.SetOf(memberIndex)
-		}
-	}
-	return (counted | expected).IsQuorum()
 }
 
 // recordTimeout halves the queue if call has timed out while a quorum is answering slowly. It does so only for a call

@@ -75,9 +75,11 @@ const (
 	maxRetryDelay = 100 * time.Millisecond
 	// A member is backlogged while a request has been unanswered for backlogTolerance beyond the hedge delay.
 	backlogTolerance = 100 * time.Millisecond
-	// While replies take longer than maxRetryDelay, a request is hedged only for a member that has been silent for
-	// congestedSilenceFactor times as long, or for half of the timeout.
-	congestedSilenceFactor = 3
+	// A member is later than the others once it exceeds their round trip by 1/hedgeMarginDivisor, or by maxHedgeMargin.
+	hedgeMarginDivisor = 8
+	maxHedgeMargin     = 50 * time.Millisecond
+	// A write needs hedgedRoundTripCount round trips, rounded up, if its hedge follows the other members' replies.
+	hedgedRoundTripCount = 4
 	// With baselineRiseDivisor, a round trip that has become 250 ms longer counts as a queue for 10 s.
 	baselineRiseDivisor = 40
 	// minCongestionDuration lets resumed members answer the requests of their pause before a backlog refuses calls.

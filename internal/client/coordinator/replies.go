@@ -44,6 +44,7 @@ func (t *queueTable) handleReply(frame []byte) {
 	}
 	if !b.round.Counted().IsQuorum() {
 		q.hedgeIfShort(b)
+		q.advanceHedge(b)
 		return
 	}
 	q.recordDuration(b, roundTrip)

@@ -55,11 +55,13 @@ func (q *groupQueue) retryBatch(b *batch) {
 	if q.now-b.sendTime >= resendInterval {
 		q.sendBarriers(b)
 	}
-	if !q.isHedgeFutile(b) {
+	hedgeTime := q.computeHedgeTime(b)
+	if q.now >= hedgeTime {
 		q.hedge(b)
+		hedgeTime = never
 	}
 	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
-	b.retryTime = q.now + max(b.retryDelay, q.computeBackoffDelay(b))
+	b.retryTime = min(q.now+max(b.retryDelay, q.computeBackoffDelay(b)), hedgeTime)
 	// An outage outlasts the batches of calls with short deadlines.
 	if q.now-q.table.refreshTime >= cluster.RefreshInterval &&
 		(q.now-b.sendTime >= cluster.RefreshInterval || q.hasOutage()) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -98,4 +99,31 @@ func TestF150SupersededWritesEndTheCongestionLimit(t *testing.T) {
 			s.t.Errorf("%d writes were refused long after the congestion, expected none", refusalCount)
 		}
 	})
+}
+
+// A hedge that follows the other members' replies costs one round trip. The load keeps replies of the paused member in
+// transit, which must not postpone it.
+func TestF95SlowGroupDoesNotWaitForAPausedMember(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	for _, interval := range []time.Duration{50 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(fmt.Sprint("interval=", interval), func(t *testing.T) {
+			runOneSeed(t, 1, func(s *schedule) {
+				caller := s.connectClient()
+				s.delayReplies(caller, roundTrip)
+				reads := []coordinator.Operation{{Kind: coordinator.KindGet, Name: "a"}, {Kind: coordinator.KindGet, Name: "b"}}
+				running := s.startOpenLoad([]*client{caller}, interval, reads)
+				for index, first := range s.machines {
+					s.RunFor(12 * time.Second)
+					second := s.machines[(index+1)%len(s.machines)]
+					applyToAll(func(m *machine) { m.host.Pause() }, first, second)
+					_, failureCount := s.measureLoad(running, 3*time.Second)
+					if limit := 5 * roundTrip / 2; failureCount > 0 || running.maxLatency > limit {
+						s.t.Errorf("with %s and %s paused, %d calls failed and one took %v, expected at most %v",
+							first.address, second.address, failureCount, running.maxLatency, limit)
+					}
+					applyToAll(func(m *machine) { m.host.Resume() }, first, second)
+				}
+			})
+		})
+	}
 }

@@ -47,6 +47,9 @@ const loadCallLength = 2
 type openLoad struct {
 	interval                   time.Duration
 	successCount, failureCount int
+	maxLatency                 time.Duration
+	// link is that of startLimitedLoad.
+	link *network.Link
 }
 
 func (s *schedule) startOpenLoad(callers []*client, interval time.Duration, operations []coordinator.Operation) *openLoad {
@@ -55,7 +58,9 @@ func (s *schedule) startOpenLoad(callers []*client, interval time.Duration, oper
 	submitCall = func() {
 		call := &coordinator.Call{Operations: slices.Clone(operations[:loadCallLength])}
 		operations = append(operations[loadCallLength:], operations[:loadCallLength]...)
+		startTime := s.Now()
 		call.Done = func() {
+			started.maxLatency = max(started.maxLatency, s.Now()-startTime)
 			for _, ended := range call.Operations {
 				if ended.Err != nil {
 					started.failureCount++
@@ -73,7 +78,7 @@ func (s *schedule) startOpenLoad(callers []*client, interval time.Duration, oper
 
 // measureLoad runs the load for duration, and returns the results of the calls that end in that time.
 func (s *schedule) measureLoad(running *openLoad, duration time.Duration) (successCount, failureCount int) {
-	running.successCount, running.failureCount = 0, 0
+	running.successCount, running.failureCount, running.maxLatency = 0, 0, 0
 	s.RunFor(duration)
 	return running.successCount, running.failureCount
 }
@@ -105,6 +110,7 @@ func (s *schedule) startLimitedLoad(kind coordinator.Kind, clientCount, loadPerc
 	link.TransmittedBytes = 0
 	s.RunFor(sampleCount * running.interval)
 	link.BytesPerSecond = link.TransmittedBytes / sampleCount * int(time.Second/callTransmissionTime)
+	running.link = link
 	return running
 }
 

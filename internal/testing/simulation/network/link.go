@@ -13,6 +13,8 @@ const linkQuantumBytes = 8 << 10
 // Link is a bandwidth that the connections with frames to send share equally, as those of TCP do.
 type Link struct {
 	BytesPerSecond int
+	// HasSingleQueue transmits all frames in the order of their arrival instead, as a router with a large buffer does.
+	HasSingleQueue bool
 	// TransmittedBytes counts the bytes of the frames so far.
 	TransmittedBytes int
 
@@ -22,18 +24,18 @@ type Link struct {
 
 // flow holds the frames of one sender that wait for a Link.
 type flow struct {
-	sender  *conn
 	packets []*Packet
 	// sentBytes is the transmitted part of the first packet.
 	sentBytes int
 }
 
 func (l *Link) addPacket(packet *Packet) {
-	if index := slices.IndexFunc(l.flows, func(f *flow) bool { return f.sender == packet.sender }); index >= 0 {
+	isShared := func(f *flow) bool { return l.HasSingleQueue || f.packets[0].sender == packet.sender }
+	if index := slices.IndexFunc(l.flows, isShared); index >= 0 {
 		l.flows[index].packets = append(l.flows[index].packets, packet)
 		return
 	}
-	l.flows = append(l.flows, &flow{sender: packet.sender, packets: []*Packet{packet}})
+	l.flows = append(l.flows, &flow{packets: []*Packet{packet}})
 	if len(l.flows) == 1 {
 		l.startTurn()
 	}
@@ -41,7 +43,7 @@ func (l *Link) addPacket(packet *Packet) {
 
 func (l *Link) startTurn() {
 	current := l.flows[0]
-	sender, packet := current.sender, current.packets[0]
+	sender, packet := current.packets[0].sender, current.packets[0]
 	events, byteCount := sender.network.scheduler, min(len(packet.Frame)-current.sentBytes, linkQuantumBytes)
 	events.Schedule(time.Duration(byteCount)*time.Second/time.Duration(l.BytesPerSecond), func() {
 		l.TransmittedBytes += byteCount
@@ -53,7 +55,7 @@ func (l *Link) startTurn() {
 			sender.network.propagatePacket(packet)
 		}
 		l.flows = l.flows[1:]
-		if len(current.packets) > 0 && !sender.isClosed {
+		if len(current.packets) > 0 && (l.HasSingleQueue || !sender.isClosed) {
 			l.flows = append(l.flows, current)
 		}
 		if len(l.flows) > 0 {
