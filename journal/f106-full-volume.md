@@ -1,23 +1,42 @@
 # F106: a node gave away the space that it needed
 
-**Status.** Open. One attempt passed the reproductions but was not merged, because it had no independent check and an
-earlier state of it hung `TestStoreNearItsLimitStaysWithinIt`. The fix and the tests below describe that attempt, and
-are not in the code. `test/knownissues/scripts/storage` shows the bug.
-
 Found by a model acting as an independent tester.
 
-- **Symptom.** While a growing file kept the volume full, overwrites of equal size stopped after some seconds.
-- **Cause.** The size of a new segment follows the available space, so the node removed its files as oversized, and the other
-  program took their blocks. It also took the block that each replacement of the manifest freed. Requests could use the last
-  segment before compaction had copied anything, and large values relied on extending a file.
-- **Fix.** On a nearly full volume the node reuses files of any sufficient size, and exchanges the manifest with its previous
-  version (`RENAME_EXCHANGE`). It compacts first if a request would leave less than 1.25 segments. New files hold the largest recent
-  batch, and an extension is at most a quarter of a file, or 64 KiB.
-- **Failed attempts.** Forcing compaction whenever fewer than nine files fit in the free space deadlocked a volume of 1 MiB. Copies
-  that moved to the next segment were copied twice, so a pass took two files and freed one; the committer now rotates first.
-- **Left open.** A request that is larger than every prepared file still waits for free space, and blocks the commits behind it.
-  A restart needs one free block once `reserve` has been used.
-- **Cost.** On a full volume, a write can wait for a pass over all segments. Values above 256 KiB can leave up to half of a small
-  segment unused.
-- **Tests.** `storage.TestF106OverwritesContinueWhileAnotherProgramTakesAllFreeSpace`, and
-  `knownissues.TestF106RequestAboveTheSegmentSizeCommitsOnAFullVolume`.
+## Symptom
+
+While a growing file kept the volume full, overwrites of equal size stopped after some seconds.
+
+## Cause
+
+- The size of a new segment follows the available space, so the node removed its files as oversized, and the other program took
+  their blocks. It also took the block that each replacement of the manifest freed.
+- Requests could use the last segment before compaction had copied anything.
+- Large batches, and the last copy of each step of compaction, relied on extending a file.
+- Replay attributed a copied record to its first segment, so an interrupted pass needed the space for its copies twice. A randomized
+  test of the fix found this.
+
+## Fix
+
+A store relies only on the files that it has allocated. [Storage](../docs/internals/storage.md#full-volumes) has the rules. An
+extension is allocated before its write, so its failure leaves a choice: requests are divided, and compaction stops before a record
+that does not fit. Files hold the largest record. The manifest and the metadata are exchanged with their previous versions.
+
+## Failed attempts
+
+| Attempt | Result |
+|---|---|
+| Forcing compaction whenever fewer than nine files fit in the free space | It deadlocked a volume of 1 MiB. |
+| Files that hold the largest recent batch, bounded extensions, and no spare files | It passed the reproductions, but a request above every prepared file blocked all commits, and so did queued growth. |
+| Headroom of 1.5 times the records for all value sizes | It failed one of 80 random cases, before replay was corrected too. Values near the file size waste up to half of each file, so they get 2 times. |
+| Spare files only on small volumes | One of 150 further cases blocked: 5 MiB of values up to 1 MiB, on a large volume that was filled at once. |
+| Admitting growth until the reserve is reached | A burst packed its files tightly by extending them, so the copies needed more files than there were. Growth now also needs room for that loss, and an extension leaves some blocks for padding. |
+
+## Cost
+
+Where space is scarce, the files take at least 1.5 times the records. An extension takes one more sync. On a full volume, a write
+can wait for a pass over all segments, and the user records of one request no longer become durable atomically, which no protocol
+rule needs.
+
+## Tests
+
+`storage.TestF106OverwritesContinueWhileAnotherProgramTakesAllFreeSpace` and `storage.TestF106ReplayKeepsTheProgressOfCompaction`.

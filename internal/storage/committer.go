@@ -30,6 +30,11 @@ type committer struct {
 	usage            usage
 	isRemovingDamage bool
 	paddingBuffer    []byte
+	// residualGarbageBytes is the garbage that the last compaction of all segments could not remove.
+	residualGarbageBytes int64
+	// bulkRefusal is the error for the next bulk request that ends, if an earlier slice of it was refused.
+	bulkRefusal error
+	drops       dropTracker
 }
 
 // run commits batches until the store is closed and the queue is empty.
@@ -47,9 +52,6 @@ func (c *committer) run() {
 // resetMarker makes the commit marker name the last replayed batch. In a damaged directory it may name a later one.
 func (c *committer) resetMarker() error {
 	store := c.store
-	if err := store.retryDuringShortage(func() error { return c.marker.openFile(store.directory) }); err != nil {
-		return err
-	}
 	if err := c.writeMarker(store.CommitSequence()); err != nil {
 		return err
 	}
@@ -58,7 +60,13 @@ func (c *committer) resetMarker() error {
 }
 
 func (c *committer) writeMarker(sequence uint64) error {
-	return c.store.retryDuringShortage(func() error { return c.marker.writeSequence(sequence) })
+	var generation uint64
+	if c.active != nil {
+		generation = c.active.generation
+	}
+	return c.store.retryDuringShortage(func() error {
+		return c.marker.writeSequence(c.store.directory, sequence, generation)
+	})
 }
 
 // waitForBatch returns the next batch when it is due, or nil after Close.
@@ -68,6 +76,7 @@ func (c *committer) waitForBatch() *commitBatch {
 		now := store.runtime.Now()
 		store.mutex.Lock()
 		c.usage, c.isRemovingDamage = store.usage, store.isRemovingDamage
+		c.trackDrops()
 		isClosed := store.isClosed
 		if isClosed {
 			now = platform.NoTimeout - 1 // Every queued batch is due.
@@ -111,23 +120,29 @@ func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime 
 
 // hasBackgroundWork reports whether a batch without requests would free space. The caller holds the mutex of the store.
 func (c *committer) hasBackgroundWork() bool {
-	canCloseSegment := c.isActiveOversized() && len(c.store.prepared) > 0
+	canCloseSegment := c.closesActiveEarly() && len(c.store.prepared) > 0
 	hasWork := canCloseSegment || c.compactor.isBehind() || c.compactor.hasCleanup(&c.usage, c.isRemovingDamage)
 	return hasWork && c.store.checkWritable() == nil
 }
 
-func (c *committer) isActiveOversized() bool {
-	return c.active != nil && c.usage.isOversized(c.active.preparedBytes)
+// closesActiveEarly reports whether the active segment is oversized, or holds dropped records that have to be removed.
+func (c *committer) closesActiveEarly() bool {
+	if c.active == nil {
+		return false
+	}
+	isForced := c.active.generation <= c.compactor.forcedGeneration && !c.usage.isVolumeNearlyFull()
+	return isForced || c.usage.isOversized(c.active.preparedBytes)
 }
 
 func (c *committer) commitBatch(current *commitBatch) {
 	store := c.store
 	written := writtenBatch{commitBatch: current}
 	isBackground := len(current.callbacks) == 0 && len(current.records()) == 0
+	c.forwardBulkRefusal(current)
 	if store.Err() == nil && (isBackground || c.needsSync(current.records())) {
 		err := c.payCompactionDebt()
 		if err == nil {
-			written, err = c.persistBatch(current)
+			written, err = c.persistRequests(current)
 		}
 		store.recordFailure(err)
 	}
@@ -175,16 +190,24 @@ func (c *committer) needsSync(records []byte) (isChanged bool) {
 // payCompactionDebt delays the requests while compaction is too far behind them.
 func (c *committer) payCompactionDebt() error {
 	for c.compactor.stallsRequests(&c.usage) {
-		c.store.mutex.Lock()
-		empty := c.store.queue.allocateBatch()
-		c.store.mutex.Unlock()
-		written, err := c.persistBatch(empty)
-		if err != nil {
+		if err := c.commitRecords(nil); err != nil {
 			return err
 		}
-		c.applier.applyBatch(written, false)
 	}
 	return nil
+}
+
+// commitRecords persists and applies a batch that holds records, which may be empty, and has no callback.
+func (c *committer) commitRecords(records []byte) error {
+	c.store.mutex.Lock()
+	batch := c.store.queue.allocateBatch()
+	c.store.mutex.Unlock()
+	batch.appendRecords(records)
+	written, err := c.persistBatch(batch)
+	if err == nil {
+		c.applier.applyBatch(written, false)
+	}
+	return err
 }
 
 // persistBatch adds a step of compaction to a batch and makes it durable.
@@ -196,15 +219,16 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		store.table.VisitCombined(current.records(), func(record register.Record) { current.appendRecords(record) })
 	}
 	requestBytes := len(current.records())
-	if err := c.selectSegment(len(current.buffer)); err != nil {
+	if err := c.selectSegment(current); err != nil {
 		return written, err
 	}
 	c.compactor.addDebt(store.table, requestBytes, &c.usage, c.isRemovingDamage)
-	maxCopyBytes := min(c.active.preparedBytes-c.active.appendOffset-int64(len(current.buffer)), bulkSliceBytes)
-	c.compactor.copyLiveRecords(store.table, current, c.active.tableGeneration, int(maxCopyBytes))
+	if c.lacksCompactionSpace(0) {
+		c.compactor.narrowPass()
+	}
+	c.compactor.copyLiveRecords(store.table, current, c.active.tableGeneration, int(c.active.computeRoomBytes()))
 	if len(current.records()) > 0 {
-		// If the copies move the batch to the next segment, they keep the older generation and are only copied early.
-		if err := c.selectSegment(len(current.buffer)); err != nil {
+		if err := c.recordLargestRecord(current.records()); err != nil {
 			return written, err
 		}
 		requested := current.records()[:requestBytes]
@@ -230,12 +254,8 @@ func (c *committer) writeBatch(current *commitBatch) error {
 	active, sequence := c.active, c.store.CommitSequence()+1
 	encoded := active.encodeBatch(current.buffer, sequence)
 	padded := c.padWithZeros(encoded)
-	write := vfs.File.WriteDurably
-	if active.appendOffset+int64(len(encoded)) > active.fileBytes {
-		write = vfs.WriteAndSync
-	}
 	err := c.store.retryDuringShortage(func() error {
-		if err := write(active.file, padded, active.appendOffset); err != nil {
+		if err := active.file.WriteDurably(padded, active.appendOffset); err != nil {
 			return err
 		}
 		return c.store.directory.checkFile(active.required)
@@ -247,9 +267,6 @@ func (c *committer) writeBatch(current *commitBatch) error {
 		return err
 	}
 	active.appendOffset += int64(len(encoded))
-	if active.appendOffset > active.fileBytes {
-		c.store.updateState(func() { active.fileBytes = active.appendOffset })
-	}
 	c.store.commitSequence.Store(sequence)
 	return nil
 }
@@ -271,44 +288,4 @@ func (c *committer) padWithZeros(encoded []byte) []byte {
 	}
 	active.unwrittenBytes = max(remainingBytes-int64(len(encoded)), 0)
 	return encoded
-}
-
-// belongsInActiveSegment reports whether a batch of batchBytes fits in the active segment or may extend it.
-func (c *committer) belongsInActiveSegment(batchBytes int) (bool, error) {
-	if c.active == nil || c.isActiveOversized() {
-		return false, nil
-	}
-	remainingBytes := c.active.preparedBytes - c.active.appendOffset
-	switch {
-	case remainingBytes >= int64(batchBytes) || c.active.appendOffset == segmentHeaderBytes:
-		return true, nil
-	case remainingBytes < c.active.preparedBytes/maxUnusedFraction:
-		return false, nil
-	}
-	return c.store.directory.hasFreeSpace(int64(batchBytes))
-}
-
-// selectSegment rotates to the next prepared segment unless a batch of batchBytes belongs in the active one.
-func (c *committer) selectSegment(batchBytes int) error {
-	store := c.store
-	if belongs, err := c.belongsInActiveSegment(batchBytes); belongs || err != nil {
-		return err
-	}
-	if c.active != nil {
-		c.applier.waitUntilIdle() // A sweep must see every record of a full segment.
-		if err := c.active.closeFile(); err != nil {
-			return err
-		}
-		c.active.lastSequence = store.CommitSequence()
-		c.compactor.addSegment(c.active)
-	}
-	store.waitUntil(func() bool {
-		if len(store.prepared) == 0 {
-			return store.Err() != nil
-		}
-		c.active, store.prepared = store.prepared[0], store.prepared[1:]
-		return true
-	})
-	store.maintainer.signal.Notify()
-	return store.Err()
 }

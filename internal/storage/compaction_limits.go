@@ -1,10 +1,14 @@
 package storage
 
-import "github.com/korimo/quoreg/internal/storage/vfs"
+import (
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
 
 // Limits of segments and compaction.
 const (
-	defaultMinSegmentBytes = 1 << 20
+	// A segment of defaultMinSegmentBytes holds the largest record without being extended.
+	defaultMinSegmentBytes = register.MaxValueBytes + 2*vfs.BlockBytes
 	defaultMaxSegmentBytes = 16 << 20
 	smallestSegmentBytes   = 4 * vfs.BlockBytes
 	// minSegmentCount is the least number of segments that fit in the disk limit.
@@ -17,6 +21,8 @@ const (
 	// maxUnusedFraction bounds the unused end of a full segment to 1/8 of it. A batch that does not fit in a larger
 	// remainder extends the file instead.
 	maxUnusedFraction = 8
+	// extensionSlackBytes is one block for each of the records that are large enough to extend a file.
+	extensionSlackBytes = maxUnusedFraction * vfs.BlockBytes
 	// preparedSegmentCount is the number of empty segments kept ahead of the committer.
 	preparedSegmentCount = 2
 	// A store may always keep minRecyclableCount compacted files for reuse. The committer can fill, and so compact,
@@ -41,4 +47,27 @@ const (
 	maxPassFraction = 16
 	// oversizeFactor is the ratio to the size of a new segment above which a segment is closed before it is full.
 	oversizeFactor = 2
+
+	// Compaction removes the records that drops have left in the segments once they take maxDroppedPercent of the
+	// memory limit, and replay would load maxReplayPercent of it. The former bounds the copies for each dropped byte.
+	maxDroppedPercent = 5
+	maxReplayPercent  = softLimitPercent + maxDroppedPercent
+)
+
+// Limits of the spare files, in which a store continues when its volume is full.
+const (
+	// Space is scarce if the disk limit is below scarceDiskBytes plus scarceLiveFactor times the records. Above that,
+	// segments are not reduced to fit the limit, so the prepared ones hold the copies of any other.
+	scarceDiskBytes  = minSegmentCount * defaultMaxSegmentBytes
+	scarceLiveFactor = 4
+	// The files then have at least headroomPercent of the size of the records, and headroomFileCount files more. That
+	// covers the unused ends of the files, and keeps the records below the capacity of a full volume, so that a
+	// recovery can still add what the node has missed.
+	headroomPercent   = 150
+	headroomFileCount = 4
+	// minRetainedFileCount is the number of files that a store keeps if it may be unable to replace them.
+	minRetainedFileCount = 1 + preparedSegmentCount + minRecyclableCount
+	// Files are enlarged for the largest record only if minEnlargedFileCount of them fit in Options.MaxDiskBytes, or if
+	// the volume has less free space than that limit.
+	minEnlargedFileCount = 24
 )

@@ -23,6 +23,8 @@ type compactor struct {
 	// lastCleanupGeneration is the newest segment that existed at the last request. Cleanup stops after it, so an idle
 	// store copies each record at most once.
 	lastCleanupGeneration uint64
+	// forcedGeneration is the newest segment that cleanup compacts however little garbage there is.
+	forcedGeneration uint64
 	// isOldestLive is the result of the last check since a segment was added.
 	isOldestLive bool
 }
@@ -44,14 +46,14 @@ func (c *compactor) isOldestNearlyDead(source *table.Table) bool {
 	return !c.isOldestLive
 }
 
-// hasCleanup reports whether compaction has to run even without requests: to remove damage, or because deletes or
-// dropped shards have left much more garbage than writes do.
+// hasCleanup reports whether compaction has to run even without requests: to remove damage, up to forcedGeneration,
+// or because deletes or dropped shards have left much more garbage than writes do.
 func (c *compactor) hasCleanup(usage *usage, isRemovingDamage bool) bool {
 	if len(c.full) == 0 {
 		return false
 	}
 	hasGarbage := c.fullBytes > usage.amplifiedBytes()+maxLagSegmentCount*usage.segmentBytes
-	return (isRemovingDamage && c.full[0].isUntrusted) ||
+	return (isRemovingDamage && c.full[0].isUntrusted) || c.full[0].generation <= c.forcedGeneration ||
 		(hasGarbage && c.full[0].generation <= c.lastCleanupGeneration)
 }
 
@@ -103,18 +105,29 @@ func (c *compactor) startPass(maxBytes int64) {
 	c.pass = table.CompactionPass{Through: c.full[c.passSegmentCount-1].tableGeneration}
 }
 
-// copyLiveRecords advances the current pass until the debt is paid or it has added about maxBytes to current, which
-// goes to a segment of at least generation.
+// narrowPass reduces the current pass to the oldest segment, which then needs only the space for its own copies.
+func (c *compactor) narrowPass() {
+	if c.passSegmentCount > 1 {
+		c.startPass(0)
+	}
+}
+
+// copyLiveRecords advances the current pass until the debt is paid or it has added about bulkSliceBytes to current,
+// which goes to a segment of generation. It keeps the buffer of current within roomBytes.
 func (c *compactor) copyLiveRecords(
-	source *table.Table, current *commitBatch, generation table.Generation, maxBytes int,
+	source *table.Table, current *commitBatch, generation table.Generation, roomBytes int,
 ) {
 	// The last copy exceeds the limit of a step, so half a block is left for it.
-	maxLength := len(current.buffer) + maxBytes - vfs.BlockBytes/2
+	maxLength := len(current.buffer) + bulkSliceBytes - vfs.BlockBytes/2
 	appendRecord := func(record register.Record) { current.appendRecords(record) }
 	for c.passSegmentCount > 0 && !c.pass.IsComplete() && c.debtBytes > 0 && len(current.buffer) < maxLength {
-		remainingBytes := maxLength - len(current.buffer)
+		freeBytes := max(roomBytes-len(current.buffer), 0)
+		remainingBytes := min(maxLength-len(current.buffer), freeBytes+1)
 		partitionCount := min(c.debtBytes, int64(remainingBytes))/c.partitionBytes + 1
-		source.AdvancePass(&c.pass, generation, int(partitionCount), remainingBytes, appendRecord)
+		source.AdvancePass(&c.pass, generation, int(partitionCount), remainingBytes, freeBytes, appendRecord)
+		if c.pass.BlockedBytes > 0 {
+			return
+		}
 		c.debtBytes -= partitionCount * c.partitionBytes
 	}
 }

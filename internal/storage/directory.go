@@ -30,7 +30,9 @@ type dataDirectory struct {
 	path       string
 	// hasReserve is set while the reserve file that this process wrote exists.
 	hasReserve atomic.Bool
-	required   requiredFileSet
+	// hasFailedReplacement is set once a call of replaceFile may have left its exchange unsynced.
+	hasFailedReplacement atomic.Bool
+	required             requiredFileSet
 }
 
 func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
@@ -56,8 +58,7 @@ func (d *dataDirectory) hasFreeSpace(byteCount int64) (bool, error) {
 	return freeBytes >= byteCount+reserveFileBytes, err
 }
 
-// createZeroFile creates a file of byteCount zeros and syncs it. It writes them only if the file system cannot allocate
-// blocks otherwise. It leaves no file after a shortage.
+// createZeroFile creates a file of byteCount zeros and syncs it. It leaves no file after a shortage.
 func (d *dataDirectory) createZeroFile(name string, byteCount int64) error {
 	file, err := d.fileSystem.Create(d.joinPath(name))
 	if errors.Is(err, fs.ErrExist) {
@@ -69,20 +70,27 @@ func (d *dataDirectory) createZeroFile(name string, byteCount int64) error {
 	if err != nil {
 		return err
 	}
-	err = file.Allocate(byteCount)
-	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINTR) {
-		err = nil
-		for offset := int64(0); offset < byteCount && err == nil; offset += bulkSliceBytes {
-			_, err = file.WriteAt(getZeroBuffer()[:min(bulkSliceBytes, byteCount-offset)], offset)
-		}
-	}
-	if err == nil {
-		err = file.Sync()
-	}
+	err = allocateDurably(file, 0, byteCount)
 	if isShortage(err) {
 		err = cmp.Or(d.removeFile(name), err)
 	}
 	return errors.Join(err, file.Close())
+}
+
+// allocateDurably extends file from startOffset to endOffset and syncs it. It writes zeros only if the file system
+// cannot allocate blocks otherwise.
+func allocateDurably(file vfs.File, startOffset, endOffset int64) error {
+	err := file.Allocate(endOffset)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINTR) {
+		err = nil
+		for offset := startOffset; offset < endOffset && err == nil; offset += bulkSliceBytes {
+			_, err = file.WriteAt(getZeroBuffer()[:min(bulkSliceBytes, endOffset-offset)], offset)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // restoreReserve creates the file whose space replaceFile uses when another program has filled the volume.
@@ -95,41 +103,80 @@ func (d *dataDirectory) restoreReserve(byteCount int64) error {
 	return err
 }
 
-// replaceFile sets the content of a file atomically and durably.
-func (d *dataDirectory) replaceFile(name string, content []byte) error {
-	err := d.writeAndRename(name, content)
+// releaseReserve frees the space of the reserve file.
+func (d *dataDirectory) releaseReserve() error {
+	d.hasReserve.Store(false)
+	return d.removeFile(reserveFileName)
+}
+
+// replaceFile sets the content of a file to an envelope, atomically and durably.
+func (d *dataDirectory) replaceFile(name string, envelope []byte) error {
+	err := d.writeAndRename(name, envelope)
 	if !isVolumeFull(err) {
 		return err
 	}
-	d.hasReserve.Store(false)
-	if err := d.removeFile(reserveFileName); err != nil {
+	if err := d.releaseReserve(); err != nil {
 		return err
 	}
-	return d.writeAndRename(name, content)
+	return d.writeAndRename(name, envelope)
 }
 
-func (d *dataDirectory) writeAndRename(name string, content []byte) error {
-	if err := d.removeFile(name + temporarySuffix); err != nil {
-		return err
-	}
-	temporaryPath := d.joinPath(name + temporarySuffix)
-	file, err := d.fileSystem.Create(temporaryPath)
+// writeAndRename keeps the previous version as the next temporary file, because another program could take its blocks.
+func (d *dataDirectory) writeAndRename(name string, envelope []byte) error {
+	file, reusedBytes, err := d.openTemporaryFile(name+temporarySuffix, int64(len(envelope))+reserveFileBytes)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(vfs.WriteAndSync(file, content, 0), file.Close()); err != nil {
+	envelope = padEnvelope(envelope, int(vfs.RoundUpToBlock(reusedBytes)))
+	if err := errors.Join(vfs.WriteAndSync(file, envelope, 0), file.Close()); err != nil {
 		return err
 	}
+	rename := d.fileSystem.Exchange
+	if reusedBytes == 0 {
+		freeBytes, err := d.fileSystem.FreeBytes(d.path)
+		if err != nil {
+			return err
+		}
+		if freeBytes == 0 { // The manifest and the metadata have to share the last blocks of the volume.
+			rename = d.fileSystem.Rename
+		}
+	}
 	d.required.removeFile(name)
-	if err := d.fileSystem.Rename(temporaryPath, d.joinPath(name)); err != nil {
+	if err := rename(d.joinPath(name+temporarySuffix), d.joinPath(name)); err != nil {
 		return err
 	}
 	info, err := d.fileSystem.Stat(d.joinPath(name))
-	if err != nil {
-		return err
+	if err == nil {
+		d.required.addFile(name, info, envelope)
+		err = d.sync()
 	}
-	d.required.addFile(name, info, content)
-	return d.sync()
+	if err != nil {
+		d.hasFailedReplacement.Store(true)
+	}
+	return err
+}
+
+// openTemporaryFile opens the file if it has up to maxBytes, and otherwise creates an empty one.
+func (d *dataDirectory) openTemporaryFile(name string, maxBytes int64) (_ vfs.File, fileBytes int64, _ error) {
+	// Until the last exchange is durable, a power loss can give this file its previous name.
+	if d.hasFailedReplacement.Load() {
+		if err := d.sync(); err != nil {
+			return nil, 0, err
+		}
+	}
+	info, err := d.fileSystem.Stat(d.joinPath(name))
+	switch {
+	case err == nil && info.Size <= maxBytes:
+		file, err := d.openFile(name)
+		return file, info.Size, err
+	case err == nil:
+		err = d.removeFile(name)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, err
+	}
+	file, err := d.fileSystem.Create(d.joinPath(name))
+	return file, 0, err
 }
 
 // fileReader reads durable file content into one reused buffer.

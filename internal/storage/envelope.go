@@ -55,6 +55,17 @@ func fillEnvelope(envelope []byte, magic string, payload []byte) {
 	binary.LittleEndian.PutUint64(envelope[envelopeChecksumOffset:], xxhash.Sum64(envelope[envelopeVersionOffset:]))
 }
 
+// padEnvelope returns envelope with at least minBytes.
+func padEnvelope(envelope []byte, minBytes int) []byte {
+	if len(envelope) >= minBytes {
+		return envelope
+	}
+	padded := vfs.NewAlignedBuffer(minBytes)
+	copy(padded, envelope)
+	binary.LittleEndian.PutUint64(padded[envelopeChecksumOffset:], xxhash.Sum64(padded[envelopeVersionOffset:]))
+	return padded
+}
+
 // decodeEnvelope returns the payload, errCorrupt or ErrUnknownFormat.
 func decodeEnvelope(magic string, envelope []byte) ([]byte, error) {
 	if len(envelope) < envelopeHeaderBytes || string(envelope[:len(magic)]) != magic ||

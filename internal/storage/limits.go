@@ -72,6 +72,8 @@ const (
 
 	// shortageRetryDelay is the time between two attempts of a file operation that lacks a resource.
 	shortageRetryDelay = 50 * time.Millisecond
+	// fullVolumeDelay is the time for which a volume must have been full before the committer refuses queued growth.
+	fullVolumeDelay = 10 * shortageRetryDelay
 	// volumePollInterval is the period at which a store checks its files and measures the free space of the volume.
 	volumePollInterval = time.Second
 	// spaceWarningInterval is the least time between two log records about space limits.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -38,6 +39,7 @@ func (m *maintainer) run() {
 	for store.Err() == nil {
 		store.mutex.Lock()
 		hasWork := len(store.compacted) > 0 || len(store.prepared) < preparedSegmentCount
+		needsSpareFile := store.usage.needsSpareFile()
 		isLastTask := store.runningTaskCount == 1
 		store.mutex.Unlock()
 
@@ -56,6 +58,8 @@ func (m *maintainer) run() {
 			if err := m.pollDirectory(); !isShortage(err) {
 				store.recordFailure(err)
 			}
+		case needsSpareFile:
+			store.recordFailure(store.retryDuringShortage(m.addSpareFile))
 		default:
 			if store.IsNearLimit() {
 				m.warnOfLimit()
@@ -68,6 +72,33 @@ func (m *maintainer) run() {
 // pollDirectory notices what other programs have done to the files and to the free space of the volume.
 func (m *maintainer) pollDirectory() error {
 	if err := m.store.directory.checkRequiredFiles(); err != nil {
+		return err
+	}
+	m.store.updateState(func() { m.store.usage.isVolumeFull = false })
+	return m.measureDisk()
+}
+
+// addSpareFile adds a recyclable file if one is needed and fits. Its header tells replay that it is allocated.
+func (m *maintainer) addSpareFile() error {
+	store := m.store
+	if err := cmp.Or(store.directory.checkRequiredFiles(), m.measureDisk()); err != nil {
+		return err
+	}
+	store.mutex.Lock()
+	isNeeded, segmentBytes := store.usage.needsSpareFile(), store.usage.computeNewFileBytes()
+	store.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	err := m.addRecyclableFile(segmentBytes)
+	if err == nil {
+		m.lastGeneration++ // The next file needs another number.
+		var file vfs.File
+		if _, file, _, err = m.writeSegmentHeader(m.recyclable[len(m.recyclable)-1]); err == nil {
+			err = file.Close()
+		}
+	}
+	if err != nil && !isVolumeFull(err) {
 		return err
 	}
 	return m.measureDisk()
@@ -101,7 +132,7 @@ func (m *maintainer) updateSegments() error {
 		return err
 	}
 	store.mutex.Lock()
-	compacted, segmentBytes := store.compacted, store.usage.segmentBytes
+	compacted, segmentBytes := store.compacted, store.usage.computeNewFileBytes()
 	needsSegment := len(store.prepared) < preparedSegmentCount && store.runningTaskCount > 1 && m.added == nil
 	store.compacted = nil
 	store.mutex.Unlock()
@@ -149,8 +180,11 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 	m.store.mutex.Lock()
 	// The listed files would grow by spareBytes before compaction has to start.
 	spareBytes := m.store.usage.compactionThresholdBytes() + (1+preparedSegmentCount)*segmentBytes
+	current := m.store.usage
+	missingBytes := current.computeTargetDiskBytes()
 	for _, listed := range m.listed {
 		spareBytes -= listed.fileBytes
+		missingBytes -= listed.fileBytes
 	}
 	m.store.mutex.Unlock()
 	unused := slices.Concat(m.recyclable, unlisted)
@@ -158,7 +192,12 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 	maxCount := min(minRecyclableCount+int(max(spareBytes, 0)/segmentBytes), maxRecyclableCount)
 	for _, file := range unused {
 		hasSimilarSize := 3*file.fileBytes >= 2*segmentBytes && 2*file.fileBytes <= 3*segmentBytes
-		if hasSimilarSize && !file.isUntrusted && len(m.recyclable) < maxCount {
+		// Another program may take the space of a removed file, so a file of any size is kept while it is needed.
+		isNeeded := (missingBytes > 0 && !current.isOversized(file.fileBytes)) ||
+			(current.isVolumeNearlyFull() && len(m.listed)+len(m.recyclable) < minRetainedFileCount)
+		isUsable := !file.isUntrusted && file.fileBytes >= current.computeMinFileBytes()
+		if isUsable && (isNeeded || (hasSimilarSize && len(m.recyclable) < maxCount)) {
+			missingBytes -= file.fileBytes
 			m.recyclable = append(m.recyclable, file)
 			m.lastGeneration = max(m.lastGeneration, file.fileNumber) // A new file must get another number.
 		} else {
@@ -184,41 +223,66 @@ func (m *maintainer) listSegment(descriptor segmentDescriptor) *segment {
 // prepareSegment sets added to a durable, empty segment in a recycled file, or else in a new file of about
 // segmentBytes.
 func (m *maintainer) prepareSegment(segmentBytes int64) error {
-	runtime, generation := m.store.runtime, m.lastGeneration+1
 	if len(m.recyclable) == 0 {
-		if segmentBytes >= defaultMinSegmentBytes {
-			// Nodes under equal load would otherwise all rotate and compact at the same instant.
-			segmentBytes += vfs.RoundUpToBlock(int64(runtime.Random() % uint64(segmentBytes/4)))
-		}
-		created := &segment{segmentDescriptor: segmentDescriptor{fileNumber: generation}, fileBytes: segmentBytes}
-		created.unwrittenBytes = segmentBytes
-		if err := m.createSegmentFile(created); err != nil {
+		if err := m.addRecyclableFile(segmentBytes); err != nil {
 			return err
 		}
-		m.recyclable = append(m.recyclable, created)
 	}
 	reused := m.recyclable[0]
-	preparedBytes := reused.fileBytes &^ (vfs.BlockBytes - 1)
-	descriptor := segmentDescriptor{reused.fileNumber, generation, runtime.Random(), preparedBytes}
-	file, err := m.store.directory.openFile(descriptor.fileName())
+	descriptor, file, info, err := m.writeSegmentHeader(reused)
 	if err != nil {
 		return err
-	}
-	info, err := file.Stat()
-	if err == nil && info.Size < preparedBytes {
-		err = newTruncationError(m.store.directory.joinPath(descriptor.fileName()), info.Size, preparedBytes)
-	}
-	if err == nil {
-		err = file.WriteDurably(segmentHeader{descriptor, info.Identity}.encode(), 0)
-	}
-	if err != nil {
-		return errors.Join(err, file.Close())
 	}
 	m.recyclable = slices.Delete(m.recyclable, 0, 1)
 	m.added = m.listSegment(descriptor)
 	m.added.file, m.added.unwrittenBytes = file, reused.unwrittenBytes
 	m.added.required = m.store.directory.required.addFile(descriptor.fileName(), info, nil)
 	return nil
+}
+
+// addRecyclableFile creates a file of about segmentBytes.
+func (m *maintainer) addRecyclableFile(segmentBytes int64) error {
+	store := m.store
+	if segmentBytes >= defaultMinSegmentBytes {
+		// Nodes under equal load would otherwise all rotate and compact at the same instant.
+		segmentBytes += vfs.RoundUpToBlock(int64(store.runtime.Random() % uint64(segmentBytes/4)))
+	}
+	created := &segment{segmentDescriptor: segmentDescriptor{fileNumber: m.lastGeneration + 1}, fileBytes: segmentBytes}
+	created.unwrittenBytes = segmentBytes
+	err := m.createSegmentFile(created)
+	store.updateState(func() {
+		u := &store.usage
+		u.isVolumeFull, u.firstFullTime = isVolumeFull(err), cmp.Or(u.firstFullTime, store.runtime.Now())
+		if err == nil {
+			u.firstFullTime = 0
+		}
+	})
+	if err == nil {
+		m.recyclable = append(m.recyclable, created)
+	}
+	return err
+}
+
+// writeSegmentHeader opens a recyclable file, and makes it an empty segment of the next generation.
+func (m *maintainer) writeSegmentHeader(
+	reused *segment,
+) (descriptor segmentDescriptor, file vfs.File, info vfs.FileInfo, err error) {
+	directory, preparedBytes := m.store.directory, reused.fileBytes&^(vfs.BlockBytes-1)
+	descriptor = segmentDescriptor{reused.fileNumber, m.lastGeneration + 1, m.store.runtime.Random(), preparedBytes}
+	if file, err = directory.openFile(descriptor.fileName()); err != nil {
+		return descriptor, nil, info, err
+	}
+	info, err = file.Stat()
+	if err == nil && info.Size < preparedBytes {
+		err = newTruncationError(directory.joinPath(descriptor.fileName()), info.Size, preparedBytes)
+	}
+	if err == nil {
+		err = file.WriteDurably(segmentHeader{descriptor, info.Identity}.encode(), 0)
+	}
+	if err != nil {
+		return descriptor, nil, info, errors.Join(err, file.Close())
+	}
+	return descriptor, file, info, nil
 }
 
 func (m *maintainer) createSegmentFile(created *segment) error {
@@ -271,13 +335,18 @@ func (m *maintainer) measureDisk() error {
 	if err != nil {
 		return err
 	}
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	store.usage.diskBytes, store.usage.largestFileBytes, store.usage.volumeFreeBytes = 0, 0, volumeFreeBytes
-	for _, counted := range slices.Concat(m.listed, m.released, m.recyclable) {
-		store.usage.diskBytes += counted.fileBytes
-		store.usage.largestFileBytes = max(store.usage.largestFileBytes, counted.fileBytes)
-	}
-	store.refreshUsage()
+	store.updateState(func() {
+		u := &store.usage
+		u.volumeFreeBytes = volumeFreeBytes / int64(max(store.options.NodesPerDisk, 1))
+		u.diskBytes, u.largestFileBytes, u.largestRecordBytes = 0, 0, 0
+		for _, counted := range slices.Concat(m.listed, m.released, m.recyclable) {
+			u.diskBytes += counted.fileBytes
+			u.largestFileBytes = max(u.largestFileBytes, counted.fileBytes)
+		}
+		for _, listed := range m.listed {
+			u.largestRecordBytes = max(u.largestRecordBytes, listed.largestRecordBytes)
+		}
+		store.refreshUsage()
+	})
 	return nil
 }

@@ -24,6 +24,8 @@ type commitBatch struct {
 	// buffer is aligned, and holds batchHeaderBytes followed by the records.
 	buffer    []byte
 	callbacks []func(error)
+	// requestEnds holds, for each callback, the offset in records at which its request ends.
+	requestEnds []int
 	// chargedBytes and growthBytes are the shares of the batch in the totals of batchQueue.
 	chargedBytes, growthBytes int64
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
@@ -78,7 +80,10 @@ func (q *batchQueue) releaseBatch(finished *commitBatch) {
 	capacityBytes := sumCapacities(q.batches) + sumCapacities(q.bulkBatches) + sumCapacities(q.freeBatches)
 	if cap(finished.buffer) <= 2*maxBatchBytes && capacityBytes < maxBacklogCapacityBytes {
 		clear(finished.callbacks)
-		*finished = commitBatch{buffer: finished.buffer[:batchHeaderBytes], callbacks: finished.callbacks[:0]}
+		*finished = commitBatch{
+			buffer:    finished.buffer[:batchHeaderBytes],
+			callbacks: finished.callbacks[:0], requestEnds: finished.requestEnds[:0],
+		}
 		q.freeBatches = append(q.freeBatches, finished)
 	}
 	if len(q.batches)+len(q.bulkBatches) == 0 && len(q.freeBatches) > maxFreeBatchCount {
@@ -124,6 +129,9 @@ func popBatch(batches *[]*commitBatch) *commitBatch {
 //
 // Commit returns ErrOverloaded if the queue is full, ErrNoSpace if user records add more data than the volume or the
 // physical memory can hold, ErrClosed or the sticky failure. After an error it does not call done.
+//
+// If the volume is full, only consecutive system records become durable atomically, and done receives ErrNoSpace if
+// the existing files cannot hold the data that user records add. The other records of that request are then stored.
 func (s *Store) Commit(records []byte, done func(error)) error {
 	return s.enqueueRequest(records, priorityNormal, done)
 }
@@ -161,6 +169,7 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 		last.dueTime = s.runtime.Now() + deferredCommitDelay
 	}
 	last.callbacks = append(last.callbacks, done)
+	last.requestEnds = append(last.requestEnds, len(last.records()))
 	last.chargedBytes += chargedBytes
 	last.growthBytes += growthBytes
 	queue.chargedBytes += chargedBytes

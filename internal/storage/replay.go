@@ -49,7 +49,11 @@ func replayDirectory(store *Store) error {
 			return err
 		}
 	}
-	markedSequence, err := r.readCommitMarker()
+	var firstGeneration uint64
+	if len(loaded.segments) > 0 {
+		firstGeneration = loaded.segments[0].generation
+	}
+	markedSequence, err := r.readCommitMarker(firstGeneration)
 	if err != nil {
 		return r.classifyError(commitMarkerFileName, err)
 	}
@@ -86,7 +90,7 @@ func (r *replayer) recycleUnusedFiles() error {
 	for _, file := range r.unusedFiles {
 		file.isUntrusted = file.isUntrusted || store.damage != nil
 	}
-	store.maintainer.keepRecyclableFiles(r.unusedFiles, store.usage.segmentBytes)
+	store.maintainer.keepRecyclableFiles(r.unusedFiles, store.usage.computeNewFileBytes())
 	return store.maintainer.measureDisk()
 }
 
@@ -229,6 +233,7 @@ func (r *replayer) replaySegment(replayed *segment) error {
 			r.sequence = parsed.sequence - 1
 		}
 		if parsed.isIntact {
+			replayed.largestRecordBytes = max(replayed.largestRecordBytes, measureLargestRecord(parsed.records))
 			r.store.table.Replay(parsed.records, replayed.tableGeneration)
 			r.sequence, replayed.appendOffset = max(r.sequence, parsed.sequence), int64(parsed.endOffset)
 		}

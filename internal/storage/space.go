@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/table"
@@ -11,11 +12,21 @@ import (
 
 // usage holds the inputs of the space limits and the values derived from them.
 type usage struct {
-	table            table.Stats
-	diskBytes        int64
-	volumeFreeBytes  int64
-	largestFileBytes int64
+	table     table.Stats
+	diskBytes int64
+	// volumeFreeBytes is the node's share of the free space.
+	volumeFreeBytes int64
+	// isVolumeFull is set from a failure to create a segment file until the next poll of the volume.
+	isVolumeFull bool
+	// firstFullTime is the time of the first such failure since a file was last created, or 0.
+	firstFullTime                        time.Duration
+	largestFileBytes, largestRecordBytes int64
+	// writtenBytes is the part of diskBytes that is in use once the current batch has been written.
+	writtenBytes int64
+	// droppedBytes is the result of table.CountDroppedBytes.
+	droppedBytes int64
 
+	maxDiskBytes     int64
 	memoryLimitBytes int64
 	// diskLimitBytes is the lower of MaxDiskBytes and volumeBytes.
 	diskLimitBytes int64
@@ -58,8 +69,8 @@ func (u *usage) computeThreshold(percent int64) int64 {
 
 // isOversized reports whether a segment of fileBytes is much larger than a new one, and the volume can replace it.
 func (u *usage) isOversized(fileBytes int64) bool {
-	return fileBytes > oversizeFactor*u.segmentBytes &&
-		u.volumeFreeBytes >= 2*u.table.RecordBytes+spareSegmentCount*u.segmentBytes+reserveFileBytes
+	return fileBytes > oversizeFactor*u.computeNewFileBytes() &&
+		u.volumeFreeBytes >= 2*u.table.RecordBytes+spareSegmentCount*u.computeNewFileBytes()+reserveFileBytes
 }
 
 func (u *usage) amplifiedBytes() int64 { return u.table.RecordBytes * spaceAmplificationPercent / 100 }
@@ -77,11 +88,12 @@ func (s *Store) IsNearLimit() bool { return s.isNearLimit.Load() }
 func (s *Store) refreshUsage() {
 	u, options := &s.usage, &s.options
 	previousBytes := u.table.RecordBytes
-	u.table = s.table.Stats()
+	u.table, u.droppedBytes = s.table.Stats(), s.table.CountDroppedBytes()
 	s.reservedBytes = max(0, s.reservedBytes-max(0, u.table.RecordBytes-previousBytes))
 	u.memoryLimitBytes = normalizeLimit(options.MaxMemoryBytes)
 	u.memoryLimitBytes = min(u.memoryLimitBytes, s.computeMemoryCapacity())
-	u.diskLimitBytes = min(normalizeLimit(options.MaxDiskBytes), u.volumeBytes())
+	u.maxDiskBytes = normalizeLimit(options.MaxDiskBytes)
+	u.diskLimitBytes = min(u.maxDiskBytes, u.volumeBytes())
 
 	liveBytes := u.table.RecordBytes
 	size := max(liveBytes/targetLiveSegmentCount, options.MinSegmentBytes)
@@ -119,6 +131,16 @@ func (s *Store) ReserveGrowth(growthBytes int64) bool {
 		s.reservedBytes += growthBytes
 	}
 	return isGranted
+}
+
+// CanHold reports whether the volume and the physical memory could hold recordBytes in place of the current records.
+func (s *Store) CanHold(recordBytes int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	u := &s.usage
+	memoryPerRecordByte := float64(u.table.MemoryBytes) / float64(max(u.table.RecordBytes, 1))
+	return recordBytes <= u.recordCapacityBytes() &&
+		float64(recordBytes)*memoryPerRecordByte <= float64(s.computeMemoryCapacity())
 }
 
 // admitGrowth returns an upper bound on the bytes that records add, or ErrNoSpace if the volume or the physical memory

@@ -33,8 +33,9 @@ type segment struct {
 	file vfs.File
 	// required is nil if the file was missing at replay.
 	required *requiredFile
-	// fileBytes exceeds preparedBytes if the last batch extended the file. It is written with Store.mutex held.
-	fileBytes int64
+	// fileBytes exceeds preparedBytes if the file was extended for its last batch. It and largestRecordBytes are
+	// written with Store.mutex held.
+	fileBytes, largestRecordBytes int64
 	// appendOffset is the offset of the next batch.
 	appendOffset int64
 	// lastSequence is the commit sequence at the end of the segment.
@@ -43,6 +44,14 @@ type segment struct {
 	isUntrusted bool
 	// unwrittenBytes is the length of the end of the file that is allocated and has never been written.
 	unwrittenBytes int64
+}
+
+// computeRoomBytes returns the size of the largest batch that the file can take. A batch starts in the prepared part.
+func (s *segment) computeRoomBytes() int64 {
+	if s.appendOffset >= s.preparedBytes {
+		return 0
+	}
+	return s.fileBytes&^(vfs.BlockBytes-1) - s.appendOffset
 }
 
 func (s *segment) closeFile() error {

@@ -32,17 +32,22 @@ func NewReceiver(local *replica.Replica) *Receiver {
 	return &Receiver{local: local, states: make(map[register.HashRange]rangeState)}
 }
 
-// MergeTable durably merges every record that peer held when the call began.
+// MergeTable durably merges every record that peer held when the call began. If the peer's table would fit, it
+// merges the records that free space before it returns register.ErrNoSpace, so that the next call succeeds.
 func (r *Receiver) MergeTable(peer Peer) error {
 	s, err := openStream(r.local, peer)
 	if err != nil {
 		return err
 	}
 	// With two tasks, one chunk is on the network while the other is being committed.
-	return platform.Await(r.local.Runtime, func(done func(error)) error {
+	err = platform.Await(r.local.Runtime, func(done func(error)) error {
 		r.local.Runtime.Go(func() { done(r.mergePending(s)) })
 		return r.mergePending(s)
 	})
+	if refusal := s.refusal.Load(); err == nil && refusal != nil {
+		return *refusal
+	}
+	return err
 }
 
 // mergePending merges the pending ranges of s until none remains or a chunk fails.

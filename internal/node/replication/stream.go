@@ -2,7 +2,9 @@ package replication
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/transfer"
@@ -24,6 +26,10 @@ type Peer struct {
 type stream struct {
 	local *replica.Replica
 	peer  Peer
+	// peerRecordBytes is the size of the peer's table.
+	peerRecordBytes int64
+	// refusal holds the error of a chunk that did not fit, if the stream has continued after it.
+	refusal atomic.Pointer[error]
 
 	// Receiver.mutex guards the remaining fields. pending holds the ranges that no chunk has covered.
 	pending      []peerRange
@@ -52,7 +58,7 @@ func openStream(local *replica.Replica, peer Peer) (*stream, error) {
 		bytesPerWeight := min(max(reply.Message.RecordBytes/int64(totalWeight), 1), math.MaxInt32)
 		pending[index] = peerRange{RangeDigest: entry, expectedBytes: bytesPerWeight * int64(max(entry.RecordCount, 1))}
 	}
-	return &stream{local: local, peer: peer, pending: pending}, err
+	return &stream{local: local, peer: peer, peerRecordBytes: reply.Message.RecordBytes, pending: pending}, err
 }
 
 // getHashRange returns the hashes from the first to the last of ranges.
@@ -73,6 +79,10 @@ func (s *stream) mergeRanges(ranges []peerRange) error {
 		records, lastHash, err := s.fetchChunk(hashes, ranges)
 		if err == nil {
 			err = s.commitRecords(records)
+		}
+		if records != nil && errors.Is(err, register.ErrNoSpace) && s.local.Store.CanHold(s.peerRecordBytes) {
+			s.refusal.Store(new(err))
+			err = s.commitRecords(s.keepShrinkingRecords(records))
 		}
 		if err != nil || lastHash == hashes.Last {
 			return err
@@ -137,6 +147,17 @@ func (s *stream) keepNewerRecords(records []byte) []byte {
 		return true
 	})
 	return newer
+}
+
+// keepShrinkingRecords returns the records whose values are shorter than the local ones.
+func (s *stream) keepShrinkingRecords(records []byte) (shrinking []byte) {
+	s.local.Store.Table().VisitChanges(records, func(stored, record register.Record) bool {
+		if stored != nil && len(record.Value()) < len(stored.Value()) {
+			shrinking = append(shrinking, record...)
+		}
+		return true
+	})
+	return shrinking
 }
 
 func (s *stream) commitRecords(records []byte) error {

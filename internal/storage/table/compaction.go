@@ -16,6 +16,8 @@ const (
 // Through. While it lasts, every call of Merge and AdvancePass must pass a later generation.
 type CompactionPass struct {
 	Through Generation
+	// BlockedBytes is the size of the record that exceeded the roomBytes of the last AdvancePass, or 0.
+	BlockedBytes int
 	// System records are rarely rewritten, so they are often the only ones to visit, and come first.
 	hasScannedSystemRecords bool
 	// The leaves follow in descending order. The next one has the hash before lowestScannedHash, which wraps around,
@@ -48,17 +50,22 @@ func (t *Table) CountPassPartitions() (partitionCount int) {
 }
 
 // AdvancePass visits the next records of pass and marks them with newGeneration, which is at or before that of every
-// later Merge. It stops after maxPartitionCount leaves, or near maxBytes of records. It takes the lock.
+// later Merge. It stops after maxPartitionCount leaves, near maxBytes of records, or before a record that would take
+// them above roomBytes. It takes the lock.
 func (t *Table) AdvancePass(
-	pass *CompactionPass, newGeneration Generation, maxPartitionCount, maxBytes int, visit func(register.Record),
+	pass *CompactionPass, newGeneration Generation, maxPartitionCount, maxBytes, roomBytes int,
+	visit func(register.Record),
 ) {
+	pass.BlockedBytes = 0
 	// Only writers and the one compacting task access generations, so the read lock suffices and readers do not wait.
 	t.RLock()
 	defer t.RUnlock()
 	cells := make([][]byte, 0, chunkLength)
 	visitCells := func() {
 		for _, cell := range cells {
-			visit(register.FirstRecord(cell))
+			record := register.FirstRecord(cell)
+			roomBytes += len(cell) - len(record)
+			visit(record)
 		}
 		cells = cells[:0]
 	}
@@ -95,6 +102,14 @@ func (t *Table) AdvancePass(
 				return
 			}
 			cell := t.arena.prefetchCell(copied)
+			if len(cell) > roomBytes { // Until a record is visited, its cell bounds its size.
+				visitCells()
+				if recordBytes := len(register.FirstRecord(cell)); recordBytes > roomBytes {
+					pass.BlockedBytes = recordBytes
+					return
+				}
+			}
+			roomBytes -= len(cell)
 			t.generations.setGeneration(copied, len(cell), newGeneration)
 			remainingBytes, maxBytes, cells = remainingBytes-int64(len(cell)), maxBytes-len(cell), append(cells, cell)
 			if len(cells) == chunkLength {

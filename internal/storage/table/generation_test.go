@@ -19,7 +19,7 @@ func TestPassThroughDeadGenerationScansNoPartition(t *testing.T) {
 	}
 	isCompleteAtOnce := func(through Generation) bool {
 		pass := CompactionPass{Through: through}
-		tested.AdvancePass(&pass, through+1, 0, math.MaxInt, func(register.Record) {})
+		tested.AdvancePass(&pass, through+1, 0, math.MaxInt, math.MaxInt32, func(register.Record) {})
 		return pass.IsComplete()
 	}
 	writeNames(1, first)

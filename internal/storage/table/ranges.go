@@ -127,6 +127,7 @@ func (t *Table) dropFromLeaf(hashes register.HashRange, shouldDrop func(*slot) b
 	defer t.unlock()
 	t.lockLayout()
 	owner, covered := t.findUserLeaf(hashes.First)
+	initialBytes := t.stats.MemoryBytes + t.arena.occupiedBytes
 	for position := range owner.slots {
 		// A removal can move a later slot to this position.
 		dropped := &owner.slots[position]
@@ -138,5 +139,13 @@ func (t *Table) dropFromLeaf(hashes register.HashRange, shouldDrop func(*slot) b
 	}
 	t.resizeIndex(owner, owner.recordCount)
 	t.pruneChildren(t.getPartition(hashes.First>>partitionShift), hashes.First, partitionShift)
+	t.droppedBytes += max(0, initialBytes-t.stats.MemoryBytes-t.arena.occupiedBytes)
 	return min(covered.Last, hashes.Last)
+}
+
+// CountDroppedBytes returns the memory that DropRange and DropVoid have freed. It takes the lock.
+func (t *Table) CountDroppedBytes() int64 {
+	t.RLock()
+	defer t.RUnlock()
+	return t.droppedBytes
 }

@@ -6,6 +6,7 @@
 package table
 
 import (
+	"bytes"
 	"math/bits"
 	"sync"
 
@@ -65,6 +66,8 @@ type Table struct {
 
 	// observer is nil until SetObserver.
 	observer Observer
+	// droppedBytes is the result of CountDroppedBytes.
+	droppedBytes int64
 
 	// The remaining fields belong to the task that replays or writes the log.
 
@@ -180,6 +183,11 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 		owner, found = t.insertSlot(partitionIndex, hash)
 		t.allocateCell(found, len(record), generation)
 	} else {
+		if t.isReplaying && bytes.Equal(stored, record) {
+			// An interrupted pass of compaction has copied the record, and must not need the space for it again.
+			t.generations.setGeneration(found, len(t.arena.getCell(found)), generation)
+			return
+		}
 		record = t.selectReplacement(stored, record, hash)
 		if record == nil {
 			return

@@ -142,7 +142,8 @@ func (m *modelTest) checkVisitRange() {
 }
 
 func (m *modelTest) advanceSweep() {
-	m.table.AdvancePass(&m.pass, m.generation, m.random.IntN(2000), m.random.IntN(1<<20), func(record register.Record) {
+	partitionCount, maxBytes := m.random.IntN(2000), m.random.IntN(1<<20)
+	m.table.AdvancePass(&m.pass, m.generation, partitionCount, maxBytes, math.MaxInt32, func(record register.Record) {
 		stored := m.model[makeModelKey(record)]
 		if !bytes.Equal(record, stored.record) || stored.generation != m.pass.Through {
 			m.Fatalf("pass through generation %d visited %q of generation %d", m.pass.Through, record.Name(),

@@ -60,14 +60,14 @@ func TestSetHasherDuringCompactionPassKeepsEveryRecord(t *testing.T) {
 	tested, expected, pass, visitedCount := New(), newTableWithLargeTag(), CompactionPass{}, 0
 	countVisit := func(register.Record) { visitedCount++ }
 	mergeTaggedNames(tested, "lagos", largeTagNameCount)
-	tested.AdvancePass(&pass, 1, PartitionCount-100, math.MaxInt, countVisit)
+	tested.AdvancePass(&pass, 1, PartitionCount-100, math.MaxInt, math.MaxInt32, countVisit)
 	tested.SetHasher(hashTagHasher)
 	if tested.Digest() != expected.Digest() || tested.Stats() != expected.Stats() {
 		t.Errorf("reindexed table has %+v, expected %+v and the same digest", tested.Stats(), expected.Stats())
 	}
 	for !pass.IsComplete() {
 		previousCount := visitedCount
-		tested.AdvancePass(&pass, 1, 1, math.MaxInt, countVisit)
+		tested.AdvancePass(&pass, 1, 1, math.MaxInt, math.MaxInt32, countVisit)
 		if visitedCount-previousCount > maxLeafRecordCount {
 			t.Fatalf("one step visited %d records, expected at most %d", visitedCount-previousCount, maxLeafRecordCount)
 		}

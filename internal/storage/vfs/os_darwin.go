@@ -45,3 +45,6 @@ func convertStatus(status *unix.Stat_t) FileInfo {
 		Device: uint64(status.Dev), ModificationTime: status.Mtim.Nano(),
 	}
 }
+
+// Exchange implements FileSystem.
+func (o OS) Exchange(oldPath, newPath string) error { return o.Rename(oldPath, newPath) }

@@ -90,3 +90,12 @@ func readFileInfo(descriptor int, path string, flags int) (FileInfo, error) {
 	}
 	return info, err
 }
+
+// Exchange implements FileSystem.
+func (o OS) Exchange(oldPath, newPath string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_EXCHANGE)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return o.Rename(oldPath, newPath)
+	}
+	return WrapPathError("renameat2", newPath, err)
+}

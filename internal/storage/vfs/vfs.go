@@ -32,6 +32,8 @@ type FileSystem interface {
 	Stat(path string) (FileInfo, error)
 	// Rename atomically replaces newPath with oldPath, which is in the same directory.
 	Rename(oldPath, newPath string) error
+	// Exchange is Rename that leaves the replaced file at oldPath, if there is one and the file system can do that.
+	Exchange(oldPath, newPath string) error
 	// Remove deletes a file.
 	Remove(path string) error
 	// SyncDirectory makes the entries of directory durable.

@@ -66,6 +66,8 @@ type directoryChange struct {
 	removedPath string
 	addedPath   string
 	file        *inode
+	// exchanged, unless it is nil, takes removedPath.
+	exchanged *inode
 }
 
 func (c directoryChange) applyTo(files map[string]*inode) {
@@ -74,6 +76,9 @@ func (c directoryChange) applyTo(files map[string]*inode) {
 	}
 	if c.addedPath != "" {
 		files[c.addedPath] = c.file
+	}
+	if c.exchanged != nil {
+		files[c.removedPath] = c.exchanged
 	}
 }
 
@@ -98,6 +103,9 @@ func (s diskState) clone() diskState {
 	}
 	for _, change := range s.unsynced {
 		change.file = cloneOnce(change.file)
+		if change.exchanged != nil {
+			change.exchanged = cloneOnce(change.exchanged)
+		}
 		result.unsynced = append(result.unsynced, change)
 	}
 	return result

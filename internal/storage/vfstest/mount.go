@@ -129,7 +129,14 @@ func (m *memoryMount) Stat(path string) (info vfs.FileInfo, err error) {
 
 func (m *memoryMount) Rename(oldPath, newPath string) error {
 	return m.runAtomicOperation(OperationRename, newPath, func() error {
-		return m.changeDirectory(directoryChange{oldPath, newPath, m.disk.state.visible[oldPath]})
+		return m.changeDirectory(directoryChange{oldPath, newPath, m.disk.state.visible[oldPath], nil})
+	})
+}
+
+func (m *memoryMount) Exchange(oldPath, newPath string) error {
+	return m.runAtomicOperation(OperationRename, newPath, func() error {
+		files := m.disk.state.visible
+		return m.changeDirectory(directoryChange{oldPath, newPath, files[oldPath], files[newPath]})
 	})
 }
 

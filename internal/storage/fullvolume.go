@@ -1,0 +1,190 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// The committer also compacts, so it must not wait for space that only compaction can free. Requests therefore leave
+// the compaction reserve unused. On a full volume they are divided, and compaction runs between their parts.
+
+// persistRequests is persistBatch for a batch from the queue.
+func (c *committer) persistRequests(current *commitBatch) (writtenBatch, error) {
+	if len(current.records()) == 0 {
+		return c.persistBatch(current)
+	}
+	if c.waitForSpareFiles(len(current.buffer)) && c.admitsGrowth(len(current.buffer)) {
+		if hasRoom, err := c.findRoom(len(current.buffer)); err != nil {
+			return writtenBatch{commitBatch: current}, err
+		} else if hasRoom {
+			return c.persistBatch(current)
+		}
+	}
+	return writtenBatch{commitBatch: current}, c.commitInParts(current)
+}
+
+// computeWrittenBytes returns the size of the full segments and of the used part of the active one.
+func (c *committer) computeWrittenBytes() int64 {
+	if c.active == nil {
+		return c.compactor.fullBytes
+	}
+	return c.compactor.fullBytes + c.active.appendOffset
+}
+
+// lacksCompactionSpace reports whether a batch of batchBytes would take a part of the compaction reserve.
+func (c *committer) lacksCompactionSpace(batchBytes int) bool {
+	unusedBytes := c.usage.diskBytes - c.computeWrittenBytes() - int64(vfs.RoundUpToBlock(batchBytes))
+	return c.usage.isSpaceScarce() && unusedBytes < c.usage.computeCompactionReserveBytes()
+}
+
+// waitForSpareFiles waits while the maintainer allocates the space that a batch of batchBytes lacks. It reports false
+// if the volume is too full for that.
+func (c *committer) waitForSpareFiles(batchBytes int) (hasSpace bool) {
+	store := c.store
+	store.waitUntil(func() bool {
+		store.usage.writtenBytes = c.computeWrittenBytes() + int64(vfs.RoundUpToBlock(batchBytes))
+		c.usage = store.usage
+		if !c.usage.needsSpareFile() {
+			return true
+		}
+		store.maintainer.signal.Notify()
+		return (!c.lacksCompactionSpace(batchBytes) && c.usage.canCopyRecords(batchBytes)) || store.Err() != nil
+	})
+	return !c.usage.isVolumeFull || !c.lacksCompactionSpace(batchBytes)
+}
+
+// admitsGrowth reports whether a batch of batchBytes may add data. A store without a segment can only wait for one.
+func (c *committer) admitsGrowth(batchBytes int) bool {
+	return !c.usage.isVolumeFull || c.usage.canCopyRecords(batchBytes) || c.active == nil
+}
+
+// compactForSpace compacts until a batch of batchBytes leaves the compaction reserve unused. It reports false if that
+// is impossible, because it has copied every segment, or so little has become garbage since it last did.
+func (c *committer) compactForSpace(batchBytes int) (hasSpace bool, err error) {
+	computeGarbageBytes := func() int64 { return c.computeWrittenBytes() - c.usage.table.RecordBytes }
+	if c.waitForSpareFiles(batchBytes) || c.active == nil {
+		return true, nil
+	}
+	c.residualGarbageBytes = min(c.residualGarbageBytes, computeGarbageBytes())
+	if computeGarbageBytes()-c.residualGarbageBytes < c.computePartBytes() {
+		return false, nil
+	}
+	compactor := &c.compactor
+	for lastGeneration := c.active.generation; len(compactor.full) > 0 &&
+		compactor.full[0].generation <= lastGeneration; {
+		compactor.forcedGeneration = max(compactor.forcedGeneration, compactor.full[0].generation)
+		if err := c.commitRecords(nil); err != nil {
+			return false, err
+		}
+		if c.waitForSpareFiles(batchBytes) {
+			return true, nil
+		}
+	}
+	c.residualGarbageBytes = computeGarbageBytes()
+	return false, nil
+}
+
+// computePartBytes returns the size of a part of a batch, unless one record is larger.
+func (c *committer) computePartBytes() int64 {
+	return vfs.RoundUpToBlock(c.usage.computePassBytes() / maxUnusedFraction)
+}
+
+// commitInParts persists and merges the records of current in several batches, which fit in the existing files.
+func (c *committer) commitInParts(current *commitBatch) error {
+	c.applier.waitUntilIdle()
+	for offset, records := 0, current.records(); offset < len(records); {
+		remaining := records[offset:]
+		part := cutPart(remaining, int(c.computePartBytes())-batchHeaderBytes)
+		hasSpace, err := c.compactForSpace(batchHeaderBytes + len(part))
+		if err != nil {
+			return err
+		}
+		if c.active != nil && c.active.computeRoomBytes() >= int64(batchHeaderBytes+len(cutPart(part, 0))) {
+			part = cutPart(part, int(c.active.computeRoomBytes())-batchHeaderBytes)
+		}
+		admitted := part
+		if !hasSpace || !c.admitsGrowth(len(part)) {
+			var refusedEnds []int
+			admitted, refusedEnds = c.removeGrowth(part)
+			if len(refusedEnds) > 0 && c.store.runtime.Now() < c.usage.firstFullTime+fullVolumeDelay {
+				platform.Sleep(c.store.runtime, shortageRetryDelay)
+				continue
+			}
+			for _, end := range refusedEnds {
+				c.refuseRecord(current, offset+end)
+			}
+		}
+		if len(admitted) > 0 {
+			if err := c.commitRecords(admitted); err != nil {
+				return err
+			}
+		}
+		offset += len(part)
+	}
+	return nil
+}
+
+// cutPart returns the first records, with up to maxBytes or else as few as possible. It does not end between two system
+// records.
+func cutPart(records []byte, maxBytes int) []byte {
+	length, followsSystemRecord := 0, false
+	for record := range register.Records(records) {
+		if length > 0 && length+len(record) > maxBytes && (!followsSystemRecord || !record.IsSystem()) {
+			break
+		}
+		length, followsSystemRecord = length+len(record), record.IsSystem()
+	}
+	return records[:length]
+}
+
+// removeGrowth returns part without the user records that add data, and the offsets at which those end.
+func (c *committer) removeGrowth(part []byte) (admitted []byte, removedEnds []int) {
+	offset := 0
+	for candidate := range register.Records(part) {
+		offset += len(candidate)
+		addsData := false
+		c.store.table.VisitChanges(candidate, func(stored, record register.Record) bool {
+			addsData = !record.IsSystem() && measureWithoutMark(record) > measureWithoutMark(stored)
+			return false
+		})
+		if addsData {
+			removedEnds = append(removedEnds, offset)
+		} else {
+			admitted = append(admitted, candidate...)
+		}
+	}
+	return admitted, removedEnds
+}
+
+// refuseRecord fails the request of the record that ends at endOffset in current. It was admitted for free space that
+// something else has taken since.
+func (c *committer) refuseRecord(current *commitBatch, endOffset int) {
+	store := c.store
+	refusal := fmt.Errorf("%w: the node's volume is full, and its files of %d bytes hold %d bytes of records",
+		register.ErrNoSpace, c.usage.diskBytes, c.usage.table.RecordBytes)
+	store.updateState(func() { store.lastRefusal, store.lastRefusalTime = refusal, store.runtime.Now() })
+	if index, _ := slices.BinarySearch(current.requestEnds, endOffset); index < len(current.callbacks) {
+		current.failRequest(index, refusal)
+	} else {
+		c.bulkRefusal = refusal
+	}
+}
+
+// forwardBulkRefusal fails the first request of current if it continues one of which a slice was refused.
+func (c *committer) forwardBulkRefusal(current *commitBatch) {
+	if c.bulkRefusal != nil && current.isBulk && len(current.callbacks) > 0 {
+		current.failRequest(0, c.bulkRefusal)
+		c.bulkRefusal = nil
+	}
+}
+
+// failRequest makes the callback at index receive refusal, unless the store fails.
+func (b *commitBatch) failRequest(index int, refusal error) {
+	done := b.callbacks[index]
+	b.callbacks[index] = func(err error) { done(cmp.Or(err, refusal)) }
+}

@@ -1,0 +1,270 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// commitWithTimeout commits one request, and fails the test if that takes a minute of virtual time.
+func (h *harness) commitWithTimeout(records []byte) error {
+	h.Helper()
+	result := make(chan error, 1)
+	go func() { result <- h.commitRequests(records) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(time.Minute):
+		shortage := h.store.Shortage()
+		h.closeStore()
+		<-result
+		h.Fatalf("the commit of record %d is blocked: %v", h.counter, shortage)
+		return nil
+	}
+}
+
+// takeFreeSpace lets another program take every free block of the volume.
+func (h *harness) takeFreeSpace() {
+	synctest.Wait()
+	h.disk.SetCapacity(h.disk.UsedBytes())
+}
+
+// fullVolumeCase describes a store whose volume another program fills, and keeps full.
+type fullVolumeCase struct {
+	volumeBytes, liveBytes       int
+	minValueBytes, maxValueBytes int
+	// requestBytes is the size up to which overwrites share a request.
+	requestBytes int
+}
+
+func (c fullVolumeCase) run(t *testing.T, seed uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, seed)
+		h.options.MaxSegmentBytes = 0
+		h.disk.SetCapacity(int64(c.volumeBytes))
+		h.restartStore()
+		h.requireSuccess(h.store.SetMetadata([]byte("first")))
+		h.requireSuccess(h.store.SetMetadata([]byte("second")))
+		var sizes []int
+		for totalBytes := 0; totalBytes < c.liveBytes; {
+			var records []byte
+			for len(records) == 0 || (len(records) < min(c.requestBytes, c.liveBytes/8)) {
+				sizes = append(sizes, c.minValueBytes+h.random.IntN(c.maxValueBytes-c.minValueBytes+1))
+				records = append(records, h.makeRecord(formatName(len(sizes)-1), 0, sizes[len(sizes)-1])...)
+			}
+			h.requireSuccess(h.commitWithTimeout(records))
+			totalBytes += len(records)
+		}
+		for range 2 {
+			h.takeFreeSpace()
+			for totalBytes := 0; totalBytes < 2*c.liveBytes; {
+				var records []byte
+				for len(records) == 0 || len(records) < c.requestBytes {
+					number := h.random.IntN(1 + h.random.IntN(len(sizes)))
+					records = append(records, h.makeRecord(formatName(number), 0, sizes[number])...)
+				}
+				h.requireSuccess(h.commitWithTimeout(records))
+				h.takeFreeSpace()
+				totalBytes += max(len(records), c.liveBytes/100)
+			}
+			h.disk.LosePower()
+			h.restartStore()
+			h.takeFreeSpace()
+			h.requireSuccess(h.store.SetMetadata([]byte("restarted")))
+		}
+		h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(0), register.FlagTombstone, 0)))
+	})
+}
+
+func TestF106OverwritesContinueWhileAnotherProgramTakesAllFreeSpace(t *testing.T) {
+	const mebibyte, largeVolumeBytes = 1 << 20, 1 << 40
+	for name, testCase := range map[string]fullVolumeCase{
+		"small values":                {64 * mebibyte, mebibyte / 2, 100, 100, 2000},
+		"largest values":              {24 * mebibyte, 5 * mebibyte, mebibyte, mebibyte, 0},
+		"values near the file size":   {2 * mebibyte, mebibyte / 2, 0, 30_000, 0},
+		"requests above the files":    {16 * mebibyte, 3 * mebibyte, 20_000, 20_000, 2 * mebibyte},
+		"large volume filled at once": {largeVolumeBytes, 7 * mebibyte, 0, 600_000, 0},
+	} {
+		t.Run(name, func(t *testing.T) { testCase.run(t, 56) })
+	}
+	t.Run("large values in a new store", func(t *testing.T) {
+		fullVolumeCase{largeVolumeBytes, 4 * mebibyte, 0, mebibyte, 0}.run(t, 132)
+	})
+}
+
+func TestF106ReplayKeepsTheProgressOfCompaction(t *testing.T) {
+	replayed, record := table.New(), newHarness(t, 1).makeRecord("name", 0, 100)
+	replayed.Replay(record, 1)
+	replayed.Replay(record, 2)
+	if actual := replayed.EstimatePassBytes(1); actual != 0 {
+		t.Errorf("the first segment has %d live bytes after the replay of a copy, expected 0", actual)
+	}
+}
+
+func TestF99NodesOnOneVolumeReserveOnlyTheirShare(t *testing.T) {
+	const volumeBytes, nodeCount = 80 << 20, 5
+	h := newHarness(t, 1)
+	h.options.MaxSegmentBytes, h.options.NodesPerDisk = 0, nodeCount
+	h.disk.SetCapacity(volumeBytes)
+	h.restartStore()
+	if h.store.ReserveGrowth(volumeBytes/nodeCount) || !h.store.ReserveGrowth(volumeBytes/nodeCount/4) {
+		t.Error("ReserveGrowth() must refuse the node's whole share of the volume, and grant a quarter of it")
+	}
+}
+
+// Each store admits the burst, because it counts the free space as its own.
+func TestF99BurstOnASharedVolumeLeavesDeletesAndRestartsPossible(t *testing.T) {
+	const volumeBytes, nodeCount, requestCount, valueBytes = 24 << 20, 3, 20, 250_000
+	for name, commit := range map[string]func(*Store, []byte, func(error)) error{
+		"normal": (*Store).Commit, "bulk": (*Store).CommitBulk,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var nodes []*harness
+				for index := range nodeCount {
+					h := newVirtualClockHarness(t, 1)
+					nodes = append(nodes, h)
+					h.disk, h.options.Directory, h.options.MaxSegmentBytes = nodes[0].disk, fmt.Sprint("/", index), 0
+					h.disk.SetCapacity(volumeBytes)
+					h.requireSuccess(h.openStore())
+				}
+				var endedCount, refusedCount atomic.Int64
+				for _, h := range nodes {
+					for number := range requestCount {
+						first := h.makeRecord(formatName(2*number), 0, valueBytes)
+						second := h.makeRecord(formatName(2*number+1), 0, valueBytes)
+						h.requireSuccess(commit(h.store, slices.Concat(first, second), func(err error) {
+							endedCount.Add(1)
+							if errors.Is(err, register.ErrNoSpace) {
+								refusedCount.Add(1)
+							} else if err == nil {
+								h.acknowledged[string(first.Name())] = first
+								h.acknowledged[string(second.Name())] = second
+							}
+						}))
+					}
+				}
+				for _, h := range nodes {
+					h.store.Start()
+				}
+				time.Sleep(time.Minute)
+				if endedCount.Load() != nodeCount*requestCount || refusedCount.Load() == 0 {
+					t.Fatalf("%d requests ended and %d were refused, expected %d and at least 1",
+						endedCount.Load(), refusedCount.Load(), nodeCount*requestCount)
+				}
+				nodes[0].disk.LosePower()
+				for _, h := range nodes {
+					h.restartStore()
+					h.requireSuccess(h.store.SetMetadata([]byte("restarted")))
+					for name := range maps.Clone(h.acknowledged) {
+						h.requireSuccess(h.commitWithTimeout(h.makeRecord(name, register.FlagTombstone, 0)))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestF107IdleStoreNoticesFreedSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, 1)
+		h.disk.SetCapacity(1 << 20)
+		h.restartStore()
+		synctest.Wait()
+		h.disk.SetCapacity(128 << 20)
+		time.Sleep(2 * volumePollInterval)
+		h.requireSuccess(h.commitWithTimeout(h.makeRecord("name", 0, register.MaxValueBytes)))
+	})
+}
+
+func TestF115ReplayAfterADropStaysWithinTheMemoryLimit(t *testing.T) {
+	for _, maxSegmentBytes := range []int64{256 << 10, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			const limitBytes = 4 << 20
+			h := newVirtualClockHarness(t, 1)
+			h.options.MaxMemoryBytes, h.options.MaxSegmentBytes = limitBytes, maxSegmentBytes
+			h.restartStore()
+			fillStore := func() {
+				for !h.store.IsNearLimit() {
+					h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(int(h.counter)), 0, 16_000)))
+				}
+			}
+			fillStore()
+			h.requireSuccess(h.store.Commit(nil, func(error) {
+				h.store.Table().DropRange(register.HashRange{Last: math.MaxUint64 / 2}, math.MaxInt)
+			}))
+			time.Sleep(time.Second)
+			clear(h.acknowledged)
+			fillStore()
+			time.Sleep(time.Second)
+			h.disk.LosePower()
+			h.restartStore()
+			if actual := h.store.Stats().MemoryBytes; actual > limitBytes {
+				t.Errorf("replay loaded %d bytes, expected at most %d", actual, limitBytes)
+			}
+		})
+	}
+}
+
+func TestF158FirstStartWithAMarkerLeavesTheLastFreeBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, 1)
+		h.restartStore()
+		h.requireSuccess(h.store.SetMetadata([]byte("first")))
+		h.requireSuccess(h.writeNames(20, 0, 100))
+		synctest.Wait()
+		h.closeStore()
+		for _, path := range h.disk.ListPaths() { // Release 0.3.0 leaves none of these on a full volume.
+			if path == commitMarkerPath || path == "/data/reserve" || strings.HasSuffix(path, temporarySuffix) {
+				h.requireSuccess(h.disk.RemoveFile(path))
+			}
+		}
+		h.disk.SetCapacity(h.disk.UsedBytes() + vfs.BlockBytes)
+		h.restartStore()
+		for range 30 {
+			h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(0), 0, 100)))
+			synctest.Wait()
+			h.requireSuccess(h.store.directory.replaceFile(metadataFileName, encodeEnvelope(metadataMagic, nil)))
+		}
+		h.disk.SetCapacity(1 << 30)
+		h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(0), 0, 100)))
+		if !slices.Contains(h.disk.ListPaths(), commitMarkerPath) {
+			t.Error("the commit marker is missing, expected it once the volume has space")
+		}
+	})
+}
+
+// Release 0.3.0 ignores the marker, so its repair leaves one with a sequence that the directory no longer has.
+func TestF158MarkerFromBeforeARepairIsNoDamage(t *testing.T) {
+	h := newHarness(t, 1)
+	h.populateDirectory()
+	for range 3 {
+		h.requireSuccess(h.commitRequests(h.makeRecord("last", 0, 100)))
+	}
+	h.disk.LosePower()
+	staleMarker, err := h.disk.ReadFile(commitMarkerPath)
+	h.requireSuccess(err)
+	for _, path := range h.disk.ListPaths() {
+		if strings.Contains(path, segmentNamePrefix) {
+			h.requireSuccess(h.disk.TruncateFile(path, 1))
+		}
+	}
+	clear(h.acknowledged)
+	h.requireSuccess(h.openStore())
+	h.store.Start()
+	h.requireSuccess(h.store.RemoveDamage())
+	h.closeStore()
+	h.requireSuccess(h.overwriteFile(commitMarkerPath, staleMarker))
+	h.restartStore()
+}

@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// Other programs and nodes can take the free space of the volume at any time, so a store relies only on the files that
+// it has allocated. This file determines how large they have to be.
+
+// isSpaceScarce reports whether the store allocates spare files. It also does so while a record is so large that the
+// prepared segments may not hold the copies of another.
+func (u *usage) isSpaceScarce() bool {
+	hasLargeRecord := u.largestRecordBytes > max(u.segmentBytes, defaultMinSegmentBytes)/maxUnusedFraction
+	return u.isVolumeFull || hasLargeRecord ||
+		u.diskLimitBytes < scarceDiskBytes+scarceLiveFactor*u.table.RecordBytes
+}
+
+// isVolumeNearlyFull reports whether the store cannot rely on replacing a file that it removes.
+func (u *usage) isVolumeNearlyFull() bool {
+	return u.isVolumeFull || u.volumeFreeBytes < spareSegmentCount*u.largestFileBytes+reserveFileBytes
+}
+
+// computeMinFileBytes returns the size of a file that holds the largest record without being extended.
+func (u *usage) computeMinFileBytes() int64 {
+	fileBytes := segmentHeaderBytes + vfs.RoundUpToBlock(batchHeaderBytes+u.largestRecordBytes)
+	if minEnlargedFileCount*fileBytes > u.maxDiskBytes && u.volumeFreeBytes >= u.maxDiskBytes {
+		return 0
+	}
+	return fileBytes
+}
+
+func (u *usage) computeNewFileBytes() int64 { return max(u.segmentBytes, u.computeMinFileBytes()) }
+
+// computePassBytes returns an upper bound on the live records of one segment.
+func (u *usage) computePassBytes() int64 {
+	return min(u.largestFileBytes, u.table.RecordBytes+u.segmentBytes)
+}
+
+// computeCompactionReserveBytes returns the unused space that requests leave to compaction. It holds the copies of one
+// segment, a quarter more for their padding, and the ends of two files that are too short for the next record.
+func (u *usage) computeCompactionReserveBytes() int64 {
+	return u.computePassBytes()*5/4 + 2*min(u.largestRecordBytes, u.computePassBytes())
+}
+
+// computeWastePercent returns the share of the records that copies lose, at half of a record for each file. Requests
+// lose less, because they can extend a file.
+func (u *usage) computeWastePercent() int64 {
+	return 50 * min(u.largestRecordBytes, u.computeNewFileBytes()) / u.computeNewFileBytes()
+}
+
+// canCopyRecords reports whether the files can hold the copies of the records, and of growthBytes more.
+func (u *usage) canCopyRecords(growthBytes int) bool {
+	copyBytes := (u.table.RecordBytes + int64(growthBytes)) * (100 + u.computeWastePercent()) / 100
+	return copyBytes+u.computeCompactionReserveBytes() <= u.diskBytes
+}
+
+// computeTargetDiskBytes returns the size that the files should have at least.
+func (u *usage) computeTargetDiskBytes() int64 {
+	if !u.isSpaceScarce() {
+		return 0
+	}
+	liveBytes, newFileBytes := u.table.RecordBytes, u.computeNewFileBytes()
+	percent := headroomPercent + u.computeWastePercent()
+	targetBytes := max(
+		liveBytes*percent/100+headroomFileCount*max(u.computePassBytes(), newFileBytes),
+		u.writtenBytes+u.computeCompactionReserveBytes()+newFileBytes,
+	)
+	budgetBytes := max(u.maxDiskBytes, liveBytes*100/liveDataPercent)
+	return min(targetBytes, budgetBytes*softLimitPercent/100-newFileBytes)
+}
+
+// needsSpareFile reports whether the maintainer is to add a recyclable file.
+func (u *usage) needsSpareFile() bool {
+	return !u.isVolumeFull && u.diskBytes < u.computeTargetDiskBytes()
+}
+
+func measureLargestRecord(records []byte) (largestBytes int64) {
+	for record := range register.Records(records) {
+		largestBytes = max(largestBytes, int64(len(record)))
+	}
+	return largestBytes
+}

@@ -1,0 +1,38 @@
+//go:build knownissues
+
+package knownissues_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+func startStore(t *testing.T, disk *vfstest.MemoryDisk, directory string) *storage.Store {
+	options := storage.Options{FileSystem: disk.Mount(), Directory: directory}
+	store, err := storage.Open(testkit.VirtualClockRuntime{}, options)
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { _ = store.Close() }) // A blocked commit makes Close fail.
+	store.Start()
+	synctest.Wait()
+	return store
+}
+
+func TestF99SeparateNodesReserveAtMostTheVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const volumeBytes = 800 << 20
+		disk, reservedBytes := vfstest.NewMemoryDisk(1), 0
+		disk.SetCapacity(volumeBytes)
+		for _, directory := range []string{"/a", "/b", "/c", "/d", "/e"} {
+			if startStore(t, disk, directory).ReserveGrowth(volumeBytes / 4) {
+				reservedBytes += volumeBytes / 4
+			}
+		}
+		if reservedBytes > volumeBytes {
+			t.Errorf("the nodes reserved %d bytes, expected at most %d", reservedBytes, volumeBytes)
+		}
+	})
+}
