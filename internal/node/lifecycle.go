@@ -63,10 +63,8 @@ func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err e
 	return nil
 }
 
-// runLifecycle is the only task that writes the metadata: it applies joins and runs recovery.
-func (n *Node) runLifecycle() {
-	defer n.lifecycleEnded.Notify()
-	config := recovery.Config{
+func (n *Node) newRecoveryConfig() recovery.Config {
+	return recovery.Config{
 		Replica: n.replica, Pool: n.pool, GracePeriod: n.config.RecoveryGracePeriod,
 		IsInterrupted: func() bool {
 			return n.isClosed.Load() || n.pendingJoinCount.Load() > 0 || n.replica.Store.Err() != nil
@@ -74,6 +72,12 @@ func (n *Node) runLifecycle() {
 		GetAddress:    func(memberIndex int) string { return n.getGroupAnnouncements().Members[memberIndex].Address },
 		ReceivedBytes: &n.recoveryReceivedBytes, IsReachable: &n.isReachable, StartID: n.startID,
 	}
+}
+
+// runLifecycle is the only task that writes the metadata: it applies joins and runs recovery.
+func (n *Node) runLifecycle() {
+	defer n.lifecycleEnded.Notify()
+	config := n.newRecoveryConfig()
 	for timeout := time.Duration(0); !n.isClosed.Load(); {
 		joins := n.joins.Take(timeout)
 		if timeout == platform.NoTimeout {

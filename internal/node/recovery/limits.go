@@ -23,6 +23,10 @@ const (
 	// From busyStoreRate records per second, maxChunkInterval applies before the latency of the stores rises.
 	busyStoreRate = 25_000
 
+	// maxMemberRegisterAge is the time after step 1 of R16 from which an untrusted disk repeats it. A replace command
+	// waits longer for a silent node.
+	maxMemberRegisterAge = 100 * time.Millisecond
+
 	// maxRestartIncrement bounds the increase of an incarnation's writer ID at a restart. The ID starts below 2^63,
 	// which leaves room for 2^39 restarts.
 	maxRestartIncrement = 1 << 24

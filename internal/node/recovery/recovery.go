@@ -49,6 +49,10 @@ type attempt struct {
 	// startProgress is the pair that the disk held when the attempt began.
 	startProgress wire.Progress
 	changed       platform.Signal
+	// incarnationClock is the time in Unix microseconds before the latest step 1.
+	incarnationClock uint64
+	// roundEndTime is the end of the latest round, or else startTime.
+	roundEndTime time.Duration
 	// transferStartTime is the end of step 2.
 	startTime, transferStartTime time.Duration
 
@@ -65,6 +69,7 @@ func newAttempt(config Config) *attempt {
 		changed: runtime.NewSignal(), contacts: make([]contact, max(quorum.MemberCount, len(config.ForcedSources))),
 		startTime: runtime.Now(),
 	}
+	a.roundEndTime = a.startTime
 	for index := range a.contacts {
 		a.contacts[index].lastReplyTime = a.startTime
 	}
@@ -87,9 +92,10 @@ func Run(config Config) error {
 		a.restoreOwnRegisters,
 		a.detectClone,
 		a.waitForCommand,
-		a.newRound(nil).run,
+		a.readMemberRegister,
 		a.checkRecordedAddress,
 		a.waitUntilReachable,
+		a.rereadMemberRegister,
 		a.persistIncarnation,
 		a.Replica.BeginTransfer,
 		a.mergeRecords,
@@ -113,6 +119,22 @@ func (a *attempt) restoreOwnRegisters() error {
 	return a.Replica.MergeDirectory(a.start.Metadata.Group.Registers())
 }
 
+// readMemberRegister is step 1 of R16. It reads the clock first, so that no pause lets the incarnation of an untrusted
+// disk outrank a replacement that the step has missed.
+func (a *attempt) readMemberRegister() error {
+	a.incarnationClock = platform.ReadUnixMicroseconds(a.Pool.Runtime)
+	return a.newRound(nil).run()
+}
+
+// rereadMemberRegister repeats step 1 for an untrusted disk that has waited since, or has been paused. The member may
+// have been replaced meanwhile by a node whose clock is behind.
+func (a *attempt) rereadMemberRegister() error {
+	if a.Replica.Snapshot().IsTrusted || a.Pool.Runtime.Now()-a.roundEndTime < maxMemberRegisterAge {
+		return nil
+	}
+	return a.readMemberRegister()
+}
+
 // mergeRecords is step 3 of R16.
 func (a *attempt) mergeRecords() error {
 	initial, transfer := a.Replica.Directory(), a.newRound(replication.NewReceiver(a.Replica))
@@ -122,6 +144,9 @@ func (a *attempt) mergeRecords() error {
 	}
 	if err != nil {
 		return err
+	}
+	if a.start.IsTrusted && !transfer.isForced && len(a.Replica.ListContestedShards(initial)) > 0 {
+		return nil // The node frees them after MarkContestedValues, once it serves.
 	}
 	return a.Replica.FreeVoidRecords(initial)
 }
@@ -156,7 +181,7 @@ func (a *attempt) persistIncarnation() error {
 func (a *attempt) newIncarnation(knownCounter uint64) register.Tag {
 	runtime := a.Pool.Runtime
 	incarnation := register.Tag{
-		Counter: max(knownCounter+1, platform.ReadUnixMicroseconds(runtime)), Sequence: runtime.WallClock(),
+		Counter: max(knownCounter+1, a.incarnationClock), Sequence: runtime.WallClock(),
 		WriterID: runtime.Random() >> 2 << 1, // The top bit is clear, so that restarts cannot overflow it.
 	}
 	if a.ForcedSources != nil {

@@ -46,10 +46,11 @@ func (a *attempt) newRound(receiver *replication.Receiver) *round {
 // run returns nil once the answers form a recovery quorum.
 func (r *round) run() error {
 	runtime := r.Pool.Runtime
+	r.updateState(r.discountIdleTime)
 	for _, peer := range r.sources {
 		runtime.Go(peer.run)
 	}
-	defer r.updateState(func() { r.isOver = true })
+	defer r.updateState(func() { r.isOver, r.roundEndTime = true, runtime.Now() })
 	for lastLogTime := runtime.Now(); ; r.changed.Wait(checkInterval) {
 		r.mutex.Lock()
 		own, now := r.Replica.Snapshot(), runtime.Now()
@@ -79,6 +80,15 @@ func (r *round) run() error {
 			lastLogTime = now
 			r.logProgress(own.IsTrusted, failures)
 		}
+	}
+}
+
+// discountIdleTime keeps the time since the previous round, in which no peer was asked, from counting as silence. The
+// caller holds the mutex.
+func (r *round) discountIdleTime() {
+	now := r.Pool.Runtime.Now()
+	for _, peer := range r.sources {
+		peer.lastReplyTime = min(now, peer.lastReplyTime+now-r.roundEndTime)
 	}
 }
 

@@ -1,13 +1,17 @@
 package simulation
 
 import (
+	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/reclaimer"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
@@ -262,4 +266,70 @@ func TestF154RefusalAfterMissedRemovalNamesWorkingProcedure(t *testing.T) {
 		s.readAllNames()
 		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamePerShard()))
 	})
+}
+
+// Each group runs a cycle on the shards that both serve, which does not mark the values of the other.
+func TestF80CycleOfOneGroupErasesNoValueOfTheOther(t *testing.T) {
+	for name, testCase := range map[string]struct{ isOwnerReclaiming, isOwnerStopped bool }{
+		"cycle of the owner":                     {isOwnerReclaiming: true},
+		"cycle of the recovered group":           {},
+		"cycle while the owner has been stopped": {isOwnerStopped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOneSeed(t, 1, func(s *schedule) {
+				founders := s.groups[0]
+				var partition *network.Rule
+				added := s.loseDisksThatKnowOfAddedGroup(func(added []*machine) {
+					partition = s.holdPackets(isFrom(listAddresses(added)...), isTo(founders...))
+				})
+				s.runCommand(newGroupRecover(getGroupID(founders)))
+				names := s.listNamesOfShard(s.getShard(s.listNamesOfGroup(added)[0]), 3)
+				s.runOperation(s.connectClient(), coordinator.KindPut, names[1])
+				reclaiming := founders
+				if testCase.isOwnerStopped {
+					applyToAll((*machine).crash, added...)
+				} else if testCase.isOwnerReclaiming {
+					reclaiming = added
+				}
+				s.reclaimInIsolation(reclaiming, names[2])
+				partition.Discard()
+				if testCase.isOwnerStopped { // One member learns of the sweep before any can serve.
+					added[0].start()
+					s.waitUntil("the sweep to arrive", func() bool {
+						return added[0].snapshot != nil && added[0].snapshot.Directory.GetHighestSweep() > 0
+					})
+					applyToAll((*machine).start, added...)
+				}
+				s.RunFor(10 * time.Second)
+				s.readAllNames()
+				s.runCommand(newRebalance())
+				s.readAllNames()
+			})
+		})
+	}
+}
+
+// reclaimInIsolation deletes name, and sweeps its shard with processes that reach only members.
+func (s *schedule) reclaimInIsolation(members []*machine, name string) {
+	s.t.Helper()
+	s.seeds = listAddresses(members)
+	isFromMachine := func(packet *network.Packet) bool { return s.byAddress[packet.Source] != nil }
+	defer s.holdPackets(negate(isFromMachine), negate(isTo(members...))).Discard()
+	s.runOperation(s.connectClient(), coordinator.KindDelete, name)
+	s.RunFor(2 * testTombstoneAge)
+	options := reclaimer.Options{
+		Group: getGroupID(members), Shards: []int{s.getShard(name)}, MinAge: testTombstoneAge, Bound: math.MaxUint64,
+		Timeout: livenessTimeout,
+	}
+	host := s.newHost(platform.RoleAdmin)
+	host.Go(func() {
+		client, err := coordinator.Connect(context.Background(), coordinator.Config{Runtime: host, Network: host, Seeds: s.seeds})
+		if err == nil {
+			_, err = reclaimer.Run(context.Background(), client, options)
+		}
+		s.Fail(err)
+	})
+	s.waitUntil("the sweep", func() bool { return members[0].snapshot.Directory.GetHighestSweep() > 0 })
+	s.RunFor(settleDuration)
+	host.Crash()
 }

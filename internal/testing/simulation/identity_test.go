@@ -302,3 +302,40 @@ func TestF163VoidReplacementWithUnpublishedIncarnationRetires(t *testing.T) {
 		})
 	}
 }
+
+func TestF168NodeThatWasPausedInRecoveryRetiresNoReplacement(t *testing.T) {
+	for name, clockOffset := range map[string]time.Duration{"equal clocks": 0, "clock ahead": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, 1, func(s *schedule) {
+				old := s.groups[0][0]
+				heartbeats := s.holdPackets(isTo(old), negate(isReply), hasFrame)
+				old.clockOffset = clockOffset
+				restartWithDamage(func(d *disk) { s.Fail(d.Mount().Remove(dataDirectory + "/manifest")) }, old)
+				s.RunFor(heartbeatDuration)
+				old.host.Pause()
+				heartbeats.Release()
+				s.RunFor(settleDuration)
+				s.holdPackets(isTo(old), hasKind(wire.ExchangeDirectory.Kind), negate(isReply))
+				s.groups[0][0] = s.replace(old)
+				s.expectStableMembers(old.host.Resume)
+				s.waitUntil("the old node to retire", hasState(wire.StateRetired, old))
+			})
+		})
+	}
+}
+
+func TestF168AbandonedReplacementRetiresNoSuccessor(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		old := s.groups[0][0]
+		old.host.Pause()
+		abandoned, replace := s.newReplace(old)
+		started := s.startCommand(replace)
+		s.waitUntil("the first replacement to join", hasState(wire.StateRecovering, abandoned))
+		s.RunFor(500 * time.Millisecond) // It is waiting for an answer from the old node.
+		abandoned.host.Pause()
+		started.Crash()
+		s.groups[0][0] = s.replace(old)
+		s.expectStableMembers(abandoned.host.Resume)
+		s.waitUntil("the first replacement to retire", hasState(wire.StateRetired, abandoned))
+	})
+}
