@@ -19,6 +19,9 @@ const (
 	// maxBoundaryCount bounds the adjacent shards of a group whose thresholds differ because cycles have skipped the
 	// shards without tombstones. Each such boundary costs every scan one round trip.
 	maxBoundaryCount = 64
+	// maxBlockCount bounds the blocks of shards that cycles select or skip as a whole. Threshold registers accumulate, up
+	// to 6 of 57 bytes per block, and a directory must fit in a frame of 6 MiB with one owner of 65 bytes per shard.
+	maxBlockCount = 8192
 )
 
 // Cluster performs the I/O of a cycle.
@@ -101,7 +104,7 @@ type cycle struct {
 	isRepetition bool
 	// remembered holds a hash of the name, tag and mark of each tombstone below threshold that the first scan returned.
 	remembered map[uint64]struct{}
-	// counts holds the number of those tombstones by shard.
+	// counts holds the number of those tombstones by block.
 	counts map[int]int64
 	result Result
 }
@@ -126,7 +129,8 @@ func (c *cycle) run(shards []int) (remaining []int, err error) {
 		return nil, err
 	}
 	for _, shard := range shards {
-		c.result.ReclaimedCount += c.counts[shard]
+		c.result.ReclaimedCount += c.counts[c.getBlock(shard)]
+		delete(c.counts, c.getBlock(shard))
 	}
 	c.result.CycleCount, c.result.SweptShardCount = min(len(shards), 1), len(shards)
 	c.result.DeferredCount = int64(len(c.remembered)) - c.result.ReclaimedCount
@@ -142,7 +146,7 @@ func (c *cycle) rememberTombstones(shards []int) (scannedCount int, err error) {
 			return
 		}
 		c.remembered[hashTombstone(tombstone)] = struct{}{}
-		c.counts[shard]++
+		c.counts[c.getBlock(shard)]++
 		c.threshold = max(c.threshold, tombstone.Mark()+1)
 	})
 }
@@ -154,7 +158,7 @@ func (c *cycle) selectShards(scanned []int) []int {
 	eligible := slices.DeleteFunc(slices.Clone(scanned), func(shard int) bool {
 		return current.GetPlacement(shard).Floor >= c.threshold
 	})
-	needed := slices.DeleteFunc(slices.Clone(eligible), func(shard int) bool { return c.counts[shard] == 0 })
+	needed := slices.DeleteFunc(slices.Clone(eligible), func(shard int) bool { return c.counts[c.getBlock(shard)] == 0 })
 	if c.isRepetition || c.countBoundaries(current, eligible) > maxBoundaryCount {
 		return eligible
 	}
@@ -165,7 +169,7 @@ func (c *cycle) selectShards(scanned []int) []int {
 // shards with tombstones.
 func (c *cycle) countBoundaries(current *directory.Directory, shards []int) (boundaryCount int) {
 	getFloor := func(shard int) uint64 {
-		if c.counts[shard] > 0 {
+		if c.counts[c.getBlock(shard)] > 0 {
 			return c.threshold
 		}
 		return current.GetPlacement(shard).Floor
@@ -178,15 +182,20 @@ func (c *cycle) countBoundaries(current *directory.Directory, shards []int) (bou
 	return boundaryCount
 }
 
+// getBlock returns the index of the block of shard.
+func (c *cycle) getBlock(shard int) int {
+	return shard / ((c.cluster.Directory().Manifest.ShardCount + maxBlockCount - 1) / maxBlockCount)
+}
+
 // markValues is the second scan. It returns the shards that may be swept.
 func (c *cycle) markValues(shards []int) ([]int, error) {
 	isStopped := make(map[int]bool)
 	_, err := c.scanTombstones(shards, func() bool { return false }, func(shard int, tombstone register.Record) {
 		if _, isRemembered := c.remembered[hashTombstone(tombstone)]; !isRemembered && tombstone.Mark() < c.threshold {
-			isStopped[shard] = true
+			isStopped[c.getBlock(shard)] = true
 		}
 	})
-	return slices.DeleteFunc(shards, func(shard int) bool { return isStopped[shard] }), err
+	return slices.DeleteFunc(shards, func(shard int) bool { return isStopped[c.getBlock(shard)] }), err
 }
 
 // hashTombstone covers the name, the tag and the mark.
