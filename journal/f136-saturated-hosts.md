@@ -2,10 +2,22 @@
 
 **Found.** From the manual and earlier journal entries. See [restarts](restarts.md).
 
-**Cause.** Unknown. It has not been repeated since the fix of F95, which may have been the cause.
+**Repeated** after the fix of F95, on one 32-core virtual machine:
 
-**Fix.** Open. Not attempted.
+| Case | 0.3.0 | After the fix |
+|---|---|---|
+| 60 of 150 nodes restart on one core, two runs; failed of 640,000 operations | 188,000 and 206,000 | 232,000 and 302,000 |
+| The same on two cores, three runs, six clusters at once | 0, 0 and 150 | 901, 16,000 and 18,000 |
+| The same, ten clusters at once | 7,000 and 49,000 | 25,000 to 94,000 in seven runs |
+| 200 nodes and 100 gateways, with a pause and a kill; failed of 12 million | 1.0 million | 1.6 million |
 
-**Cost.** None yet.
+Every run completed operations in each phase, and gave no wrong answer. In the third case the failures ended by themselves
+within 10 s, once the restarted nodes had finished.
 
-**Test.** None.
+**Cause.** The load exceeds the CPU. The first error was nearly always a write that a gateway refused because it had not run for
+200 ms (R24). Most of the others are operations that the generator dropped after 2 s in its backlog. More fail than with
+0.3.0, probably because of the second sync of F93; that was not measured.
+
+**Fix.** None. Accepting those writes would bring F77 back, and using less CPU is speed work.
+
+**Test.** The command in [restarts](restarts.md#60-of-150-nodes-restart-on-one-core).

@@ -54,10 +54,22 @@ func (c *Client) replaceHostMembers(ctx context.Context, options ReplaceHostOpti
 	if err == nil {
 		err = c.executeReplacements(ctx, s, plan, options.AllowColocation)
 	}
+	if err == nil {
+		err = c.waitForMembersAt(ctx, s.connection.Directory(), addresses)
+	}
 	if err != nil {
 		return HostReplacement{}, err
 	}
 	return HostReplacement{Members: plan}, nil
+}
+
+// waitForMembersAt returns when each member at one of addresses has served. A plan omits one that is silent or empty,
+// because only the node knows which host it has replaced.
+func (c *Client) waitForMembersAt(ctx context.Context, current *directory.Directory, addresses []string) error {
+	members := slices.DeleteFunc(listMembers(current), func(member memberEntry) bool {
+		return !slices.Contains(addresses, member.Address)
+	})
+	return c.runConcurrently(len(members), func(index int) error { return c.waitForRecovery(ctx, members[index].Address) })
 }
 
 // listSupervisedAddresses returns the addresses of all nodes of the supervisor that runs the node at address.

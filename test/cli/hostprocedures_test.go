@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -123,4 +124,16 @@ func TestAddAndRemoveHostsUnderLoad(t *testing.T) {
 		}
 	})
 	verifyIdleRecords(s)
+}
+
+func TestF164RepeatedReplaceHostFailsWhileANewMemberIsSilent(t *testing.T) {
+	s, hosts := startHostCluster(t, 2)
+	replacement := startStorageHost(s, "new", "zone-0", 2)
+	hosts[0].kill()
+	arguments := []string{"replace", "--host", hosts[0].name, replacement.nodes[0].Address}
+	s.requireText(0, "Replaced 2 members", arguments...)
+	silent := replacement.nodes[1]
+	silent.sendSignal(t, syscall.SIGSTOP)
+	defer silent.sendSignal(t, syscall.SIGCONT)
+	s.requireText(3, silent.Address, append(arguments, "--timeout=1s")...)
 }
