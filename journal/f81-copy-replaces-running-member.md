@@ -20,16 +20,16 @@ Any node that held a member's metadata took a new incarnation at its own address
 
 - After step 1 of R16, a node at a new address asks again, also through each peer that has answered. A firewall between the
   clone and its original therefore hides nothing.
-- If a process at the recorded address accepts the request and does not answer, the node waits. A paused, overloaded or replaying
-  original behaves like that, and a host whose volume has moved away does not. `replace` and `group recover` end the wait; the
-  authorization that a damaged disk gives itself (F152) does not.
+- If a process at the recorded address accepts any of those requests and does not answer, the node waits. A paused, overloaded
+  or replaying original behaves like that, and a host whose volume has moved away does not. `replace` and `group recover` end the
+  wait; the authorization that a damaged disk gives itself (F152) does not.
 - A clone can announce its address before it finds its original. A recovering member therefore also announces to the recorded
   address, and the original's reply outranks the clone's announcement.
 
 ## What stays open
 
 A block-level clone that no peer has seen to be behind replaces an original that is stopped, or that neither the clone nor a peer
-reaches. A paused original counts as such if only the peers reach its host. Compare two runs:
+reaches. Compare two runs:
 
 1. The volumes of A, B and C move to new addresses, and their old hosts are switched off. The manual promises that they serve
    without a command.

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -28,9 +30,14 @@ func (n *Node) handleForward(call controlCall[wire.ForwardRequest, wire.ForwardR
 	n.config.Runtime.Go(func() {
 		defer n.pendingForwardCount.Add(-1)
 		endpoint := rpc.Endpoint{Peer: n.pool.GetPeer(request.Address), Target: request.Target}
+		if request.Kind == wire.GetStatus.Kind {
+			endpoint.Timeout = recovery.DuplicateTimeout
+		}
 		reply, replyBody, err := rpc.CallEncoded(endpoint, request.Kind, body)
-		if err != nil {
-			// The status of the member's refusal would describe this node to the caller.
+		switch {
+		case errors.Is(err, rpc.ErrTimeout) && endpoint.Peer.IsAcknowledged():
+			err = wire.StatusOverloaded.Refuse("the member has accepted the forwarded request, and is paused or busy")
+		case err != nil: // The status of the member's refusal would describe this node to the caller.
 			err = wire.StatusRefused.Refuse("forwarded request failed: " + err.Error())
 		}
 		call.deferReply(func() error { return call.respond(reply, replyBody) })(err)

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,9 +99,10 @@ func TestF137RestartedMemberServesDespiteOneCutLink(t *testing.T) {
 
 func TestF81CloneWaitsWhileItsOriginalIsPaused(t *testing.T) {
 	const cloneAddress = "clone.test:7400"
-	for name, testCase := range map[string]struct{ isDamaged, usesCommand bool }{
+	for name, testCase := range map[string]struct{ isDamaged, isFirewalled, usesCommand bool }{
 		"intact, until the original ends": {},
 		"intact, until replace":           {usesCommand: true},
+		"firewalled, until replace":       {isFirewalled: true, usesCommand: true},
 		"damaged, until replace":          {isDamaged: true, usesCommand: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -114,7 +116,11 @@ func TestF81CloneWaitsWhileItsOriginalIsPaused(t *testing.T) {
 			if testCase.isDamaged {
 				testkit.RequireNoError(t, g.disks[0].RemoveFile("/data/manifest"))
 			}
-			g.startNode(cloneAddress, g.disks[0], "")
+			var blockedAddress string
+			if testCase.isFirewalled {
+				blockedAddress = g.addresses[0]
+			}
+			g.startNode(cloneAddress, g.disks[0], blockedAddress)
 			expected := g.fetchStatus(cloneAddress).Incarnation
 			time.Sleep(3 * time.Second) // It exceeds the timeouts of both checks of the recorded address.
 			if actual := g.fetchStatus(cloneAddress); actual.Incarnation != expected || actual.State == wire.StateServing {
@@ -129,5 +135,22 @@ func TestF81CloneWaitsWhileItsOriginalIsPaused(t *testing.T) {
 			testkit.RequireNoError(t, err)
 			testkit.WaitUntil(t, "the clone serves", func() bool { return g.fetchStatus(cloneAddress).State == wire.StateServing })
 		})
+	}
+}
+
+func TestF137NodeForwardsOnlyRecoveryRequestsWithinItsGroup(t *testing.T) {
+	g := startTestGroup(t)
+	peer := rpc.NewPeer(platform.System{}, g.network, g.addresses[0], nil)
+	defer peer.Close()
+	member := g.fetchStatus(g.addresses[1]).Target
+	for expectedText, request := range map[string]wire.ForwardRequest{
+		"cannot be forwarded": {Kind: wire.Join.Kind, Target: member, Address: g.addresses[1]},
+		"no known address":    {Kind: wire.GetStatus.Kind, Target: member, Address: g.addresses[2]},
+		"expected a member":   {Kind: wire.GetStatus.Kind, Target: wire.Target{Cluster: member.Cluster}, Address: g.addresses[1]},
+	} {
+		_, err := rpc.Call(rpc.Endpoint{Peer: peer, Timeout: testkit.Timeout}, wire.Forward, request, nil)
+		if err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("Forward(%+v) = %v, expected an error that contains %q", request, err, expectedText)
+		}
 	}
 }

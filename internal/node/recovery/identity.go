@@ -15,8 +15,8 @@ import (
 
 // The steps in this file keep a second process from taking an incarnation of a member that still runs (R20).
 
-// duplicateTimeout is the delay that a member's address adds to a recovery if it neither answers nor refuses.
-const duplicateTimeout = time.Second
+// DuplicateTimeout is the delay that a member's address adds to a recovery if it neither answers nor refuses.
+const DuplicateTimeout = time.Second
 
 // addressCheck is the result of asking the member's recorded address for its status.
 type addressCheck struct {
@@ -35,15 +35,19 @@ func (a *attempt) newRecordedPeer() *rpc.Peer {
 func (a *attempt) findDuplicate() *wire.NodeStatus {
 	recorded := a.newRecordedPeer()
 	defer recorded.Close()
-	duplicate, _ := a.fetchDuplicate(rpc.Endpoint{Peer: recorded}) // A failure shows no duplicate.
-	return duplicate
+	return a.checkDirectly(recorded).duplicate
+}
+
+func (a *attempt) checkDirectly(recorded *rpc.Peer) addressCheck {
+	duplicate, err := a.fetchDuplicate(rpc.Endpoint{Peer: recorded, Timeout: DuplicateTimeout})
+	return addressCheck{duplicate: duplicate, isPaused: errors.Is(err, rpc.ErrTimeout) && recorded.IsAcknowledged()}
 }
 
 // checkAddress asks recorded directly, and through each peer that has replied to the attempt, because a firewall may
 // separate this node from it.
 func (a *attempt) checkAddress(recorded *rpc.Peer) addressCheck {
 	current, runtime := a.Replica.Snapshot(), a.Pool.Runtime
-	duplicates, pendingCount := platform.NewInbox[*wire.NodeStatus](runtime), 0
+	results, pendingCount := platform.NewInbox[addressCheck](runtime), 0
 	for memberIndex := range quorum.MemberCount {
 		a.mutex.Lock()
 		hasReplied := a.contacts[memberIndex].hasReplied
@@ -53,18 +57,19 @@ func (a *attempt) checkAddress(recorded *rpc.Peer) addressCheck {
 		}
 		pendingCount++
 		runtime.Go(func() {
-			duplicate, _ := a.fetchDuplicate(rpc.Endpoint{ // A failure shows no duplicate.
+			duplicate, err := a.fetchDuplicate(rpc.Endpoint{
 				Peer:   a.Pool.GetPeer(a.getSourceAddress(memberIndex)),
 				Target: current.Target, ForwardAddress: current.GetRecordedAddress(),
 			})
-			duplicates.Put(duplicate)
+			results.Put(addressCheck{duplicate: duplicate, isPaused: errors.Is(err, wire.StatusOverloaded)})
 		})
 	}
-	direct, err := a.fetchDuplicate(rpc.Endpoint{Peer: recorded})
-	check := addressCheck{duplicate: direct, isPaused: errors.Is(err, rpc.ErrTimeout) && recorded.IsAcknowledged()}
+	check := a.checkDirectly(recorded)
 	for pendingCount > 0 && check.duplicate == nil {
-		for _, duplicate := range duplicates.Take(platform.NoTimeout) {
-			pendingCount, check.duplicate = pendingCount-1, cmp.Or(check.duplicate, duplicate)
+		for _, result := range results.Take(platform.NoTimeout) {
+			pendingCount--
+			check.duplicate = cmp.Or(check.duplicate, result.duplicate)
+			check.isPaused = check.isPaused || result.isPaused
 		}
 	}
 	return check
@@ -72,7 +77,6 @@ func (a *attempt) checkAddress(recorded *rpc.Peer) addressCheck {
 
 // fetchDuplicate returns the status of the node at endpoint if it is another process that acts as the member.
 func (a *attempt) fetchDuplicate(endpoint rpc.Endpoint) (duplicate *wire.NodeStatus, _ error) {
-	endpoint.Timeout = duplicateTimeout
 	reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
 	if err == nil && reply.Message.IsDuplicate(a.start.Target, a.StartID) {
 		duplicate = &reply.Message
