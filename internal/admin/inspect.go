@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -80,10 +81,10 @@ func (c *Client) locateReplica(
 
 func fetchNameReplica(replica Replica, endpoint rpc.Endpoint, request wire.TransferRequest, name string) NameReplica {
 	result := NameReplica{Replica: replica}
-	reply, err := rpc.Call(endpoint, wire.Transfer, request, nil)
+	reply, err := transfer.FetchRecords(endpoint, request)
 	if errors.Is(err, wire.StatusNotServing) || errors.Is(err, wire.StatusPlacementMismatch) {
 		request.IsInspection = true // A node answers this in any state, but not to the role client.
-		reply, err = rpc.Call(endpoint, wire.Transfer, request, nil)
+		reply, err = transfer.FetchRecords(endpoint, request)
 	}
 	if err != nil {
 		result.Error = err.Error()

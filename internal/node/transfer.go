@@ -42,7 +42,7 @@ func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, re
 			return nil, reply, err
 		}
 		if request.IncludesVoid {
-			payload, reply = recovery.AppendDiskChunk(buffer, n.replica, request.Hashes)
+			payload, reply = recovery.AppendDiskChunk(buffer, n.replica, request)
 			return payload, reply, nil
 		}
 		return replication.AppendReply(buffer, n.replica, request, call.payload)
@@ -57,7 +57,7 @@ func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, re
 			checkPlacement(n.replica.Directory(), request.Hashes, request.Fingerprint))
 	}
 	if err == nil {
-		payload, reply.LastHash = replication.AppendRange(buffer, source, request)
+		payload, reply = replication.AppendRange(buffer, source, request)
 	}
 	return payload, reply, err
 }

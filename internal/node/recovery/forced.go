@@ -15,6 +15,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
 )
 
 // diskChunk is everything that one disk holds for a range of hashes.
@@ -26,17 +27,16 @@ type diskChunk struct {
 // AppendDiskChunk answers a request with IncludesVoid. All shards up to reply.LastHash have one freed sweep. records
 // may extend beyond that hash.
 func AppendDiskChunk(
-	records []byte, source *replica.Replica, hashes register.HashRange,
+	records []byte, source *replica.Replica, request wire.TransferRequest,
 ) (_ []byte, reply wire.TransferReply) {
 	table, layout := source.Store.Table(), source.Directory()
 	table.RLock()
-	records, hashes.Last = replication.AppendRange(records, table, wire.TransferRequest{Hashes: hashes})
-	table.VisitVoid(hashes, func(record register.Record) { records = append(records, record...) })
+	records, reply = replication.AppendRange(records, table, request)
 	table.RUnlock()
 	// The sweep is read after the records, so it covers every record that they lack.
-	sweep, lastShard := source.GetFreedSweep(layout.GetShard(hashes.First))
-	lastHash := min(hashes.Last, layout.GetHashRange(lastShard, lastShard).Last)
-	return records, wire.TransferReply{LastHash: lastHash, FreedSweep: sweep}
+	sweep, lastShard := source.GetFreedSweep(layout.GetShard(request.Hashes.First))
+	reply.LastHash, reply.FreedSweep = min(reply.LastHash, layout.GetHashRange(lastShard, lastShard).Last), sweep
+	return records, reply
 }
 
 // markRecords gives each name its newest version on any source, void or not, with the floor of the command as its mark
@@ -55,11 +55,26 @@ func (r *round) markRecords() error {
 		for _, chunk := range chunks {
 			covered.Last = min(covered.Last, chunk.LastHash)
 		}
-		if err := r.Replica.CommitFromPeer(r.mergeDiskChunks(chunks, covered)); err != nil || covered == hashes {
+		if err := r.commitInSlices(r.mergeDiskChunks(chunks, covered)); err != nil || covered == hashes {
 			return err
 		}
 		hashes.First = covered.Last + 1
 	}
+}
+
+// commitInSlices is CommitFromPeer for records of any size, as the names of one hash can have.
+func (r *round) commitInSlices(records []byte) error {
+	length := 0
+	for record := range register.Records(records) {
+		if length+len(record) > storage.MaxCommitBytes {
+			if err := r.Replica.CommitFromPeer(records[:length]); err != nil {
+				return err
+			}
+			records, length = records[length:], 0
+		}
+		length += len(record)
+	}
+	return r.Replica.CommitFromPeer(records)
 }
 
 // fetchDiskChunks returns the first chunk of hashes on each disk, in the order of ForcedSources.
@@ -67,7 +82,8 @@ func (r *round) fetchDiskChunks(hashes register.HashRange) (chunks []diskChunk, 
 	chunks = make([]diskChunk, len(r.ForcedSources))
 	results := platform.NewInbox[error](r.Pool.Runtime)
 	own := &chunks[r.start.Target.MemberIndex]
-	own.records, own.TransferReply = AppendDiskChunk(nil, r.Replica, hashes)
+	request := wire.TransferRequest{Hashes: hashes, IncludesVoid: true}
+	own.records, own.TransferReply = AppendDiskChunk(nil, r.Replica, request)
 	hashes.Last = own.LastHash
 	for _, peer := range r.sources {
 		r.Pool.Runtime.Go(func() {
@@ -86,15 +102,11 @@ func (r *round) fetchDiskChunks(hashes register.HashRange) (chunks []diskChunk, 
 
 func (r *round) fetchDiskChunk(endpoint rpc.Endpoint, hashes register.HashRange) (diskChunk, error) {
 	request := wire.TransferRequest{Hashes: hashes, IsInspection: true, IncludesVoid: true}
-	reply, err := rpc.Call(endpoint, wire.Transfer, request, nil)
+	reply, err := transfer.FetchRecords(endpoint, request)
 	if err != nil {
 		return diskChunk{}, err
 	}
 	r.ReceivedBytes.Add(uint64(len(reply.Payload)))
-	_, err = wire.ValidateUserRecords(reply.Payload)
-	if err := cmp.Or(err, transfer.ValidateLastHash(reply.Message.LastHash, hashes)); err != nil {
-		return diskChunk{}, err
-	}
 	// The directory is read after the records, so it has every sweep that they depend on (R28).
 	_, err = rpc.SyncDirectory(endpoint, r.Replica)
 	return diskChunk{records: reply.Payload, TransferReply: reply.Message}, err

@@ -1,11 +1,18 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
 
 const (
 	// chunkBytes is the size of the records at which a chunk ends. Three streams with two chunks each have 1.5 MiB in
 	// flight, which gives 150 MB/s if a round trip and a commit take 10 ms together.
 	chunkBytes = 256 << 10
+	// maxPageBytes bounds a chunk that the records of one hash prolong. It leaves half of a frame for the directory,
+	// and for records that grow while the page is built.
+	maxPageBytes = wire.MaxFrameBytes / 2
 	// comparisonFactor enlarges a chunk of ranges that have been merged from another peer, because few of their
 	// records are sent. Its sender hashes about 14,000 records of 150 bytes, which takes under 1 ms.
 	comparisonFactor = 8

@@ -17,7 +17,7 @@ func (m *Sampler) MergeSample(local *replica.Replica, peer Peer) (isBehind bool,
 		return false, err
 	}
 	ranges := m.selectRanges(s.pending)
-	newer, _, err := s.fetchChunk(getHashRange(ranges), ranges)
+	newer, _, err := s.fetchChunk(getHashRange(ranges), nil, ranges)
 	if err != nil || len(newer) == 0 {
 		return false, err
 	}

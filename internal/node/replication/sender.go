@@ -30,23 +30,29 @@ func computeRecordDigest(record register.Record) uint64 {
 // NewChunkBuffer returns an empty buffer that holds a chunk of small records without growing.
 func NewChunkBuffer() []byte { return make([]byte, 0, chunkBytes+chunkBytes/2) }
 
-// AppendRange answers the request of a scan or a move from source, whose read lock the caller holds. It returns the
-// last hash that it covered.
-func AppendRange(records []byte, source *table.Table, request wire.TransferRequest) (_ []byte, lastHash uint64) {
+// AppendRange answers the request of a scan or a move from source, whose read lock the caller holds.
+func AppendRange(records []byte, source *table.Table, request wire.TransferRequest) ([]byte, wire.TransferReply) {
 	maxBytes := chunkBytes
 	if request.MaxBytes > 0 {
 		maxBytes = min(maxBytes, request.MaxBytes)
 	}
-	lastHash = source.VisitRange(request.Hashes, maxBytes, func(record register.Record) {
-		switch {
-		case !bytes.HasPrefix(record.Name(), request.Prefix):
-		case request.OmitValues:
-			records = register.AppendMarkedRecord(records, record.Name(), record.Version(), record.Flags(), nil)
-		default:
-			records = append(records, record...)
+	var shortened register.Record
+	return appendChunk(records, request, func(hashes register.HashRange, visit func(register.Record)) uint64 {
+		hashes.Last = source.VisitRange(hashes, maxBytes, func(record register.Record) {
+			switch {
+			case !bytes.HasPrefix(record.Name(), request.Prefix):
+			case request.OmitValues:
+				shortened = register.AppendMarkedRecord(shortened[:0], record.Name(), record.Version(), record.Flags(), nil)
+				visit(shortened)
+			default:
+				visit(record)
+			}
+		})
+		if request.IncludesVoid {
+			source.VisitVoid(hashes, visit)
 		}
+		return hashes.Last
 	})
-	return records, lastHash
 }
 
 // AppendReply answers a request that has IsReplication set. buffer must be empty, and only its capacity is used.
@@ -62,10 +68,17 @@ func AppendReply(
 	if err != nil {
 		return buffer, reply, err
 	}
-	payload, reply.LastHash, err = appendUnlistedRecords(buffer, records, request.Hashes, listing.Ranges)
+	for _, listed := range listing.Ranges {
+		if request.Hashes.Intersect(listed.Hashes).IsEmpty() {
+			return buffer, reply, fmt.Errorf("%w: range %+v is outside %+v", wire.ErrMalformed, listed.Hashes, request.Hashes)
+		}
+	}
+	payload, reply = appendChunk(buffer, request, func(hashes register.HashRange, visit func(register.Record)) uint64 {
+		return visitUnlistedRecords(records, hashes, listing.Ranges, visit)
+	})
 	// The directory is read after the records, so it has every sweep that the records depend on (R28).
 	registers := source.Directory().GetDifference(listing.DirectoryDigests, 0)
-	return wire.AppendChunkRegisters(payload, registers), reply, err
+	return wire.AppendChunkRegisters(payload, registers), reply, nil
 }
 
 func appendSummary(summary []byte, source *table.Table, hasher register.Hasher) []byte {
@@ -83,33 +96,34 @@ func appendSummary(summary []byte, source *table.Table, hasher register.Hasher) 
 	return summary
 }
 
-// appendUnlistedRecords appends the records of ranges that are within hashes and that the listings lack. It stops
+// visitUnlistedRecords visits the records of ranges that are within hashes and that the listings lack. It stops
 // after about chunkBytes, and returns the last hash that it covered.
-func appendUnlistedRecords(
-	records []byte, source *table.Table, hashes register.HashRange, ranges []wire.RangeListing,
-) (_ []byte, lastHash uint64, err error) {
-	listed := make(map[uint64]struct{})
-	appendIfUnlisted := func(record register.Record) {
+func visitUnlistedRecords(
+	source *table.Table, hashes register.HashRange, ranges []wire.RangeListing, visit func(register.Record),
+) (lastHash uint64) {
+	listed, visitedBytes := make(map[uint64]struct{}), 0
+	visitIfUnlisted := func(record register.Record) {
 		if _, isListed := listed[computeRecordDigest(record)]; !isListed {
-			records = append(records, record...)
+			visitedBytes += len(record)
+			visit(record)
 		}
 	}
-	isFull := func() bool { return len(records) >= chunkBytes }
+	isFull := func() bool { return visitedBytes >= chunkBytes }
 	for _, listing := range ranges {
 		remaining := hashes.Intersect(listing.Hashes)
 		if remaining.IsEmpty() {
-			return records, 0, fmt.Errorf("%w: range %+v is outside %+v", wire.ErrMalformed, listing.Hashes, hashes)
+			continue
 		}
 		clear(listed)
 		for digests := listing.RecordDigests; len(digests) >= wire.RecordDigestBytes; {
 			listed[binary.LittleEndian.Uint64(digests)] = struct{}{}
 			digests = digests[wire.RecordDigestBytes:]
 		}
-		if lastHash := visitInSteps(source, remaining, appendIfUnlisted, isFull); isFull() {
-			return records, lastHash, nil
+		if lastHash := visitInSteps(source, remaining, visitIfUnlisted, isFull); isFull() {
+			return lastHash
 		}
 	}
-	return records, hashes.Last, nil
+	return hashes.Last
 }
 
 // visitInSteps visits the records from hashes.First to lastHash, and takes the lock of source for chunkBytes of them at

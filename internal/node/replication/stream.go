@@ -75,8 +75,9 @@ func sumExpectedBytes(ranges []peerRange) (totalBytes int64) {
 
 // mergeRanges durably merges the peer's records in ranges, which are in ascending order.
 func (s *stream) mergeRanges(ranges []peerRange) error {
+	var afterName []byte
 	for hashes := getHashRange(ranges); ; {
-		records, lastHash, err := s.fetchChunk(hashes, ranges)
+		records, end, err := s.fetchChunk(hashes, afterName, ranges)
 		if err == nil {
 			err = s.commitRecords(records)
 		}
@@ -84,6 +85,10 @@ func (s *stream) mergeRanges(ranges []peerRange) error {
 			s.refusal.Store(new(err))
 			err = s.commitRecords(s.keepShrinkingRecords(records))
 		}
+		if afterName = end.LastName; err == nil && len(afterName) > 0 {
+			continue
+		}
+		lastHash := end.LastHash
 		if err != nil || lastHash == hashes.Last {
 			return err
 		}
@@ -91,25 +96,29 @@ func (s *stream) mergeRanges(ranges []peerRange) error {
 	}
 }
 
-// fetchChunk returns the peer's newer records in ranges, from hashes.First to lastHash.
-func (s *stream) fetchChunk(hashes register.HashRange, ranges []peerRange) (records []byte, lastHash uint64, _ error) {
+// fetchChunk returns the peer's newer records in ranges, from hashes.First and afterName to the LastHash and LastName of
+// end.
+func (s *stream) fetchChunk(
+	hashes register.HashRange, afterName []byte, ranges []peerRange,
+) (records []byte, end wire.TransferReply, _ error) {
 	listing, listedHashes := s.listRecords(hashes, ranges)
-	reply, err := s.peer.Call(wire.TransferRequest{Hashes: listedHashes, IsReplication: true}, listing.Encode())
+	request := wire.TransferRequest{Hashes: listedHashes, IsReplication: true, AcceptsPages: true, AfterName: afterName}
+	reply, err := s.peer.Call(request, listing.Encode())
 	if err == nil {
-		err = transfer.ValidateLastHash(reply.Message.LastHash, listedHashes)
+		err = transfer.ValidateChunkEnd(reply.Message, request)
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, end, err
 	}
 	records, registers, err := wire.ParseChunk(reply.Payload)
 	if err != nil {
-		return nil, 0, err
+		return nil, end, err
 	}
 	// The sender's sweep is applied first, so that no void record takes a mark from one of its records (R28).
 	if err := s.local.MergeDirectory(registers); err != nil {
-		return nil, 0, err
+		return nil, end, err
 	}
-	return s.keepNewerRecords(records), reply.Message.LastHash, nil
+	return s.keepNewerRecords(records), reply.Message, nil
 }
 
 // listRecords describes the local directory, and the local records of ranges that are within listedHashes. That is

@@ -187,12 +187,18 @@ type TransferRequest struct {
 	IsUsage bool `json:"is_usage,omitempty"`
 	// MaxBytes lowers the node's limit on the size of the records that one chunk examines.
 	MaxBytes int `json:"max_bytes,omitempty"`
+	// AcceptsPages lets the reply end within a hash, at TransferReply.LastName. Release 0.3.0 ignores it.
+	AcceptsPages bool `json:"accepts_pages,omitempty"`
+	// AfterName requests the next page: the records of Hashes.First whose names follow it bytewise.
+	AfterName []byte `json:"after_name,omitempty"`
 }
 
 // TransferReply is the reply of Transfer.
 type TransferReply struct {
-	// LastHash ends the range that the chunk covers completely.
+	// LastHash ends the range that the chunk covers completely, unless LastName is set.
 	LastHash uint64 `json:"last_hash"`
+	// LastName is set if the chunk is a page of the first requested hash that lacks the names after it.
+	LastName []byte `json:"last_name,omitempty"`
 	// FreedSweep answers TransferRequest.IncludesVoid: the node has freed the records of the chunk's range whose marks
 	// are below it. Release 0.3.0 omits it.
 	FreedSweep uint64 `json:"freed_sweep,omitempty"`
