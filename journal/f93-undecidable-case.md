@@ -54,8 +54,7 @@ A commit takes two durable writes in sequence instead of one, so the disk's part
 per commit double. In the storage tests' model of 30 saturated stores on a disk with 10,000 syncs per second, the longest latency
 rose from under 10 ms to about 14 ms. Those tests now give a commit, not a sync, the model's service time. Reads are unaffected.
 
-With fewer than three serving members, a restart now lasts as long as the transfer from its slowest answering peer.
-`TestF45SlowPeersGetOneMoreGracePeriod` required the opposite, and now uses peers that answer probes but send no records.
+With fewer than three serving members, a restart now waits for the comparison with its slowest answering peer (F157).
 
 ## Tests
 
@@ -64,5 +63,5 @@ batch in both fault models. The mutations are `acknowledgement-without-marker`, 
 
 **Independent check.** A second model showed that a holder whose chunk took over one grace period still counted as
 silent. Arriving bytes now end the silence (`simulation.TestF93RecoveryAwaitsAChunkThatOutlastsTheGracePeriod`). It also
-judged the changed pacing tests and the changed test of F45 to be weaker than before. The original test of F45 is kept
-as the expected failure of F157.
+judged the changed pacing tests and the changed test of F45 to be weaker than before. The fix of F157 has restored
+the original test of F45.

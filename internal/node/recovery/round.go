@@ -113,6 +113,13 @@ func (r *round) hasEnded() bool {
 	return r.isOver
 }
 
+// hasTrustedQuorum reports whether three trusted disks have been merged, after which a peer rarely has newer records.
+func (r *round) hasTrustedQuorum() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.trustedQuorumTime != 0
+}
+
 // isGroupServing reports whether clients have a quorum without this member. The caller holds the mutex.
 func (r *round) isGroupServing() bool {
 	servingCount := 0

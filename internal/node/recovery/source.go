@@ -218,7 +218,8 @@ func (s *source) mergeTable(endpoint rpc.Endpoint, stamp quorum.Stamp) error {
 	}
 	r := s.round
 	recordMerge := func([]byte) { r.updateState(func() { s.lastChunkTime = r.Pool.Runtime.Now() }) }
-	if err := r.receiver.MergeTable(replication.Peer{Call: call, OnMerge: recordMerge}); err != nil {
+	peer := replication.Peer{Call: call, OnMerge: recordMerge, IsLikelyStale: r.hasTrustedQuorum}
+	if err := r.receiver.MergeTable(peer); err != nil {
 		r.updateState(func() { s.transferFailureCount++ })
 		return err
 	}

@@ -72,13 +72,14 @@ func (r *Receiver) mergePending(s *stream) error {
 // reserveRanges removes the ranges of one chunk from s.pending, and those that no longer differ. It skips the
 // ranges that another stream is fetching, until s has waited for reservationTimeout in total.
 func (r *Receiver) reserveRanges(s *stream) (ranges []peerRange, isComplete bool) {
+	isLikelyStale := s.peer.isLikelyStale()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var skipped []peerRange
 	remainingBytes, visitedCount := int64(chunkBytes), 0
 	for _, candidate := range s.pending {
 		state, expectedBytes := r.states[candidate.Hashes], candidate.expectedBytes
-		if state == rangeFetched {
+		if state == rangeFetched || isLikelyStale {
 			expectedBytes /= comparisonFactor
 		}
 		if len(ranges) > 0 && expectedBytes > remainingBytes {

@@ -36,14 +36,14 @@ func AppendRange(records []byte, source *table.Table, request wire.TransferReque
 	if request.MaxBytes > 0 {
 		maxBytes = min(maxBytes, request.MaxBytes)
 	}
-	var shortened register.Record
+	var header register.Record
 	return appendChunk(records, request, func(hashes register.HashRange, visit func(register.Record)) uint64 {
 		hashes.Last = source.VisitRange(hashes, maxBytes, func(record register.Record) {
 			switch {
 			case !bytes.HasPrefix(record.Name(), request.Prefix):
 			case request.OmitValues:
-				shortened = register.AppendMarkedRecord(shortened[:0], record.Name(), record.Version(), record.Flags(), nil)
-				visit(shortened)
+				header = register.AppendMarkedRecord(header[:0], record.Name(), record.Version(), record.Flags(), nil)
+				visit(header)
 			default:
 				visit(record)
 			}
@@ -70,11 +70,13 @@ func AppendReply(
 	}
 	for _, listed := range listing.Ranges {
 		if request.Hashes.Intersect(listed.Hashes).IsEmpty() {
-			return buffer, reply, fmt.Errorf("%w: range %+v is outside %+v", wire.ErrMalformed, listed.Hashes, request.Hashes)
+			err = fmt.Errorf("%w: range %+v is outside %+v", wire.ErrMalformed, listed.Hashes, request.Hashes)
+			return buffer, reply, err
 		}
 	}
 	payload, reply = appendChunk(buffer, request, func(hashes register.HashRange, visit func(register.Record)) uint64 {
-		return visitUnlistedRecords(records, hashes, listing.Ranges, visit)
+		request.Hashes = hashes
+		return visitUnlistedRecords(records, request, listing.Ranges, visit)
 	})
 	// The directory is read after the records, so it has every sweep that the records depend on (R28).
 	registers := source.Directory().GetDifference(listing.DirectoryDigests, 0)
@@ -96,14 +98,15 @@ func appendSummary(summary []byte, source *table.Table, hasher register.Hasher) 
 	return summary
 }
 
-// visitUnlistedRecords visits the records of ranges that are within hashes and that the listings lack. It stops
+// visitUnlistedRecords visits the records of ranges within request.Hashes that the listings lack. It stops
 // after about chunkBytes, and returns the last hash that it covered.
 func visitUnlistedRecords(
-	source *table.Table, hashes register.HashRange, ranges []wire.RangeListing, visit func(register.Record),
+	source *table.Table, request wire.TransferRequest, ranges []wire.RangeListing, visit func(register.Record),
 ) (lastHash uint64) {
-	listed, visitedBytes := make(map[uint64]struct{}), 0
+	hashes, listed, visitedBytes := request.Hashes, make(map[uint64]struct{}), 0
+	var counters listedCounters
 	visitIfUnlisted := func(record register.Record) {
-		if _, isListed := listed[computeRecordDigest(record)]; !isListed {
+		if _, isListed := listed[computeRecordDigest(record)]; !isListed && !counters.supersedes(record) {
 			visitedBytes += len(record)
 			visit(record)
 		}
@@ -115,6 +118,7 @@ func visitUnlistedRecords(
 			continue
 		}
 		clear(listed)
+		counters = parseCounters(request, listing.RecordDigests)
 		for digests := listing.RecordDigests; len(digests) >= wire.RecordDigestBytes; {
 			listed[binary.LittleEndian.Uint64(digests)] = struct{}{}
 			digests = digests[wire.RecordDigestBytes:]

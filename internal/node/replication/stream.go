@@ -20,6 +20,9 @@ type Peer struct {
 	Call func(request wire.TransferRequest, payload []byte) (rpc.Reply[wire.TransferReply], error)
 	// OnMerge, if set, receives the records that were newer than the local ones, once they are durable.
 	OnMerge func(records []byte)
+	// IsLikelyStale, if set, reports that the records which differ are likely to be older than the local ones. The next
+	// listing then has three times the size, and the peer omits those records.
+	IsLikelyStale func() bool
 }
 
 // stream compares the table of one peer with the local one.
@@ -96,13 +99,16 @@ func (s *stream) mergeRanges(ranges []peerRange) error {
 	}
 }
 
-// fetchChunk returns the peer's newer records in ranges, from hashes.First and afterName to the LastHash and LastName of
-// end.
+// fetchChunk returns the peer's newer records in ranges, from hashes.First and afterName to the LastHash and LastName
+// of end.
 func (s *stream) fetchChunk(
 	hashes register.HashRange, afterName []byte, ranges []peerRange,
 ) (records []byte, end wire.TransferReply, _ error) {
-	listing, listedHashes := s.listRecords(hashes, ranges)
-	request := wire.TransferRequest{Hashes: listedHashes, IsReplication: true, AcceptsPages: true, AfterName: afterName}
+	hasCounters := s.peer.isLikelyStale()
+	listing, listedHashes := s.listRecords(hashes, ranges, hasCounters)
+	request := wire.TransferRequest{
+		Hashes: listedHashes, IsReplication: true, HasCounters: hasCounters, AcceptsPages: true, AfterName: afterName,
+	}
 	reply, err := s.peer.Call(request, listing.Encode())
 	if err == nil {
 		err = transfer.ValidateChunkEnd(reply.Message, request)
@@ -124,12 +130,15 @@ func (s *stream) fetchChunk(
 // listRecords describes the local directory, and the local records of ranges that are within listedHashes. That is
 // hashes, or the initial part of it whose listing has about maxListingBytes.
 func (s *stream) listRecords(
-	hashes register.HashRange, ranges []peerRange,
+	hashes register.HashRange, ranges []peerRange, hasCounters bool,
 ) (listing wire.Listing, listedHashes register.HashRange) {
 	listing.DirectoryDigests = s.local.Directory().Digests()
 	digests := make([]byte, 0, min(sumExpectedBytes(ranges)/recordBytesPerListingByte, maxListingBytes))
 	appendDigest := func(record register.Record) {
 		digests = binary.LittleEndian.AppendUint64(digests, computeRecordDigest(record))
+		if hasCounters {
+			digests = appendCounter(digests, record)
+		}
 	}
 	isFull := func() bool { return len(digests) >= maxListingBytes }
 	for _, current := range ranges {

@@ -183,6 +183,9 @@ type TransferRequest struct {
 	IncludesVoid bool `json:"includes_void,omitempty"`
 	// IsSummary makes a replication request return the digests of the nonempty table partitions, and no records.
 	IsSummary bool `json:"is_summary,omitempty"`
+	// HasCounters reports that the listing also has the counter of each name, so that the node can omit older records.
+	// Release 0.3.0 ignores it.
+	HasCounters bool `json:"has_counters,omitempty"`
 	// IsUsage makes a serving node return the output of EncodeShardUsage, and no records.
 	IsUsage bool `json:"is_usage,omitempty"`
 	// MaxBytes lowers the node's limit on the size of the records that one chunk examines.

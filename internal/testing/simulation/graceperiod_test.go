@@ -218,3 +218,15 @@ func TestF157PeerThatDoesNotCountIsAwaitedForOneGracePeriod(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+func TestF157StaleMemberOnSlowLinkSendsNoOlderValues(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.putLargeValues(s.connectClient())
+		s.putLargeValuesWithout(e)
+		s.limitBandwidth(300_000, isFrom(e.address)) // Its table would take 10 s.
+		applyToAll((*machine).restart, a, b, d)
+		s.expectRestartWithin(c, 2*recovery.DefaultGracePeriod)
+		s.readAllNames()
+	})
+}
