@@ -42,7 +42,7 @@ func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, re
 			return nil, reply, err
 		}
 		if request.IncludesVoid {
-			payload, reply = recovery.AppendDiskChunk(buffer, n.replica, request)
+			payload, reply = recovery.AppendDiskReply(buffer, n.replica, request)
 			return payload, reply, nil
 		}
 		return replication.AppendReply(buffer, n.replica, request, call.payload)

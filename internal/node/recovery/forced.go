@@ -24,9 +24,14 @@ type diskChunk struct {
 	wire.TransferReply
 }
 
-// AppendDiskChunk answers a request with IncludesVoid. All shards up to reply.LastHash have one freed sweep. records
+// AppendDiskChunk is AppendDiskReply for the local node, whose chunk needs no pages.
+func AppendDiskChunk(records []byte, source *replica.Replica, hashes register.HashRange) ([]byte, wire.TransferReply) {
+	return AppendDiskReply(records, source, wire.TransferRequest{Hashes: hashes, IncludesVoid: true})
+}
+
+// AppendDiskReply answers a request with IncludesVoid. All shards up to reply.LastHash have one freed sweep. records
 // may extend beyond that hash.
-func AppendDiskChunk(
+func AppendDiskReply(
 	records []byte, source *replica.Replica, request wire.TransferRequest,
 ) (_ []byte, reply wire.TransferReply) {
 	table, layout := source.Store.Table(), source.Directory()
@@ -82,8 +87,7 @@ func (r *round) fetchDiskChunks(hashes register.HashRange) (chunks []diskChunk, 
 	chunks = make([]diskChunk, len(r.ForcedSources))
 	results := platform.NewInbox[error](r.Pool.Runtime)
 	own := &chunks[r.start.Target.MemberIndex]
-	request := wire.TransferRequest{Hashes: hashes, IncludesVoid: true}
-	own.records, own.TransferReply = AppendDiskChunk(nil, r.Replica, request)
+	own.records, own.TransferReply = AppendDiskChunk(nil, r.Replica, hashes)
 	hashes.Last = own.LastHash
 	for _, peer := range r.sources {
 		r.Pool.Runtime.Go(func() {

@@ -15,7 +15,8 @@ func TestF157StalePeerSendsOnlyRecordsThatChangeTheTable(t *testing.T) {
 	// Besides the absent name, the sender has a higher counter, a higher tag with an equal counter, and a higher mark.
 	var changes []byte
 	for index, version := range []register.Version{
-		{Tag: register.Tag{Counter: 6}}, {Tag: register.Tag{Counter: 5, Sequence: 1}}, {Tag: register.Tag{Counter: 4}, Mark: 9},
+		{Tag: register.Tag{Counter: 6}}, {Tag: register.Tag{Counter: 5, Sequence: 1}},
+		{Tag: register.Tag{Counter: 4}, Mark: 9},
 	} {
 		changes = register.AppendMarkedRecord(changes, names[1+index], version, 0, make([]byte, valueBytes))
 	}
