@@ -18,15 +18,17 @@ func TestReclaimFollowsTheShardsOfARemovedGroup(t *testing.T) {
 				shard, groups := s.listGroupsFromOwner()
 				s.runOperation(s.connectClient(), coordinator.KindDelete, testName)
 				s.RunFor(2 * testTombstoneAge)
-				// The command exchanges the directory, reads the status, and reads the clocks in a second exchange.
-				var hasExchanged, hasRequestedStatus bool
+				// The command asks each member for its status as a seed, and then for its directory, status and clock.
+				exchanged, hasRequestedStatus := make(map[string]bool), false
 				reclaim, resume := s.pauseCommandAt(s.newReclaim(admin.ReclaimOptions{MinAge: testTombstoneAge}),
 					func(packet *network.Packet) bool {
 						if !isTo(groups[0]...)(packet) {
 							return false
+						} else if hasKind(wire.ExchangeDirectory.Kind)(packet) {
+							exchanged[packet.Destination] = true
+						} else if hasKind(wire.GetStatus.Kind)(packet) && len(exchanged) == len(groups[0]) {
+							hasRequestedStatus = true
 						}
-						hasExchanged = hasExchanged || hasKind(wire.ExchangeDirectory.Kind)(packet)
-						hasRequestedStatus = hasRequestedStatus || hasExchanged && hasKind(wire.GetStatus.Kind)(packet)
 						return hasRequestedStatus && hasKind(delayedKind)(packet)
 					})
 				s.runCommand(s.newGroupRemove(getGroupID(groups[0])))
