@@ -38,8 +38,9 @@ func (s *scheduler) finishTimestampedRun(ended run, operation *coordinator.Opera
 	isSuperseded := errors.Is(err, register.ErrSuperseded)
 	switch {
 	case isFirstOperation && err == nil:
-		// A write below the fence runs alone, because it has expired and is not merely superseded.
-		isCurrent := func(next *access) bool { return next.kind.IsRead() || next.timestamp >= operation.Fence() }
+		// A write below the threshold runs alone, because it has expired and is not merely superseded.
+		threshold := operation.GetExpiryThreshold()
+		isCurrent := func(next *access) bool { return next.kind.IsRead() || next.timestamp >= threshold }
 		s.continueTimestampedQueue(ended.first, run{first: ended.first, last: ended.queueEnd}.takeWhile(isCurrent).last)
 		return
 	case isFirstOperation && isSuperseded:

@@ -28,7 +28,12 @@ func (o *Operation) HasReadLowerVersion() bool { return o.selection.Tag.Less(o.g
 // GetExpiryThreshold returns the timestamp below which writes have expired under the operation's last placement (R23).
 // It is the floor, because the fence can reach the floor at any time, and a write that it passes while it is being
 // stored has an unknown outcome (R26).
-func (o *Operation) GetExpiryThreshold() uint64 { return o.placement.Floor }
+func (o *Operation) GetExpiryThreshold() uint64 {
+	if o.placement == nil {
+		return 0
+	}
+	return o.placement.Floor
+}
 
 // checkTimestamp refuses a PutAt or DeleteAt that has expired, or that would supersede the writes of the next minute
 // and more (R23). isDecided is false if it needs the clock of a further member.
