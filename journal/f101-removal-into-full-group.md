@@ -36,4 +36,4 @@ moves, and a step that is small enough to exclude this would make large hash tag
 estimate. A draining group of 0.3.0 still refuses to take shards back, and the command then exits with 3.
 
 **Test.** `admin.TestF101*`, `simulation.TestF101DelayedReturnOfAShardLeavesNoRemovedOwner`, and the mutation
-`draining-group-receives-any-shard`.
+`draining-group-receives-any-shard`. For the open part, `admin.TestF101ShardOfAnInterruptedMoveStaysReadableWhenItsTargetFills`.
