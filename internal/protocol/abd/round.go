@@ -13,6 +13,9 @@ import (
 
 // Round holds the replies of one group to one query or store request. Reset reuses its memory.
 type Round struct {
+	// HasOtherWrites reports that the reservation of the query covers a write other than a Delete. Reset leaves it.
+	HasOtherWrites bool
+
 	phase     Phase
 	tally     quorum.Tally
 	nearLimit quorum.Set
