@@ -105,7 +105,8 @@ func (e *executor) startCommand(spec *commandSpec, name []byte, arguments [][]by
 	case !e.session.isAuthenticated && (spec == nil || !spec.allowsUnauthenticated):
 		e.server.logWarning("command refused", e.session.remoteAddress, errNotAuthenticated)
 		return errNotAuthenticated
-	case spec == nil || (e.session.isInTransaction && spec.name != "quit" && spec.name != "reset"):
+	case spec == nil || (e.session.isInTransaction && e.session.isAuthenticated &&
+		spec.name != "quit" && spec.name != "reset"):
 		return e.session.refuseCommand(name)
 	case len(arguments) < spec.minArgumentCount || len(arguments) > spec.maxArgumentCount:
 		return newArgumentCountError(spec)

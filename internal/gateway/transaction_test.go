@@ -51,6 +51,15 @@ func TestF88OversizedCommandsDelimitTransaction(t *testing.T) {
 
 func TestF88OnlyExecOrDiscardEndsUnauthenticatedTransaction(t *testing.T) {
 	client := connectClient(t, startServer(t, Config{Users: parsePassword(t, "secret")}))
-	client.SendBytes("MULTI\nDI\u017fCARD\nAUTH secret\nSET a 1\nEXEC\nAUTH secret\nEXISTS a\n")
-	client.ExpectReplies("-NOAUTH ", "-NOAUTH ", `-ERR "AUTH" was not run`, "-NOAUTH ", "-NOAUTH ", resp.OK, ":0\r\n")
+	client.SendBytes("MULTI\nDI\u017fCARD\nAUTH secret\nSET a 1\nAUTH secret\nEXEC\nEXISTS a\n")
+	client.ExpectReplies("-NOAUTH ", "-NOAUTH ", resp.OK, refusedInTransaction, `-ERR "AUTH" was not run`, "-", ":0\r\n")
+}
+
+func TestF169ConnectionAuthenticatesAfterUnauthenticatedMulti(t *testing.T) {
+	server := startServer(t, Config{Users: parsePassword(t, "secret")})
+	for command, expected := range map[string]string{"AUTH secret": resp.OK, "HELLO 2 AUTH default secret": "*"} {
+		client := connectClient(t, server)
+		client.SendBytes("MULTI\n" + command + "\nDISCARD\nSET a 1\n")
+		client.ExpectReplies("-NOAUTH ", expected, "-", resp.OK)
+	}
 }
