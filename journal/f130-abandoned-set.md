@@ -16,7 +16,6 @@ listener's time, in place of 0.
 | A resent `SET`, or one that a library, proxy or network delays | RESP has no request ID or send time. The bytes and their timing are those of a new `SET`, which P3 requires it to apply. |
 | A client gives up within `--timeout` and stays connected. | It sends nothing, like a client that waits. Refusing every write that finds a later one would fail the concurrent writers of a hot name (P7). |
 | The newer write is a Create and no close has arrived, or it is a timestamped write with an older timestamp. | Neither stores the time at which it ran. |
-| The newer write is a Delete whose tombstone is reclaimed during the delay. | The name is like one that was never written. Refusing those would fail every long bulk load. |
 
 Timestamped writes have none of these cases.
 

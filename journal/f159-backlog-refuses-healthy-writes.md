@@ -1,13 +1,28 @@
 # F159: a long pipeline is refused names that others write
 
-**Found.** By a model acting as an independent tester. `valkey-cli --pipe` had 2,200 of 6,000 SETs refused while another
-client wrote the same names.
+**Found by** a model acting as an independent tester.
 
-**Cause.** Since the fix of F77, a backlog of over 4 MiB counts as a possible close, from its start until it ends.
+**Symptom.** `valkey-cli --pipe` with 24 MB had 2,200 of 6,000 SETs refused while another client wrote the same names. A client that
+never caught up was refused a name forever after one write of another client.
 
-**Fix.** Open. The fix of F77 stays, because it prevents lost writes. The start of a backlog could advance after each 64
-MiB.
+**Cause.** Since the fix of F77, a backlog counts as a possible close, from its start until it ends. It began at 4 MiB, and also
+after any read that was 225 ms late.
 
-**Cost.** None yet.
+**Fix.** A connection reads up to 32 MiB ahead, while all connections together hold less than 64 MiB. The start of a backlog trails
+the input by 64 to 128 MiB. A late read defers writes ([F165](f165-close-behind-receive-window.md)), and starts a backlog only above a
+quarter of `--timeout`.
 
-**Test.** `knownissues.TestF77OpenConnectionWithBacklogOverwritesEarlierWrite`.
+**Still open.** A pipeline that is further ahead is refused the names that others have written since the start of its backlog. The
+gateway gets the same bytes from a connected loader as from a client that has half-closed and then made that other write. It
+cannot tell them apart before it has read the sender's whole buffer, and a loader refills that buffer.
+
+| Option, rejected by reasoning | Flaw |
+|---|---|
+| At a conflict, read on until the client is known to be connected | Each conflict adds a send buffer to the queue, and advances it by only 8 batches. |
+| Send data, so that a closed socket resets | A half-closed one does not. ioredis's `disconnect()` half-closes. |
+| Query every write at its arrival, and store it 32 MiB later | It is correct, but needs about 1.3 KiB per queued name, so 1 GiB per connection. |
+
+**Cost.** A loader holds up to 32 MiB of the input budget. A write that a library has held behind over 64 MiB counts as new (F130).
+
+**Tests.** `TestF159OpenConnectionWithLongPipelineOverwritesEarlierWrite` and `TestF159StartOfEndlessBacklogAdvances`.
+`TestF159OpenConnectionWithBacklogOverwritesEarlierWrite` is expected to fail.

@@ -8,19 +8,21 @@ values: 251 of 2,950 with ioredis.
 **Cause.** At 8 unanswered batches the gateway stopped reading. A FIN cannot overtake unsent data, so the connection looked open,
 and input from the client's send buffer got new arrival times.
 
-**Fix.** The `socketReader` empties the socket in every turn, into a queue of up to 4 MiB, so a close usually stays visible. If the
-queue cannot grow, or a turn is over 200 ms late and finds 16 KiB, a backlog begins. Until the sender has caught up, all input
-is as old as the backlog, and a write that finds a later one of another connection is refused.
+**Fix.** A write gets its arrival time as its clock only if its client is known to have been connected at that time.
 
-An independent tester then showed that a queued `DEL` of a closed connection removed a later Create, which has no counter. Such a
-`DEL` is now refused once it has been queued for 200 ms.
+- The `socketReader` empties the socket in every turn, into a queue of up to 32 MiB, so a close stays visible. [F165](f165-close-behind-receive-window.md)
+  covers the time between two turns.
+- If the queue cannot grow, a backlog begins. Until the sender has caught up, all input is as old as the backlog, and a write that
+  finds a later one of another connection is refused.
+- A query misses a newer write that is still in flight. But the queue is longer than the sender's buffers, so the FIN arrives before
+  the input that followed the close is parsed. A `SET` or `DEL` that arrived in a backlog is refused once its client has closed.
+- A Create has no counter. A `DEL` of a closed connection is therefore refused once it has been queued for 200 ms. During a backlog, a
+  `DEL` is refused if it finds a Create that the gateway does not know to be its connection's own or an earlier one. Independent
+  testers showed both cases.
 
-**Failed attempt.** A query misses a newer write that is still in flight. The first version therefore gave a backlogged write the
-start of the backlog as its clock, at most `--timeout` ago. The tester showed that older writes then replaced it, with no fault.
-The clock is the arrival time again.
-
-**Still open.** If the newer write is in flight during the query of the abandoned one, and the close is still hidden, the
-abandoned one wins. The gateway sees the same as when the write in flight is the older one, so no clock is right for both.
+**Failed attempt.** The first version gave every backlogged write the start of the backlog as its clock. A tester showed that older
+writes then replaced it, with no fault. The gateway sees the same whether the write in flight is the older or the newer one, so no
+clock is right for both, and only a refusal is.
 
 | Option, rejected by reasoning | Flaw |
 |---|---|
@@ -28,15 +30,12 @@ abandoned one wins. The gateway sees the same as when the write in flight is the
 | Reply `OK` without storing | If the higher counter came from a fast clock, an acknowledged write is lost. P2 must not depend on clocks. |
 | Enlarge the kernel's buffer | `net.core.rmem_max` limits it, and it is in no budget. |
 | End the backlog as after a pause (the first version) | On a slow link, 250 ms of waiting pass long before the send buffer is empty. |
+| After a close, wait for `--timeout` until the writes in flight are visible | A Go client can have a longer deadline. |
 
-**Cost.** A backlogged connection is refused the names that others have written since its backlog began. Queued input is copied
-once more. The refusals last for as long as the backlog: `valkey-cli --pipe` with 24 MB over 50 names got about 2,200 for 6,000
-writes while another client wrote 20 of those names. A long pipeline of `DEL`s must not half-close.
+**Limits.** The write in flight can still lose if the close stays hidden while the abandoned one runs: if a library or proxy holds more
+than the queue, if other connections have used up the input budget, or if the link is slower than the gateway after a backlog.
 
-**Tests.** `TestF77WriteIsRefusedAlthoughBacklogHidesFIN`, `TestF77BulkLoadWithRepeatedNamesSucceeds`,
-`TestF77WriteBehindBacklogOutranksOlderWrite`, `TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate`,
-`TestF77BacklogLastsWhileSlowLinkDeliversIt`, and the mutation `gateway-ignores-backlog`.
-`TestF77AbandonedWriteBehindBacklogYieldsToWriteInFlight` and `TestF77OpenConnectionWithBacklogOverwritesEarlierWrite` are expected to fail.
+**Cost.** See [F159](f159-backlog-refuses-healthy-writes.md). A client that half-closes during a backlog is refused the plain writes
+that have not run by then, and a long pipeline of `DEL`s must not half-close. Queued input is copied once more.
 
-**Review.** A model that read the code suspects that a closed client's DEL can still undo a newer Create if it waits in
-the kernel behind 4 MiB of input, because its age counts from the socket read. This was not reproduced.
+**Tests.** `TestF77…` in `test/gateway` and `internal/gateway`, and the mutation `gateway-ignores-backlog`.

@@ -50,6 +50,7 @@ func (a *arrivalInterval) extendTo(next arrivalInterval) {
 type inputTiming struct {
 	readTime       time.Duration // readTime is the start of the last turn that took input, on the monotonic clock.
 	arrival        arrivalInterval
+	origin         inputOrigin
 	invocationTime uint64 // invocationTime is that of the latest batch.
 	delayed        delayedInput
 	// isAbandoned is true if the client has closed, and the input was queued for over maxWriteDelay.
@@ -60,7 +61,7 @@ type inputTiming struct {
 func (t *inputTiming) stampBatch(opened *batch) {
 	t.invocationTime = min(
 		max(t.arrival.latestTime, t.invocationTime+1), t.arrival.latestTime+toMicroseconds(maxWriteDelay))
-	opened.readTime, opened.invocationTime = t.readTime, t.invocationTime
+	opened.readTime, opened.invocationTime, opened.origin = t.readTime, t.invocationTime, t.origin
 	opened.arrival = arrivalBound{earliestTime: t.arrival.earliestTime, pauseCount: t.delayed.pauseCount}
 }
 

@@ -45,6 +45,7 @@ type batch struct {
 	readTime       time.Duration
 	deadline       time.Duration
 	arrival        arrivalBound
+	origin         inputOrigin
 	invocationTime uint64 // invocationTime is the wall clock of R2, in Unix microseconds.
 	reservedBytes  int    // reservedBytes is the usage of the command budget.
 	timeoutCount   uint32 // timeoutCount is throttle.timeoutCount when the batch was opened.

@@ -13,6 +13,8 @@ import (
 type priority int64
 
 const (
+	// priorityLowest is for the input of a long pipeline beyond its first basicReadAheadBytes.
+	priorityLowest priority = 1
 	// priorityLow is for work that a connection does ahead of its next reply.
 	priorityLow priority = 2
 	// priorityNormal is for work without which a connection cannot continue.

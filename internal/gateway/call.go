@@ -25,11 +25,16 @@ type callOptions struct {
 	owner          *callSet
 	isWrite        bool
 	wasAbandoned   bool // wasAbandoned is true if checkAbandoned has refused one of the writes.
+	wasDeferred    bool // wasDeferred is true if checkAbandoned needs one of the writes to start again.
 	isRetry        bool
 	isExpectedSoon bool          // isExpectedSoon is true if the call counts in dispatcher.readCallCount.
 	hasSuccessor   bool          // hasSuccessor is true if a later access waited for one of the runs at submission.
 	hasReservation bool          // hasReservation is true if the result's memory was reserved before submission.
 	fullDeadline   time.Duration // fullDeadline may be later than Call.Deadline. See callSet.submitCalls.
+	// hasOverdueInput is true if one of the writes has no valid clock unless its client is still connected.
+	hasOverdueInput bool
+	// assumesOpenClient is true if the clock of one of the writes is too late for a client that has closed.
+	assumesOpenClient bool
 	// The first accesses of the runs of a write call were all read at readTime, and have the same arrival.
 	readTime time.Duration
 	arrival  arrivalBound
@@ -45,7 +50,7 @@ func newCall(options callOptions, expectedRunCount int) *call {
 	c.prefetchForOperations(expectedRunCount)
 	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
 		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyOwner, c.checkAbandoned, c.reserveResult
-		c.IsEarlierVersion = c.checkEarlierVersion
+		c.IsEarlierVersion, c.MayBeLaterCreate = c.checkEarlierVersion, c.checkLaterCreate
 	}
 	c.callOptions, c.Deadline, c.Writer = options, options.fullDeadline, options.owner.writer
 	return c
@@ -57,6 +62,8 @@ func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, ti
 	if kind == coordinator.KindGet {
 		// The last batch of the run is released last, so all accesses can share its buffer.
 		value = planned.last.batch.allocateResult(c.owner.results.smallResultBytes)
+	} else if kind.IsOverwrite() {
+		timestamp = c.selectClock(timestamp, planned.last.batch.origin)
 	}
 	c.runs = append(c.runs, planned)
 	c.hasSuccessor = c.hasSuccessor || planned.last.next != nil

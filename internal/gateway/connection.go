@@ -118,6 +118,9 @@ func (c *connection) runTurn() {
 	if c.phase != phaseClosed && c.receiveCommands() {
 		c.sendReplies()
 	}
+	if c.phase != phaseClosed {
+		c.scheduler.startDeferredWrites()
+	}
 	c.advanceClosing()
 	c.checkTimeouts()
 	if c.phase == phaseClosed && c.scheduler.discardResults() && !c.executor.isBlockingTaskRunning() {

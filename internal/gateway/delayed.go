@@ -27,6 +27,7 @@ type delayedInput struct {
 type catchUpMeter struct {
 	mayHaveBlocked bool // mayHaveBlocked is true if the socket may have been full.
 	byteCount      int
+	queuedBytes    int // queuedBytes bounds the part of byteCount that had left the socket before the delay.
 	// waitStartTime is the time of the last read if that emptied the socket, and otherwise 0.
 	waitStartTime time.Duration
 	totalWaitTime time.Duration
@@ -53,7 +54,7 @@ func (m *catchUpMeter) recordRead(byteCount int, isDrained bool, now time.Durati
 // not require one long wait, which a client that sends continuously would never allow.
 func (m *catchUpMeter) hasCaughtUp(roundTrip time.Duration) bool {
 	isSenderEmpty := !m.mayHaveBlocked || m.totalWaitTime >= catchUpTime+catchUpRoundTripCount*roundTrip
-	return (m.waitStartTime != 0 && isSenderEmpty) || m.byteCount > maxDelayedBytes
+	return (m.waitStartTime != 0 && isSenderEmpty) || m.byteCount > m.queuedBytes+maxDelayedBytes
 }
 
 // backlogMeter is a catchUpMeter that also waits for a sender whose link is slow. It refuses only the writes that find
@@ -82,9 +83,9 @@ func (m *backlogMeter) hasCaughtUp(roundTrip time.Duration) bool {
 
 // recordPauseCount starts a new period of delayed input if pauseCount has increased. A client cannot send the commands
 // that it has queued until its handshake ends, so isAfterHandshake implies that it may have blocked.
-func (d *delayedInput) recordPauseCount(pauseCount uint64, isAfterHandshake bool) {
+func (d *delayedInput) recordPauseCount(pauseCount uint64, queuedBytes int, isAfterHandshake bool) {
 	if pauseCount != d.pauseCount {
-		meter := catchUpMeter{mayHaveBlocked: d.mayHaveBlocked || isAfterHandshake}
+		meter := catchUpMeter{mayHaveBlocked: d.mayHaveBlocked || isAfterHandshake, queuedBytes: queuedBytes}
 		*d = delayedInput{pauseCount: pauseCount, isActive: true, catchUpMeter: meter}
 	}
 }
@@ -110,10 +111,32 @@ func (d *delayedInput) refuseDelayedWrites(accesses []access) {
 // checkAbandoned is the coordinator.Call.IsAbandoned of c. It runs on a goroutine of the coordinator.
 func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 	now, pauseCount := c.owner.server.pauses.observeTime()
-	isAbandoned := pauseCount != c.arrival.pauseCount || (hasLaterWrite && c.mayBeSilentlyAbandoned()) ||
-		((hasLaterWrite || now-c.readTime > maxWriteDelay) && c.owner.socket.checkDisconnected(now))
-	c.wasAbandoned = c.wasAbandoned || isAbandoned
-	return isAbandoned
+	socket := c.owner.socket
+	needsOpenClient := hasLaterWrite || c.hasOverdueInput || now-c.readTime > maxWriteDelay
+	isClosed := (needsOpenClient || c.assumesOpenClient) && socket.checkDisconnected(now)
+	switch {
+	case pauseCount != c.arrival.pauseCount, hasLaterWrite && c.mayBeSilentlyAbandoned(), needsOpenClient && isClosed:
+		c.wasAbandoned = true
+	case isClosed, hasLaterWrite && !c.isRetry && socket.mayHideClose(now):
+		c.wasDeferred = true
+	default:
+		return false
+	}
+	return true
+}
+
+// selectClock returns the clock of a Put or Delete that arrived at invocationTime. If flow control has delayed it, that
+// time may follow a close, and a newer write that is still being stored.
+func (c *call) selectClock(invocationTime uint64, origin inputOrigin) uint64 {
+	c.hasOverdueInput = c.hasOverdueInput || origin.isOverdue
+	switch {
+	case origin.blockedTime == 0:
+	case c.owner.socket.isPeerClosed.Load():
+		return min(invocationTime, origin.blockedTime)
+	default:
+		c.assumesOpenClient = true
+	}
+	return invocationTime
 }
 
 // mayBeSilentlyAbandoned reports whether the client may have given up although its connection looks open: its FIN may

@@ -123,9 +123,14 @@ const (
 	// disconnectionPollInterval is how long the kernel's report of an open connection stays valid. A client needs
 	// longer to close its connection and complete a write elsewhere.
 	disconnectionPollInterval = 50 * time.Microsecond
-	// maxReadAheadBytes is the input that a connection holds ahead of its parser. It is the largest send buffer of
-	// Linux.
-	maxReadAheadBytes = 4 << 20
+	// basicReadAheadBytes is the input that a connection holds ahead of its parser while others hold much, and the
+	// most that one turn reads. It is the largest send buffer of Linux.
+	basicReadAheadBytes = 4 << 20
+	// maxReadAheadBytes is that input otherwise. It exceeds the buffers of a client and a proxy together, so a close
+	// arrives before the input that waited there is parsed.
+	maxReadAheadBytes = 32 << 20
+	// minDeferralTime is the delay of a read up to which it counts as part of the network's.
+	minDeferralTime = 2 * maxPollDelay
 	// maxKnownVersionCount is the size of each of the two generations of the versionCache, at about 100 bytes a name.
 	maxKnownVersionCount = 100_000
 	// minReceiveWindowBytes is a quarter of the initial TCP window. Less unread input cannot have blocked the sender.

@@ -43,7 +43,7 @@ func (r *receiver) applyEvents(events eventSet, emptyTime uint64) {
 
 // recordPauseCount precedes applyEvents. See delayedInput.recordPauseCount.
 func (r *receiver) recordPauseCount(pauseCount uint64, isAfterHandshake bool) {
-	r.timing.delayed.recordPauseCount(pauseCount, isAfterHandshake)
+	r.timing.delayed.recordPauseCount(pauseCount, r.reader.queuedBytes, isAfterHandshake)
 }
 
 // isInputDelayed reports whether a catchUpMeter needs further turns, even if no input arrives.
@@ -69,7 +69,7 @@ func (r *receiver) receiveCommands() (isEOF bool) {
 	if r.canTakeSegment() {
 		r.consumeSegment()
 	} else {
-		r.reader.readAhead()
+		r.readAhead()
 	}
 	if r.canTakeSegment() {
 		r.notifier.notify(eventProgress)
@@ -89,9 +89,9 @@ func (r *receiver) consumeSegment() {
 		buffer = buffer[:minInputBytes]
 	}
 	segment := r.reader.takeSegment(buffer)
-	r.reader.readAhead()
+	r.readAhead()
 	if len(segment.data) > 0 {
-		r.timing.readTime, r.timing.arrival = r.clock.now, segment.arrival
+		r.timing.readTime, r.timing.arrival, r.timing.origin = r.clock.now, segment.arrival, segment.origin
 		r.timing.isAbandoned = r.clock.now-segment.readTime > maxWriteDelay && r.socket.isPeerClosed.Load()
 		r.consumeInput(segment.data)
 	}
@@ -107,7 +107,18 @@ func (r *receiver) consumeSegment() {
 // are still in progress.
 func (r *receiver) skipInput() {
 	r.reader.discardInput()
-	r.reader.readAhead()
+	r.readAhead()
+}
+
+// readAhead empties the socket, if necessary in several turns.
+func (r *receiver) readAhead() {
+	parsableBytes := 0
+	if r.executor.canAcceptCommand() {
+		parsableBytes = (maxQueuedBatchCount - r.executor.builder.batches.count) * chunkBytes
+	}
+	if needsTurn := r.reader.readAhead(parsableBytes); needsTurn {
+		r.notifier.notify(eventProgress)
+	}
 }
 
 // consumeInput submits the commands that data completes, as far as the limits allow, and keeps the remainder.

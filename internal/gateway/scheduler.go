@@ -18,6 +18,8 @@ type scheduler struct {
 
 	calls callSet
 	names *nameTable // names is nil unless accesses of several batches have overlapped.
+	// deferredWrites is in the order of the start times.
+	deferredWrites []deferredWrite
 }
 
 // scheduleBatch queues the accesses of added, and starts those whose names have no earlier unfinished access.
@@ -101,7 +103,7 @@ func (s *scheduler) discardResults() (isIdle bool) {
 // releaseMemory requires that all calls have ended.
 func (s *scheduler) releaseMemory() {
 	s.results.releaseMemory()
-	s.names = nil
+	s.names, s.deferredWrites = nil, nil
 }
 
 func (s *scheduler) finishCall(ended *call) {
@@ -127,6 +129,8 @@ func (s *scheduler) finishCall(ended *call) {
 			endedRun.first.isRunnable = true
 		case errors.Is(operation.Err, register.ErrUnknownOutcome):
 			s.finishRun(endedRun, operation)
+		case ended.wasDeferred && errors.Is(operation.Err, register.ErrUnavailable) && s.clock.now < ended.fullDeadline:
+			s.deferWrite(endedRun.first, ended.fullDeadline)
 		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
 			s.clock.now < ended.fullDeadline:
 			s.finishAbandonedRun(endedRun)
@@ -192,11 +196,14 @@ func (s *scheduler) startSuccessor(done *access) {
 }
 
 func (s *scheduler) startOrPostponeRun(first *access, deadline time.Duration) {
-	if first.kind == coordinator.KindGet && s.results.isFull() {
+	switch {
+	case first.kind == coordinator.KindGet && s.results.isFull():
 		first.isRunnable = true
-		return
+	case first.kind.IsPlainWrite() && s.calls.socket.isDeferringWrites(s.clock.now):
+		s.deferWrite(first, deadline)
+	default:
+		s.startRun(first, deadline)
 	}
-	s.startRun(first, deadline)
 }
 
 // startRun adds the run that starts at first to an open call, which it returns.

@@ -18,6 +18,18 @@ type clientSocket struct {
 	// hasBacklog is true while a FIN may be waiting behind input that the gateway has delayed. See socketReader.
 	hasBacklog   atomic.Bool
 	lastPollTime atomic.Int64 // lastPollTime is the time at which checkDisconnected last asked the kernel.
+	// deferralEndTime is the time until which a FIN may follow input that the gateway has read late.
+	deferralEndTime atomic.Int64
+}
+
+// isDeferringWrites reports whether a plain write waits before it starts. Any goroutine may call it.
+func (s *clientSocket) isDeferringWrites(now time.Duration) bool {
+	return now < time.Duration(s.deferralEndTime.Load()) && !s.isPeerClosed.Load()
+}
+
+// mayHideClose reports whether flow control may be holding back a FIN. Any goroutine may call it.
+func (s *clientSocket) mayHideClose(now time.Duration) bool {
+	return countUnreadBytes(s.descriptor) >= minReceiveWindowBytes || s.isDeferringWrites(now)
 }
 
 // checkDisconnected reports whether the connection shows a FIN or a reset. It asks the kernel, because the dispatcher

@@ -14,3 +14,9 @@ func getRoundTrip(descriptor int) time.Duration {
 	}
 	return time.Duration(info.Srtt) * time.Millisecond
 }
+
+// countUnreadBytes returns the size of the input that a TCP socket holds, or 0 if it is closed.
+func countUnreadBytes(descriptor int) int {
+	byteCount, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NREAD)
+	return byteCount
+}

@@ -15,3 +15,9 @@ func getRoundTrip(descriptor int) time.Duration {
 	// The smoothed estimate includes delayed acknowledgements, and the minimum is 2^32-1 before the first sample.
 	return time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond
 }
+
+// countUnreadBytes returns the size of the input that a TCP socket holds, or 0 if it is closed.
+func countUnreadBytes(descriptor int) int {
+	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
+	return byteCount
+}

@@ -5,20 +5,27 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rawsocket"
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 // inputSegment is at most chunkBytes of consecutive input.
 type inputSegment struct {
 	data     []byte
 	arrival  arrivalInterval
+	origin   inputOrigin
 	readTime time.Duration // readTime is the turn that read the first byte.
+}
+
+func (s *inputSegment) canInclude(next inputSegment) bool {
+	return len(s.data)+len(next.data) <= chunkBytes && s.origin == next.origin
 }
 
 // socketReader reads the input of one connection, and bounds the time at which the client sent it (R24).
 //
 // A FIN cannot overtake unsent data, so flow control would hide that the client has closed. The reader therefore
-// empties the socket in every turn, and queues what the parser cannot take yet. If the queue cannot grow, a backlog
-// begins: until the sender has caught up, all input may be as old as the backlog, and may precede a close.
+// empties the socket in every turn, and queues what the parser cannot take yet. A sender that was blocked until that
+// turn catches up in a flowControlPeriod. If the queue cannot grow, a backlog begins: until the sender has caught up,
+// all input may be as old as the backlog, and may precede a close.
 type socketReader struct {
 	budget *budget // budget is the input budget.
 	clock  *turnClock
@@ -30,10 +37,15 @@ type socketReader struct {
 	segments    []inputSegment
 	queuedBytes int    // queuedBytes is the usage of budget, which is the capacity of the segments.
 	emptyTime   uint64 // emptyTime is the last time at which the socket is known to have had no input.
+	flowControl flowControlPeriod
 
 	// These fields are valid while socket.hasBacklog is true.
 	backlogStartTime uint64
 	backlogMeter     backlogMeter
+	// Input cannot have been sent before the input that precedes it by maxDelayedBytes arrived. checkpointTime is such
+	// an arrival, and checkpointBytes have been read since.
+	checkpointTime  uint64
+	checkpointBytes int
 }
 
 // applyEvents takes the results of notifier.beginTurn.
@@ -75,17 +87,20 @@ func (r *socketReader) takeSegment(buffer []byte) inputSegment {
 	return first
 }
 
-// readAhead moves the input of the socket to the queue, or starts a backlog.
-func (r *socketReader) readAhead() {
+// readAhead moves the input of the socket to the queue, or starts a backlog. The parser can take parsableBytes without
+// waiting for replies.
+func (r *socketReader) readAhead(parsableBytes int) (needsTurn bool) {
 	if !r.isReadable {
-		return
+		return false
 	}
 	chunk := chunkPool.get()
 	defer chunkPool.put(chunk)
-	for totalBytes := r.queuedBytes; r.isReadable; {
-		if totalBytes >= maxReadAheadBytes || !r.budget.hasRoom(priorityLow) {
+	for totalBytes := 0; r.isReadable; {
+		if !r.isStopped && !r.canExtendQueue(parsableBytes) {
 			r.startBacklog()
-			return
+			return false
+		} else if totalBytes >= basicReadAheadBytes {
+			return true
 		}
 		segment := r.readSocket(chunk[:])
 		totalBytes += len(segment.data)
@@ -93,12 +108,26 @@ func (r *socketReader) readAhead() {
 			r.queueCopy(segment)
 		}
 	}
+	return false
+}
+
+// canExtendQueue gives a longer queue a lower priority, so that waiting connections start no backlog on the others.
+func (r *socketReader) canExtendQueue(parsableBytes int) bool {
+	switch {
+	case r.queuedBytes < parsableBytes:
+		return r.budget.hasRoom(priorityNormal)
+	case r.queuedBytes < basicReadAheadBytes:
+		return r.budget.hasRoom(priorityLow)
+	default:
+		return r.queuedBytes < maxReadAheadBytes && r.budget.hasRoom(priorityLowest)
+	}
 }
 
 // queueCopy extends the last segment if added fits, so that many small reads become one batch.
 func (r *socketReader) queueCopy(added inputSegment) {
-	if len(r.segments) == 0 || len(r.segments[len(r.segments)-1].data)+len(added.data) > chunkBytes {
-		r.segments = append(r.segments, inputSegment{arrival: added.arrival, readTime: added.readTime})
+	if len(r.segments) == 0 || !r.segments[len(r.segments)-1].canInclude(added) {
+		r.segments = append(r.segments,
+			inputSegment{arrival: added.arrival, origin: added.origin, readTime: added.readTime})
 	}
 	last := &r.segments[len(r.segments)-1]
 	previousBytes := cap(last.data)
@@ -108,7 +137,14 @@ func (r *socketReader) queueCopy(added inputSegment) {
 }
 
 func (r *socketReader) readSocket(buffer []byte) inputSegment {
-	byteCount, err := r.socket.stream.Read(buffer)
+	// The kernel reports the arrival of the last byte of a read, which may have been sent after the read began.
+	byteCount, err := r.socket.stream.Read(buffer[:min(len(buffer), minReceiveWindowBytes)])
+	if byteCount == minReceiveWindowBytes {
+		r.recordFullWindow()
+		if err == nil {
+			byteCount, err = r.readRemainder(buffer, byteCount)
+		}
+	}
 	isDrained := errors.Is(err, rawsocket.ErrDrained)
 	r.isReadable, r.isEOF = err == nil, err != nil && !isDrained
 	if r.isEOF {
@@ -116,7 +152,7 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	}
 	segment := inputSegment{data: buffer[:byteCount], readTime: r.clock.now}
 	if byteCount > 0 {
-		segment.arrival = r.recordArrival(byteCount, isDrained)
+		segment.arrival, segment.origin = r.recordArrival(byteCount, isDrained)
 	}
 	if r.socket.hasBacklog.Load() {
 		r.backlogMeter.recordRead(byteCount, isDrained, r.clock.now)
@@ -125,31 +161,75 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	return segment
 }
 
+// readRemainder continues a read of byteCount bytes. A short read may have unblocked the sender, so it tries once more.
+func (r *socketReader) readRemainder(buffer []byte, byteCount int) (totalBytes int, err error) {
+	addedBytes, err := r.socket.stream.Read(buffer[byteCount:])
+	byteCount += addedBytes
+	if !errors.Is(err, rawsocket.ErrDrained) {
+		return byteCount, err
+	}
+	r.socket.stream.MarkReadable(r.socket.isPeerClosed.Load())
+	addedBytes, err = r.socket.stream.Read(buffer[byteCount:])
+	return byteCount + addedBytes, err
+}
+
+// recordFullWindow follows a read of minReceiveWindowBytes, behind which the sender may have been blocked.
+func (r *socketReader) recordFullWindow() {
+	readTime, arrivalTime := readWallClock(), r.socket.stream.GetArrivalTime()
+	r.emptyTime = min(r.emptyTime, arrivalTime) // The wall clock may have been set back.
+	delay := time.Duration(readTime-min(arrivalTime, readTime)) * time.Microsecond
+	r.flowControl.recordFullWindow(arrivalInterval{earliestTime: r.emptyTime, latestTime: arrivalTime}, delay, r.clock)
+	if delay <= minDeferralTime || r.socket.hasBacklog.Load() {
+		return
+	}
+	endTime := platform.System{}.Now() + min(delay, r.clock.getMaxDeferralTime())
+	r.socket.deferralEndTime.Store(max(r.socket.deferralEndTime.Load(), int64(endTime)))
+	if delay > r.clock.getMaxReadDelay() {
+		r.startBacklog() // The sender may need longer to catch up than its writes can wait.
+	}
+}
+
 // recordArrival follows a read of byteCount bytes, and returns their bounds.
-func (r *socketReader) recordArrival(byteCount int, isDrained bool) arrivalInterval {
+func (r *socketReader) recordArrival(byteCount int, isDrained bool) (arrival arrivalInterval, origin inputOrigin) {
 	arrivalTime := r.socket.stream.GetArrivalTime()
 	r.emptyTime = min(r.emptyTime, arrivalTime) // The wall clock may have been set back.
-	if byteCount >= minReceiveWindowBytes &&
-		readWallClock() > r.emptyTime+toMicroseconds(heartbeatInterval+maxWriteDelay) {
-		r.startBacklog() // The turn is late, and the socket may have been full.
-	}
-	arrival := arrivalInterval{earliestTime: r.emptyTime, latestTime: arrivalTime}
-	if r.socket.hasBacklog.Load() {
-		r.backlogStartTime = min(r.backlogStartTime, r.emptyTime)
-		arrival.earliestTime = r.backlogStartTime
+	arrival = arrivalInterval{earliestTime: r.emptyTime, latestTime: arrivalTime}
+	switch {
+	case r.socket.hasBacklog.Load():
+		r.advanceBacklog(byteCount, arrivalTime)
+		arrival.earliestTime, origin.isOverdue = min(r.backlogStartTime, arrivalTime), true
+	case r.flowControl.includesTime(arrivalTime):
+		arrival.earliestTime = min(r.flowControl.start.earliestTime, r.emptyTime)
+		if r.flowControl.start.latestTime < arrivalTime {
+			origin = inputOrigin{blockedTime: r.flowControl.start.latestTime, isOverdue: r.flowControl.isOverdue}
+		}
 	}
 	if isDrained {
 		r.emptyTime = arrivalTime
 	}
-	return arrival
+	return arrival, origin
 }
 
 // startBacklog records that the sender may be blocked. If it already was, the wait for its input starts again.
 func (r *socketReader) startBacklog() {
 	if !r.socket.hasBacklog.Swap(true) {
 		r.backlogStartTime = r.emptyTime
+		if r.flowControl.includesTime(r.socket.stream.GetArrivalTime()) {
+			r.backlogStartTime = min(r.emptyTime, r.flowControl.start.earliestTime)
+		}
+		r.checkpointTime, r.checkpointBytes = r.socket.stream.GetArrivalTime(), 0
 	}
 	r.backlogMeter = newBacklogMeter()
+}
+
+// advanceBacklog moves the start of a backlog forward, so that a sender that never catches up is not refused a name
+// forever.
+func (r *socketReader) advanceBacklog(byteCount int, arrivalTime uint64) {
+	r.backlogStartTime = min(r.backlogStartTime, arrivalTime) // The wall clock may have been set back.
+	r.checkpointBytes += byteCount
+	if r.checkpointBytes > maxDelayedBytes {
+		r.backlogStartTime, r.checkpointTime, r.checkpointBytes = r.checkpointTime, arrivalTime, 0
+	}
 }
 
 func (r *socketReader) addUsage(deltaBytes int) {

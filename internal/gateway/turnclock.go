@@ -22,16 +22,27 @@ func (c *turnClock) computeDeadline() time.Duration {
 	return c.now + c.timeout
 }
 
+// getMaxDeferralTime returns the part of its timeout for which a write may wait for a close (R24).
+func (c *turnClock) getMaxDeferralTime() time.Duration { return c.timeout / 4 }
+
+// getMaxReadDelay returns the delay of a full receive window above which a backlog replaces the flowControlPeriod.
+func (c *turnClock) getMaxReadDelay() time.Duration {
+	return max(maxWriteDelay, c.getMaxDeferralTime())
+}
+
 // scheduleRetry gives the connection another turn within retryInterval.
-func (c *turnClock) scheduleRetry() {
-	if c.now < c.retryTime {
+func (c *turnClock) scheduleRetry() { c.scheduleTurn(c.now + retryInterval) }
+
+// scheduleTurn gives the connection another turn by turnTime. If that turn is earlier, the caller repeats the call.
+func (c *turnClock) scheduleTurn(turnTime time.Duration) {
+	if c.now < c.retryTime && c.retryTime <= turnTime {
 		return
 	}
-	c.retryTime = c.now + retryInterval
+	c.retryTime = turnTime
 	if c.retryTimer == nil {
-		c.retryTimer = time.AfterFunc(retryInterval, func() { c.notifier.notify(eventProgress) })
+		c.retryTimer = time.AfterFunc(turnTime-c.now, func() { c.notifier.notify(eventProgress) })
 	} else {
-		c.retryTimer.Reset(retryInterval)
+		c.retryTimer.Reset(turnTime - c.now)
 	}
 }
 

@@ -13,6 +13,7 @@ type knownVersion struct {
 	tag          register.Tag
 	observedTime uint64              // observedTime is a time, in Unix microseconds, at which the version existed.
 	writer       *coordinator.Writer // writer identifies the connection that stored the version, or is nil.
+	isCreated    bool                // isCreated is true if the version is that of a Create, which follows tag.
 }
 
 // versionCache holds one knownVersion for each recent name. R24 takes a version that it lacks for a later write, so an
@@ -48,10 +49,11 @@ func (c *call) recordStoredVersions() {
 	for index := range c.Operations {
 		operation := &c.Operations[index]
 		tag, kind := operation.GetWriteTag(), operation.Kind
-		isAmbiguous := (kind.IsOverwrite() && tag.Counter > now) ||
+		isCreated := kind == coordinator.KindCreate && !operation.Found
+		isAmbiguous := isCreated || (kind.IsOverwrite() && tag.Counter > now) ||
 			(kind.IsTimestamped() && tag.Counter > c.arrival.earliestTime)
 		if operation.Err == nil && isAmbiguous {
-			stored := knownVersion{tag: tag, observedTime: now, writer: c.Writer}
+			stored := knownVersion{tag: tag, observedTime: now, writer: c.Writer, isCreated: isCreated}
 			c.owner.server.versions.addVersion(operation.Hash(), stored)
 		}
 	}
@@ -61,10 +63,27 @@ func (c *call) recordStoredVersions() {
 func (c *call) checkEarlierVersion(nameHash uint64, tag register.Tag) bool {
 	versions := &c.owner.server.versions
 	if known, isFound := versions.findVersion(nameHash, tag); isFound {
-		return known.writer == c.Writer || known.observedTime <= c.arrival.earliestTime
+		return c.followsVersion(known)
 	}
 	if now := readWallClock(); tag.Counter > now {
 		versions.addVersion(nameHash, knownVersion{tag: tag, observedTime: now}) // The client's retry then succeeds.
 	}
 	return false
+}
+
+// checkLaterCreate is the coordinator.Call.MayBeLaterCreate of c. It runs on a goroutine of the coordinator. Without a
+// backlog a close is visible, and the age of a DEL decides.
+func (c *call) checkLaterCreate(nameHash uint64, tag register.Tag) bool {
+	if !c.owner.socket.hasBacklog.Load() {
+		return false
+	}
+	versions := &c.owner.server.versions
+	if known, isFound := versions.findVersion(nameHash, tag); isFound && known.isCreated {
+		return !c.followsVersion(known)
+	}
+	return true
+}
+
+func (c *call) followsVersion(known knownVersion) bool {
+	return known.writer == c.Writer || known.observedTime <= c.arrival.earliestTime
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +20,9 @@ const countInterval = 100 * time.Millisecond
 
 // paddingCommand has 1 MiB and a short reply, and does not reach the nodes.
 var paddingCommand = resptest.EncodeCommand("SELECT", strings.Repeat("x", 1<<20))
+
+// backlogPaddingCount paddingCommands are more than a gateway reads ahead.
+const backlogPaddingCount = 33
 
 // delayCommands delays the later commands of client by at least delay, and returns the number of its replies.
 func delayCommands(client *resptest.Client, delay time.Duration) (replyCount int) {
@@ -38,7 +42,7 @@ func fillSendBuffer(t *testing.T, client *resptest.Client) {
 	t.Helper()
 	client.SendBytes("*2\r\n$4\r\nECHO\r\n$1000000000000\r\n")
 	data := make([]byte, 64<<10)
-	for range 512 { // The 32 MiB exceed the buffers of both sockets and of the gateway.
+	for range 2048 { // The 128 MiB exceed the buffers of both sockets and of the gateway.
 		testkit.RequireNoError(t, client.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
 		if _, err := client.Write(data); err != nil {
 			return
@@ -56,8 +60,8 @@ func expectNewerValue(t *testing.T, client *resptest.Client, name, delayedReply 
 func TestF77WriteIsRefusedAlthoughBacklogHidesFIN(t *testing.T) {
 	gateway := startGateway(t)
 	other := resptest.Dial(t, gateway.Address)
-	// The gateway reads 4 MiB ahead, so the second SET is still in the client's socket at the time of the newer write.
-	for _, paddingCount := range []int{0, 5} {
+	// The gateway has not read the last SET at the time of the newer write.
+	for _, paddingCount := range []int{0, 5, backlogPaddingCount} {
 		name, delayed := fmt.Sprint("driver/", paddingCount), resptest.Dial(t, gateway.Address)
 		replyCount := delayCommands(delayed, 700*time.Millisecond) + paddingCount
 		delayed.SendBytes(strings.Repeat(paddingCommand, paddingCount) + "SET " + name + " old\nDBSIZE\n")
@@ -79,16 +83,20 @@ func TestF77BulkLoadWithRepeatedNamesSucceeds(t *testing.T) {
 	round := formatPipeline(nameCount, "DEL driver/%d\nSET driver/%[1]d "+strings.Repeat("v", 1000))
 	var sender sync.WaitGroup
 	// A failure shows as a missing reply.
-	sender.Go(func() { _, _ = io.WriteString(loader, strings.Repeat(round, roundCount)) })
-	discardReplies(loader, replyCount)
+	sender.Go(func() {
+		_, _ = io.WriteString(loader, strings.Repeat(paddingCommand, backlogPaddingCount)+
+			strings.Repeat(round, roundCount)+"QUOREG.CREATE own\nDEL own\n")
+	})
+	discardReplies(loader, replyCount+backlogPaddingCount)
 	for range nameCount * roundCount {
 		loader.ExpectReplies(":1\r\n", resp.OK)
 	}
+	loader.ExpectReplies(resp.OK, ":1\r\n")
 	sender.Wait()
 }
 
 func TestF77WriteBehindBacklogOutranksOlderWrite(t *testing.T) {
-	const paddingCount = 5
+	const paddingCount = backlogPaddingCount
 	client := resptest.Dial(t, startGateway(t).Address)
 	replyCount := delayCommands(client, 500*time.Millisecond) + paddingCount
 	client.SendBytes(strings.Repeat(paddingCommand, paddingCount))
@@ -109,6 +117,78 @@ func TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate(t *testing.T) {
 	discardReplies(delayed, replyCount)
 	if reply, actual := delayed.ReadReply(), other.RunCommand("EXISTS", "a"); actual != ":1\r\n" {
 		t.Errorf("EXISTS after the reply %q = %q, expected 1", reply, actual)
+	}
+}
+
+func TestF77DeleteDoesNotUndoCreateAlthoughBacklogHidesFIN(t *testing.T) {
+	gateway := startGateway(t)
+	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	replyCount := delayCommands(delayed, time.Second)
+	delayed.SendBytes("DEL a\nDBSIZE\n")
+	fillSendBuffer(t, delayed)
+	closeOutput(t, delayed)
+	other.RunCommand("QUOREG.CREATE", "a")
+	discardReplies(delayed, replyCount)
+	if reply, actual := delayed.ReadReply(), other.RunCommand("EXISTS", "a"); actual != ":1\r\n" {
+		t.Errorf("EXISTS after the reply %q = %q, expected 1", reply, actual)
+	}
+}
+
+// expectWriteInFlightToWin stands for a write that began at timestamp, and reaches the nodes only now.
+func expectWriteInFlightToWin(client *resptest.Client, name string, timestamp time.Time) {
+	client.SendBytes(fmt.Sprintln("QUOREG.SETAT", name, timestamp.UnixMicro(), "new"))
+	client.ExpectReplies(":1\r\n")
+}
+
+func TestF77AbandonedWriteBehindLongPipelineYieldsToWriteInFlight(t *testing.T) {
+	gateway := startGateway(t)
+	other := resptest.Dial(t, gateway.Address)
+	for _, paddingCount := range []int{5, backlogPaddingCount} {
+		name, abandoned := fmt.Sprint("driver/", paddingCount), resptest.Dial(t, gateway.Address)
+		replyCount := delayCommands(abandoned, 700*time.Millisecond) + paddingCount
+		abandoned.SendBytes(strings.Repeat(paddingCommand, paddingCount) + "SET " + name + " old\n")
+		closeOutput(t, abandoned)
+		closeTime := time.Now().Add(time.Millisecond)
+		discardReplies(abandoned, replyCount+1)
+		expectWriteInFlightToWin(other, name, closeTime)
+	}
+}
+
+func TestF159OpenConnectionWithLongPipelineOverwritesEarlierWrite(t *testing.T) {
+	const paddingCount = 5
+	gateway := startGateway(t)
+	loader, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	replyCount := delayCommands(loader, 700*time.Millisecond) + paddingCount
+	loader.SendBytes(strings.Repeat(paddingCommand, paddingCount))
+	time.Sleep(countInterval)
+	other.RunCommand("SET", "a", "old")
+	loader.SendBytes("SET a new\n")
+	discardReplies(loader, replyCount)
+	loader.ExpectReplies(resp.OK)
+}
+
+func TestF165WriteBeyondReceiveWindowReplacesNoNewerWrite(t *testing.T) {
+	pair := startGatewayPair(t)
+	for _, name := range []string{"acknowledged", "in-flight"} {
+		abandoned := resptest.Dial(t, pair.paused.Address)
+		abandoned.RunCommand("PING")
+		testkit.RequireNoError(t, abandoned.Conn.(*net.TCPConn).SetWriteBuffer(1<<20))
+		testkit.RequireNoError(t, pair.paused.Pause())
+		abandoned.SendBytes(resptest.EncodeCommand("SET", name, strings.Repeat("x", 250<<10)))
+		closeOutput(t, abandoned)
+		closeTime := time.Now().Add(time.Millisecond)
+		if name == "acknowledged" {
+			pair.other.RunCommand("SET", name, "new")
+		}
+		time.Sleep(10 * time.Millisecond)
+		testkit.RequireNoError(t, pair.paused.Resume())
+		reply := abandoned.ReadReply()
+		if name == "in-flight" {
+			expectWriteInFlightToWin(pair.other, name, closeTime)
+		}
+		if actual := pair.other.RunCommand("GET", name); actual != resptest.EncodeBulk("new") {
+			t.Errorf("GET %s after the reply %q = %.20q, expected the newer value", name, reply, actual)
+		}
 	}
 }
 

@@ -41,37 +41,18 @@ func TestF130WriteAbandonedBeforeTimeoutOnOpenConnectionReplacesNoNewerWrite(t *
 	}
 }
 
-// startBacklog sends more than a gateway reads ahead, behind commands that take 700 ms. It returns the reply count.
-func startBacklog(client *resptest.Client) (replyCount int) {
-	const countCommandCount, paddingCount = 8, 5
-	padding := resptest.EncodeCommand("SELECT", strings.Repeat("x", 1<<20))
-	client.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + strings.Repeat(padding, paddingCount))
-	return countCommandCount + paddingCount
-}
-
-func TestF77AbandonedWriteBehindBacklogYieldsToWriteInFlight(t *testing.T) {
-	address := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1}).Gateways[0].Address
-	abandoned, other := resptest.Dial(t, address), resptest.Dial(t, address)
-	replyCount := startBacklog(abandoned)
-	abandoned.SendBytes("SET a old\n")
-	testkit.RequireNoError(t, abandoned.Conn.(*net.TCPConn).CloseWrite())
-	// This stands for a write that begins now, and reaches the nodes after the query of the abandoned one.
-	newerWrite := fmt.Sprintln("QUOREG.SETAT a", time.Now().UnixMicro(), "new")
-	for range replyCount + 1 {
-		abandoned.ReadReply()
-	}
-	other.SendBytes(newerWrite)
-	other.ExpectReplies(":1\r\n")
-}
-
-func TestF77OpenConnectionWithBacklogOverwritesEarlierWrite(t *testing.T) {
-	address := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1}).Gateways[0].Address
+func TestF159OpenConnectionWithBacklogOverwritesEarlierWrite(t *testing.T) {
+	const countCommandCount, paddingCount = 16, 33 // The padding is more than a gateway reads ahead.
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{GatewayCount: 1, GatewayFlags: []string{"--timeout", "30s"}})
+	address := cluster.Gateways[0].Address
 	loader, other := resptest.Dial(t, address), resptest.Dial(t, address)
-	replyCount := startBacklog(loader)
+	padding := resptest.EncodeCommand("SELECT", strings.Repeat("x", 1<<20))
+	loader.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + strings.Repeat(padding, paddingCount))
 	time.Sleep(100 * time.Millisecond)
 	other.RunCommand("SET", "a", "old")
 	loader.SendBytes("SET a new\n")
-	for range replyCount {
+	for range countCommandCount + paddingCount {
 		loader.ReadReply()
 	}
 	loader.ExpectReplies(resp.OK)

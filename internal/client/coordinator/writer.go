@@ -31,7 +31,13 @@ func (t *task) startWrite(defaultWriter *abd.Writer, round *abd.Round) abd.Actio
 func (t *task) hasLaterWrite() bool {
 	call, operation := t.call, t.operation
 	switch tag := operation.GetWriteTag(); {
-	case !operation.Kind.IsPlainWrite() || !operation.HasLaterWrite():
+	case !operation.Kind.IsPlainWrite():
+		return false
+	case operation.MayMissLaterDelete():
+		return true
+	case operation.IsDeletingCreate() && call.MayBeLaterCreate != nil && call.MayBeLaterCreate(operation.Hash(), tag):
+		return true
+	case !operation.HasLaterWrite():
 		return false
 	case operation.Counter() != operation.HighestCounter(): // A minority has a version that was not selected.
 		return true

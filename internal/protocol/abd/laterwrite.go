@@ -10,5 +10,16 @@ func (o *Operation) GetWriteTag() register.Tag {
 	return tag
 }
 
+// MayMissLaterDelete reports whether a sweep may have removed a tombstone above EarliestTimestamp from the result of the
+// query (R24, R28).
+func (o *Operation) MayMissLaterDelete() bool {
+	return o.placement.Sweep > o.EarliestTimestamp && o.selection.Tag.Counter == 0
+}
+
+// IsDeletingCreate reports whether the query of a Delete has selected the version of a Create, which has no time (R6).
+func (o *Operation) IsDeletingCreate() bool {
+	return o.Kind == KindDelete && o.selection.Tag != o.GetWriteTag()
+}
+
 // HasIssued reports whether tag is that of a Put or Delete of w (R24).
 func (w *Writer) HasIssued(tag register.Tag) bool { return tag.WriterID == w.id }

@@ -1,0 +1,29 @@
+# F165: a short stall hid a close behind the receive window
+
+**Found by** a model acting as an independent tester.
+
+**Symptom.** A gateway did not read for 70 to 200 ms. A client sent 150 to 500 KB, timed out, closed, and wrote the name elsewhere.
+The old `SET` then replaced that write, in 20 of 20 trials. On a busy machine it needed no injected fault.
+
+**Cause.** Input beyond the receive window waits in the client's send buffer, and gets a new arrival time once the gateway reads. Only a
+read that was 225 ms late accounted for that.
+
+**Fix.** Any read of 16 KiB starts a `flowControlPeriod`, which lasts for as long as that input had waited. A sender that needs longer
+to catch up is delayed more by its link than by the gateway.
+
+- Input of the period counts as sent at its start, so the newer write is a later one for R24.
+- If the client has closed, the start is also the write's clock, so a newer write that is in flight outranks it. If the read was over
+  200 ms late, that clock would be too old, and the write is refused.
+- If the read was over 2 ms late, the connection's plain writes wait until the period ends or the close arrives. A write that is already
+  running, and finds a later one while a close may be hidden, starts again once. Nothing is refused to a connected client.
+
+| Option, rejected by reasoning | Flaw |
+|---|---|
+| Start a backlog at every late read | A busy gateway would fail the concurrent writers of a hot name. Even at 225 ms, `TestHotRecordAndSlowGroupCauseNoRefusal` failed once at a load average of 44, most likely for that reason. |
+| Defer writes until the socket stays empty | It never does for a continuous sender. |
+
+**Cost.** After a late read of 16 KiB, plain writes take that much longer again, at most a quarter of `--timeout`. A large read takes two
+more system calls, and a write that finds a later one takes one. The clock of a half-closing client's write behind 16 KiB can precede its
+call by the length of the period. macOS has no arrival times, so nothing is deferred there.
+
+**Tests.** `TestF165…` in `test/gateway` and `internal/gateway`, and the mutation `gateway-clock-follows-close`.
