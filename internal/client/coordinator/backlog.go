@@ -65,7 +65,7 @@ func (m *link) getBacklogDelay(phase abd.Phase) time.Duration {
 // isBehind reports whether the member is answering requests of kind, but so slowly that the next is older than timeout.
 func (m *link) isBehind(kind wire.Kind, timeout time.Duration) bool {
 	roundTrip := m.getBacklog(kind).lastRoundTrip
-	return m.getBacklogAge(kind) > timeout && roundTrip > timeout/2 && m.queue.now-m.lastReplyTime < timeout
+	return m.getBacklogAge(kind) > timeout && roundTrip > timeout/2 && m.queue.now-m.lastReplyTime < 2*timeout
 }
 
 // getBacklogAge returns the age of the member's oldest unanswered request of kind, or 0.

@@ -53,7 +53,7 @@ func (c *callTable) admitCall(call *Call) {
 			continue
 		}
 		operation.IsPending = true
-		queue.addQueuedBytes(measureQueuedBytes(operation))
+		queue.addQueuedBytes(operation, measureQueuedBytes(operation))
 		queue.addTask(&admitted)
 	}
 }

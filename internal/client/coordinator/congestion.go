@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -17,16 +18,40 @@ type congestion struct {
 	// baseline is the round trip without a queue at sampleTime. It follows a lower sample at once, and higher ones by
 	// 1/baselineRiseDivisor of the elapsed time.
 	baseline, sampleTime time.Duration
-	// The first and the last timeout that were attributed to the congestion occurred at startTime and timeoutTime.
-	startTime, timeoutTime time.Duration
+	// An overload event is a timeout together with a slow reply, in either order. The first one of the congestion
+	// occurred at startTime, and the last one at eventTime.
+	startTime, eventTime time.Duration
+	// lastTimeout is of the last call that began after eventTime and has timed out, and is otherwise zero.
+	lastTimeout expiredCall
+	// The last slow replies to a query and to a store arrived at these times.
+	slowQueryTime, slowStoreTime time.Duration
+	// lacksSuccess reports that no limited operation has ended in time since eventTime.
+	lacksSuccess bool
+	// admissionInterval separates the calls of a queue for which one at a time is too much. The next may begin at
+	// resumeTime.
+	admissionInterval, resumeTime time.Duration
 	// Until endTime, a call is refused if the queue holds at least limitBytes, unless that is 0.
 	endTime    time.Duration
 	limitBytes int
+	// An event before memoryEndTime continues the last congestion that set a limit.
+	memoryEndTime time.Duration
 	// limitsReads reports that a query has timed out too. Slow stores alone refuse only writes.
 	limitsReads bool
 	// admittedCall is the last call that passed the limit, at admissionTime.
 	admittedCall  *Call
 	admissionTime time.Duration
+}
+
+type expiredCall struct {
+	submitTime, timeout time.Duration
+	kind                wire.Kind
+}
+
+func (c *congestion) getSlowReplyTime(kind wire.Kind) *time.Duration {
+	if kind == wire.KindStore {
+		return &c.slowStoreTime
+	}
+	return &c.slowQueryTime
 }
 
 func (c *congestion) getReplyDelay(kind wire.Kind) *pacing.MovingAverage {
@@ -40,7 +65,7 @@ func (c *congestion) recordRoundTrip(kind wire.Kind, roundTrip, now time.Duratio
 	if c.sampleTime == 0 {
 		c.baseline = roundTrip
 	}
-	if c.timeoutTime > c.sampleTime || now < c.endTime || roundTrip > DefaultTimeout/2 {
+	if c.eventTime > c.sampleTime || now < c.endTime || roundTrip > DefaultTimeout/2 {
 		c.sampleTime = now // A period with a queue does not raise the baseline.
 	}
 	if roundTrip > 0 {
@@ -53,55 +78,99 @@ func (c *congestion) isSlow(phase abd.Phase) bool {
 	return c.getReplyDelay(getRequestKind(phase)).Mean() > maxRetryDelay
 }
 
-// recordUnusedReply counts a reply whose batch has ended if a quorum is late too. Under a severe overload, all
-// batches time out before their replies.
-func (q *groupQueue) recordUnusedReply(kind wire.Kind, roundTrip time.Duration) {
-	isLate := func(member *link) bool { return member.getBacklogAge(kind) > maxRetryDelay }
-	if roundTrip > maxRetryDelay && q.filterMembers(isLate).IsQuorum() {
-		q.congestion.recordRoundTrip(kind, roundTrip, q.now)
+// recordQuorumReply records the round trip of a reply that a quorum needed.
+func (q *groupQueue) recordQuorumReply(kind wire.Kind, roundTrip time.Duration) {
+	state := &q.congestion
+	state.recordRoundTrip(kind, roundTrip, q.now)
+	if roundTrip > maxRetryDelay && state.getReplyDelay(kind).Mean() > maxRetryDelay {
+		*state.getSlowReplyTime(kind) = q.now
+		q.detectOverload()
 	}
 }
 
-// recordTimeout halves the queue if call has timed out while a quorum is answering slowly. It does so only for a call
-// that began after an earlier timeout of that kind, so the end of a stall refuses nothing.
+// recordUnusedReply counts a reply of sender whose batch has ended if a quorum is late. Under a severe overload, all
+// batches time out before their replies.
+func (q *groupQueue) recordUnusedReply(sender *link, kind wire.Kind, roundTrip time.Duration) {
+	isLate := func(member *link) bool { return member == sender || member.getBacklogAge(kind) > maxRetryDelay }
+	if roundTrip > maxRetryDelay && q.filterMembers(isLate).IsQuorum() {
+		q.recordQuorumReply(kind, roundTrip)
+	}
+}
+
+// recordTimeout records that call has timed out with an operation in phase.
 func (q *groupQueue) recordTimeout(call *Call, phase abd.Phase) {
 	state, timeout := &q.congestion, call.getTimeout()
-	if timeout < q.config.Timeout/2 || !state.isSlow(phase) {
+	if timeout < q.config.Timeout/2 {
 		return
 	}
-	state.limitsReads = phase != abd.PhaseStore || (state.limitsReads && q.now < state.endTime)
-	if call.submitTime <= state.timeoutTime {
+	state.limitsReads = state.limitsReads || (phase != abd.PhaseStore && state.isSlow(phase))
+	if call.submitTime > state.eventTime {
+		state.lastTimeout = expiredCall{call.submitTime, timeout, getRequestKind(phase)}
+		q.detectOverload()
+	}
+}
+
+// detectOverload reacts to a timeout once a quorum has answered slowly since the start of that call. The first event
+// limits nothing, because it may be the end of a stall. Each later one halves the queue, or the rate of its calls.
+func (q *groupQueue) detectOverload() {
+	state, expired := &q.congestion, q.congestion.lastTimeout
+	if expired.timeout == 0 || *state.getSlowReplyTime(expired.kind) <= expired.submitTime {
 		return
 	}
-	isAnswering := func(member *link) bool {
-		return member.refusal == nil && member.lastReplyTime > q.now-2*timeout
-	}
+	isAnswering := func(member *link) bool { return member.refusal == nil && member.lastReplyTime > expired.submitTime }
 	if !q.filterMembers(isAnswering).IsQuorum() {
 		return
 	}
-	if q.now >= state.endTime {
-		state.limitBytes, state.startTime = 0, q.now
+	state.limitsReads = expired.kind != wire.KindStore || (state.limitsReads && q.now < state.endTime)
+	if q.now >= max(state.endTime, state.memoryEndTime) && !state.lacksSuccess {
+		state.limitBytes, state.admissionInterval, state.startTime = 0, 0, q.now
 	} else {
-		state.limitBytes = max(q.queuedBytes/2, 1)
+		state.limitBytes = max(q.getLimitedBytes()/2, 1)
+		state.memoryEndTime = q.now + overloadMemoryFactor*expired.timeout
+		if state.lacksSuccess || len(q.calls.pending) <= maxPacedCallCount {
+			state.admissionInterval = min(max(2*state.admissionInterval, minAdmissionInterval), maxAdmissionInterval)
+			state.resumeTime = q.now + platform.AddJitter(q.config.Runtime, state.admissionInterval)
+		}
 	}
-	state.timeoutTime, state.endTime = q.now, q.now+2*timeout
+	state.lastTimeout, state.lacksSuccess = expiredCall{}, true
+	state.eventTime, state.endTime = q.now, q.now+2*(expired.timeout+state.admissionInterval)
 }
 
+func (c *congestion) exemptsReads() bool { return !c.limitsReads || !c.isSlow(abd.PhaseQuery) }
+
 func (c *congestion) isExempt(operation *Operation) bool {
-	return operation.Kind.IsRead() && (!c.limitsReads || !c.isSlow(abd.PhaseQuery))
+	return operation.Kind.IsRead() && c.exemptsReads()
+}
+
+// getLimitedBytes leaves out exempt reads, which could otherwise fill the limit and keep every write refused.
+func (q *groupQueue) getLimitedBytes() int {
+	if q.congestion.exemptsReads() {
+		return q.queuedWriteBytes
+	}
+	return q.queuedBytes
 }
 
 // raiseLimit applies the end of an operation, whatever its result. Per round trip, the limit doubles while operations
 // need at most an eighth of their timeouts, grows by a quarter up to half of them, and by a sixteenth beyond that.
+// The admission interval ends in the first case, and halves in the others.
 func (q *groupQueue) raiseLimit(t *task, queuedBytes int) {
-	switch latency, timeout := q.now-t.call.submitTime, t.call.getTimeout(); {
-	case q.congestion.isExempt(t.operation):
+	state, latency, timeout := &q.congestion, q.now-t.call.submitTime, t.call.getTimeout()
+	if (t.operation.Kind.IsRead() && !state.limitsReads) || latency >= timeout {
+		return
+	}
+	state.lacksSuccess = false
+	state.admissionInterval /= 2
+	if state.admissionInterval < minAdmissionInterval/8 || latency <= timeout/8 {
+		state.admissionInterval, state.resumeTime = 0, 0
+	}
+	switch {
+	case state.limitBytes == 0 || state.isExempt(t.operation):
 	case latency <= timeout/8:
-		q.congestion.limitBytes += queuedBytes
+		state.limitBytes += queuedBytes
 	case latency <= timeout/2:
-		q.congestion.limitBytes += queuedBytes / 4
-	case latency < timeout:
-		q.congestion.limitBytes += queuedBytes / 16
+		state.limitBytes += queuedBytes / 4
+	default:
+		state.limitBytes += queuedBytes / 16
 	}
 }
 
@@ -116,18 +185,24 @@ func (q *groupQueue) isBacklogTooLong(timeout time.Duration) bool {
 // admitsCall reports whether the queue accepts an operation of call. The limit treats all its operations alike,
 // because a part of them is often of no use to the caller.
 func (q *groupQueue) admitsCall(call *Call, operation *Operation) bool {
-	switch state := &q.congestion; {
+	switch state, timeout := &q.congestion, call.getTimeout(); {
 	case q.now >= state.endTime:
 		state.limitBytes, state.admittedCall = 0, nil
-	case state.isExempt(operation):
-	case q.now-state.startTime >= minCongestionDuration && q.isBacklogTooLong(call.getTimeout()):
-		return false
-	case state.limitBytes == 0 || q.queuedBytes < state.limitBytes:
-		state.admittedCall, state.admissionTime = call, q.now
-	case call != state.admittedCall || q.now != state.admissionTime:
-		if q.now-state.admissionTime < q.config.Timeout { // Otherwise exempt reads alone fill the limit.
-			state.endTime = max(state.endTime, q.now+q.config.Timeout)
+	case state.isExempt(operation), call == state.admittedCall && q.now == state.admissionTime:
+	case q.now-state.startTime >= minCongestionDuration && q.isBacklogTooLong(timeout):
+		if timeout >= q.config.Timeout/2 { // The load that follows the backlog must not build another one.
+			state.limitBytes, state.endTime = 1, max(state.endTime, q.now+2*q.config.Timeout)
 		}
+		return false
+	case q.now < state.resumeTime:
+		return false
+	case state.limitBytes == 0 || q.getLimitedBytes() < state.limitBytes:
+		state.admittedCall, state.admissionTime = call, q.now
+		if state.admissionInterval > 0 {
+			state.resumeTime = q.now + platform.AddJitter(q.config.Runtime, state.admissionInterval)
+		}
+	default:
+		state.endTime = max(state.endTime, q.now+q.config.Timeout)
 		return false
 	}
 	return true

@@ -39,6 +39,10 @@ const (
 	maxReusedBufferBytes = 4 << 10
 )
 
+// maxPacedCallCount is the number of pending calls up to which an overload lowers the rate of a loop's calls, because
+// halving its queue would change little.
+const maxPacedCallCount = 4
+
 // maxWakeChainLength bounds the goroutines of one wakeChain, so that several processors share them.
 const maxWakeChainLength = 32
 
@@ -82,6 +86,11 @@ const (
 	hedgedRoundTripCount = 4
 	// With baselineRiseDivisor, a round trip that has become 250 ms longer counts as a queue for 10 s.
 	baselineRiseDivisor = 40
+	// An overload that returns within overloadMemoryFactor timeouts of a limit is limited at its first event.
+	overloadMemoryFactor = 8
+	// The jitter of an admission interval adds up to half of it, so refusals outlast an overload by at most 6 s.
+	minAdmissionInterval = DefaultTimeout
+	maxAdmissionInterval = 2 * DefaultTimeout
 	// minCongestionDuration lets resumed members answer the requests of their pause before a backlog refuses calls.
 	minCongestionDuration = 500 * time.Millisecond
 	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout or was refused for overload.

@@ -21,7 +21,8 @@ type groupQueue struct {
 	// isReady reports that the queue is in flusher.readyQueues.
 	isReady       bool
 	hasEndedTasks bool
-	queuedBytes   int
+	// queuedWriteBytes is the part of queuedBytes that is not for reads.
+	queuedBytes, queuedWriteBytes int
 
 	waiting [abd.PhaseCount][]task
 	// batches are in flight, oldest first.
@@ -75,8 +76,11 @@ func (q *groupQueue) setGroup(group *groupDescription) {
 	q.group = group
 }
 
-func (q *groupQueue) addQueuedBytes(deltaBytes int) {
+func (q *groupQueue) addQueuedBytes(operation *Operation, deltaBytes int) {
 	q.queuedBytes += deltaBytes
+	if !operation.Kind.IsRead() {
+		q.queuedWriteBytes += deltaBytes
+	}
 	q.table.queuedBytes += deltaBytes
 }
 

@@ -32,7 +32,7 @@ func (t *queueTable) handleReply(frame []byte) {
 	}
 	b := q.findBatch(id.sequence)
 	if b == nil {
-		q.recordUnusedReply(header.Kind, roundTrip)
+		q.recordUnusedReply(member, header.Kind, roundTrip)
 		return
 	}
 	b.outstanding &^= quorum.SetOf(id.memberIndex)
@@ -57,7 +57,7 @@ func (t *queueTable) handleReply(frame []byte) {
 // recordDuration updates the averages of the phase when b first has a quorum, by a reply that took roundTrip.
 func (q *groupQueue) recordDuration(b *batch, roundTrip time.Duration) {
 	if !b.hasQuorum {
-		q.congestion.recordRoundTrip(getRequestKind(b.phase), roundTrip, q.now)
+		q.recordQuorumReply(getRequestKind(b.phase), roundTrip)
 	}
 	duration := min(q.now-b.sendTime, maxRetryDelay)
 	switch {

@@ -60,14 +60,14 @@ func (q *groupQueue) executeAction(t *task, action abd.Action) {
 	switch queuedBytes := measureQueuedBytes(t.operation); action {
 	case abd.ActionSend:
 		next := q.table.getQueue(t.operation)
-		q.queuedBytes -= queuedBytes
-		next.queuedBytes += queuedBytes // A task that comes from another queue is never refused.
+		q.addQueuedBytes(t.operation, -queuedBytes)
+		next.addQueuedBytes(t.operation, queuedBytes) // A task that comes from another queue is never refused.
 		next.addTask(t)
 	case abd.ActionSyncDirectory:
 		q.deferTask(t)
 	case abd.ActionReturn:
-		q.addQueuedBytes(-queuedBytes)
-		if q.congestion.limitBytes != 0 {
+		q.addQueuedBytes(t.operation, -queuedBytes)
+		if q.congestion.limitBytes != 0 || q.congestion.lacksSuccess {
 			q.raiseLimit(t, queuedBytes)
 		}
 		q.countResult(t)

@@ -127,3 +127,39 @@ func TestF95SlowGroupDoesNotWaitForAPausedMember(t *testing.T) {
 		})
 	}
 }
+
+func TestF95ExemptReadsDoNotKeepWritesRefused(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		caller := s.connectClient()
+		s.delayReplies(caller, 50*time.Millisecond) // Reads are always in progress, and are not slow.
+		reads := []coordinator.Operation{{Kind: coordinator.KindGet, Name: "c"}, {Kind: coordinator.KindGet, Name: "d"}}
+		s.startOpenLoad([]*client{caller}, 10*time.Millisecond, reads)
+		writes := s.startStoreCongestion(caller)
+		applyToAll(func(m *machine) { m.disk.latency = s.config.diskLatency }, s.machines...)
+		s.RunFor(10 * time.Second)
+		if successCount, failureCount := s.measureLoad(writes, time.Second); failureCount > 0 {
+			s.t.Errorf("%d writes failed and %d succeeded after the congestion, expected no failure",
+				failureCount, successCount)
+		}
+	})
+}
+
+// One stall is no overload, however few calls the client makes.
+func TestF95EndOfAStallRefusesNothing(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		caller := s.connectClient()
+		for _, kind := range []coordinator.Kind{coordinator.KindGet, coordinator.KindPut, coordinator.KindGet} {
+			applyToAll(func(m *machine) { m.host.Pause() }, s.machines[:3]...)
+			for range 3 {
+				s.countRefusals(caller, 1, coordinator.Operation{Kind: kind, Name: "a"})
+			}
+			applyToAll(func(m *machine) { m.host.Resume() }, s.machines[:3]...)
+			s.RunFor(100 * time.Millisecond)
+			s.countRefusals(caller, 10, coordinator.Operation{Kind: kind, Name: "a"})
+			s.RunFor(time.Second)
+		}
+		if actual := caller.coordinator.Stats().OverloadCount; actual > 0 {
+			s.t.Errorf("OverloadCount = %d, expected 0", actual)
+		}
+	})
+}

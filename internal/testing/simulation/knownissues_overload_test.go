@@ -9,11 +9,10 @@ import (
 	"github.com/korimo/quoreg/internal/client/coordinator"
 )
 
-// Package knownissues runs this test.
-func TestF95OverloadByManyLowRateClientsCompletesWork(t *testing.T) {
+func TestF95OverloadByHundredsOfLowRateClientsCompletesWork(t *testing.T) {
 	const duration = 8 * time.Second
 	runOneSeed(t, 1, func(s *schedule) {
-		running := s.startLimitedLoad(coordinator.KindGet, 32, 200)
+		running := s.startLimitedLoad(coordinator.KindGet, 150, 200)
 		s.RunFor(2 * duration)
 		successCount, _ := s.measureLoad(running, duration)
 		if capacity := int(duration / callTransmissionTime); successCount < capacity/5 {

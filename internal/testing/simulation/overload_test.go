@@ -138,7 +138,7 @@ func TestF95LoadThatFitsRecoversFromAStall(t *testing.T) {
 
 func TestF95OverloadCompletesWorkAndEndsWithItsCause(t *testing.T) {
 	const duration = 8 * time.Second
-	runLimitedLoads(t, 200, []int{1, 8}, func(s *schedule, running *openLoad) {
+	runLimitedLoads(t, 200, []int{1, 8, 32}, func(s *schedule, running *openLoad) {
 		s.RunFor(2 * duration)
 		successCount, _ := s.measureLoad(running, duration)
 		if capacity := int(duration / callTransmissionTime); successCount < capacity/5 {
@@ -148,6 +148,19 @@ func TestF95OverloadCompletesWorkAndEndsWithItsCause(t *testing.T) {
 		s.RunFor(duration)
 		if _, failureCount := s.measureLoad(running, duration); failureCount > 0 {
 			s.t.Errorf("%d calls failed after the overload, expected none", failureCount)
+		}
+	})
+}
+
+// Requests that have timed out fill the single queue for longer than any timer of their client.
+func TestF95SevereOverloadOfASingleQueueCompletesWork(t *testing.T) {
+	const duration = 16 * time.Second
+	runLimitedLoads(t, 500, []int{1}, func(s *schedule, running *openLoad) {
+		running.link.HasSingleQueue = true
+		s.RunFor(3 * duration / 2)
+		successCount, _ := s.measureLoad(running, duration)
+		if capacity := int(duration / callTransmissionTime); successCount < capacity/5 {
+			s.t.Errorf("%d calls succeeded under overload, expected a fifth of the capacity of %d", successCount, capacity)
 		}
 	})
 }
