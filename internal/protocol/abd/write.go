@@ -42,14 +42,6 @@ func (o *Operation) HighestCounter() uint64 { return o.selection.HighestCounter 
 // Counter returns the counter of the version that a successful operation has read or stored.
 func (o *Operation) Counter() uint64 { return o.selection.Tag.Counter }
 
-// Fence returns the fence of the operation's last placement (R25), or 0 if it has had none.
-func (o *Operation) Fence() uint64 {
-	if o.placement == nil {
-		return 0
-	}
-	return o.placement.Fence
-}
-
 // StartWrite follows ActionAdmitWrite in round. It chooses the one tag of the write (R3) and starts the store phase.
 func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 	switch o.Kind {
