@@ -3,7 +3,6 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -46,7 +45,7 @@ func ReadChunk(
 			Group: group, Timeout: timeout, IsHedged: true, IsBulk: true,
 			IsObsolete: newPlacementCheck(request.Hashes, request.Fingerprint),
 			CallMember: func(endpoint rpc.Endpoint) (rpc.Reply[wire.TransferReply], quorum.Stamp, error) {
-				reply, err := fetchRecords(endpoint, request)
+				reply, err := FetchRecords(endpoint, request)
 				return reply, reply.Stamp, err
 			},
 		})
@@ -87,16 +86,6 @@ func StoreChunk(
 
 func newPlacementCheck(hashes register.HashRange, fingerprint uint64) func(*directory.Directory) bool {
 	return func(current *directory.Directory) bool { return !current.HasFingerprint(hashes, fingerprint) }
-}
-
-// fetchRecords requests one chunk from one member and validates it.
-func fetchRecords(endpoint rpc.Endpoint, request wire.TransferRequest) (rpc.Reply[wire.TransferReply], error) {
-	reply, err := rpc.Call(endpoint, wire.Transfer, request, nil)
-	if err != nil {
-		return reply, err
-	}
-	_, err = wire.ValidateUserRecords(reply.Payload)
-	return reply, cmp.Or(err, ValidateLastHash(reply.Message.LastHash, request.Hashes))
 }
 
 // ValidateLastHash checks that the lastHash of a reply is within the requested hashes.
