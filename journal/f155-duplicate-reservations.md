@@ -3,11 +3,13 @@
 **Found.** By a model acting as an independent tester. 500 overwrites of 30 KB per second on one name made 43% of new
 names fail with "no space" on almost empty volumes of 32 MiB.
 
-**Cause.** A coordinator adds the bytes of every operation to a query, and the node subtracts the stored record once per
-name. It reserves the difference as growth.
+**Cause.** A coordinator added the bytes of every operation to a query, and the node subtracted the stored record once per
+name. It subtracted nothing if the entry asked for the value, as it does for a Restore, or for a Put that shares it with a Get.
+The node reserved the difference as growth.
 
-**Fix.** Open. Not attempted. The coordinator should count the largest write per name.
+**Fix.** A query counts the largest write of each name. A name that is written and whose value is needed gets a second entry
+without the value, so that the node subtracts its record. Nodes of 0.3.0 need no change.
 
-**Cost.** None yet.
+**Cost.** That second entry, for example for each name of an `import`. Coordinators of 0.3.0 keep the bug.
 
-**Test.** `test/knownissues/scripts/clients/f155_hot_overwrites_cause_no_space.py`.
+**Test.** `simulation.TestF155OverwritesOfOneNameReserveNoGrowth`.

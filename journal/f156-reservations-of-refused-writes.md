@@ -4,10 +4,17 @@
 another client's writes were being refused.
 
 **Cause.** A node reserves capacity for writes that the coordinator then refuses, and only time releases it. Since the
-fix of F91, such a delete needs capacity.
+fix of F91, such a delete needs capacity. A node also grants or refuses all writes of one query together.
 
-**Fix.** Open. Not attempted. The fix of F91 stays, because the delete was acknowledged without being stored before it.
+**Fix.** A query whose only writes are Deletes says so, and may reserve 80% of the free capacity, where others stop at 60%. A Delete
+that is refused together with other writes repeats its query without them.
 
-**Cost.** None yet.
+**Rejected.**
 
-**Test.** `test/knownissues/scripts/storage/f156_refused_sets_make_deletes_fail.py`.
+- No reservation for Puts at a node near its limit. It cannot know whether two other members are too, and the larger members of
+  such a group would still reserve.
+- No reservation for Deletes. A burst of long names could then fill the space that compaction needs.
+
+**Cost.** One more query for such a Delete, and one flag in the request header, which 0.3.0 ignores.
+
+**Test.** `simulation.TestF156RefusedPutsDoNotStopDeletes`. `TestF156TombstonesStopAtThePhysicalCapacity` checks the limit.

@@ -67,7 +67,11 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		n.countForwardedQueries(entryCount)
 	}
 	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
-		r.lacksSpace = !n.replica.Store.ReserveGrowth(int64(growthBytes))
+		if r.header.Flags&wire.FlagOnlyDeletes != 0 {
+			r.lacksSpace = !n.replica.Store.ReserveTombstones(int64(growthBytes))
+		} else {
+			r.lacksSpace = !n.replica.Store.ReserveGrowth(int64(growthBytes))
+		}
 		if scratch.mirror != nil && !r.lacksSpace && scratch.mirror.NeedsReservation() &&
 			n.replica.Store.ReserveGrowth(mirrorReservationBytes) {
 			scratch.mirror.SetReservation(mirrorReservationBytes)

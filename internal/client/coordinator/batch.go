@@ -49,12 +49,15 @@ func (q *groupQueue) sendBatch(phase abd.Phase) {
 
 // fillBatch moves waiting tasks into b and encodes its request.
 func (q *groupQueue) fillBatch(b *batch) {
-	waiting, takenCount := q.waiting[b.phase], 0
+	waiting, takenCount, hasOtherWrites := q.waiting[b.phase], 0, false
 	prefetch.Slice(b.tasks[:min(cap(b.tasks), prefetchLength)])
 	prefetch.Bytes(b.body[:cap(b.body)])
 	maxEntryCount := wire.MaxBatchEntries
 	if len(waiting) > maxOutageEntryCount && q.hasOutage() {
 		maxEntryCount = maxOutageEntryCount
+	}
+	if b.phase == abd.PhaseWideQuery {
+		waiting = separateDeletes(waiting)
 	}
 	q.table.builder.Reset(b.phase, min(len(waiting), maxEntryCount))
 	for ; takenCount < len(waiting) && b.entryCount < maxEntryCount && b.size < maxBatchBytes; takenCount++ {
@@ -71,15 +74,36 @@ func (q *groupQueue) fillBatch(b *batch) {
 			t.call.firstSendTime = q.now
 		}
 		b.minTimeout = min(b.minTimeout, t.call.getTimeout())
+		if b.phase != abd.PhaseStore {
+			b.writeBytes += q.table.builder.AddReservation(t.operation, int(t.entryIndex))
+			hasOtherWrites = hasOtherWrites || (!t.operation.Kind.IsRead() && t.operation.Kind != KindDelete)
+		}
 		b.entryCount = q.table.builder.EntryCount()
 		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
-		if !t.operation.Kind.IsRead() {
-			b.writeBytes += register.RecordHeaderBytes + len(t.operation.Name) + len(t.operation.Value)
-		}
 	}
-	q.waiting[b.phase] = removeFirstTasks(waiting, takenCount)
+	q.waiting[b.phase] = removeFirstTasks(q.waiting[b.phase], takenCount)
 	b.body = q.table.builder.AppendBody(b.body[:0])
 	b.round.Reset(b.phase, b.entryCount, &b.group.View, q.wallClock)
+	b.round.HasOtherWrites = hasOtherWrites
+}
+
+// separateDeletes reorders the start of waiting, and returns a prefix with the oldest task that has either only Deletes
+// or none. A member grants or refuses the reservation of a query as a whole, and Deletes have a higher limit (R5).
+func separateDeletes(waiting []task) []task {
+	waiting = waiting[:min(len(waiting), wire.MaxBatchEntries)]
+	isDelete := func(t *task) bool { return !t.hasEnded() && t.operation.Kind == KindDelete }
+	takesDeletes, takenCount := isDelete(&waiting[0]), 0
+	var others []task
+	for index := range waiting {
+		if index == 0 || isDelete(&waiting[index]) == takesDeletes {
+			waiting[takenCount] = waiting[index]
+			takenCount++
+		} else {
+			others = append(others, waiting[index])
+		}
+	}
+	copy(waiting[takenCount:], others)
+	return waiting[:takenCount]
 }
 
 // removeFirstTasks takes time in proportion to count. It keeps the capacity unless the backlog is too long for that.

@@ -67,6 +67,9 @@ func (q *groupQueue) newRequest(b *batch, flags wire.Flags) request {
 	if q.isBulk || (q.config.IsBackground && kind == wire.KindStore) {
 		flags |= wire.FlagBulk
 	}
+	if b.writeBytes > 0 && !b.round.HasOtherWrites {
+		flags |= wire.FlagOnlyDeletes
+	}
 	return request{
 		kind: kind, flags: flags, sequence: b.sequence, body: b.body, writeBytes: b.writeBytes, group: b.group,
 	}

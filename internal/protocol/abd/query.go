@@ -65,8 +65,11 @@ func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
 		return false
 	case o.overwrites(result.Tag, result.answer.Has(wire.AnswerExists)):
 		round := result.round
-		if round.hasSpace() || round.refusesGrowth(o.Kind) || !o.addsData(result.answer) {
+		if round.hasSpace() || !o.addsData(result.answer) {
 			return true
+		} else if round.refusesGrowth(o.Kind) {
+			// A Delete is refused only on a reservation of Deletes alone, which every wide query gives it.
+			return o.Kind != KindDelete || !round.HasOtherWrites
 		}
 		// Two members cannot refuse a write. It needs three reservations, or its write-backs could fail.
 		return round.hasCapacity() && (isExhaustive || o.Kind == KindDelete)

@@ -21,6 +21,10 @@ type entry struct {
 	operationCount int
 	// mark is the highest mark of the stores, which is what a replica would keep of them (R25).
 	mark uint64
+	// writeBytes is the size of the largest record that the writes of a query are about to store.
+	writeBytes int
+	// isForSize marks an entry that AddReservation has added, and hasSizeEntry the entry for which it did.
+	isForSize, hasSizeEntry bool
 }
 
 // Reset starts a request of phase for at most maxOperationCount operations.
@@ -57,13 +61,33 @@ func (b *RequestBuilder) Add(operation *Operation) (entryIndex int) {
 	return len(b.entries) - 1
 }
 
+// AddReservation follows Add for a query, and returns the amount by which operation raises
+// wire.RequestHeader.WriteBytes. A replica keeps one record per name, so only the largest write of an entry counts.
+//
+// A replica subtracts its record only for an entry that needs no value. A name that is written and whose value is
+// needed therefore gets a second entry, whose answer no operation reads.
+func (b *RequestBuilder) AddReservation(operation *Operation, entryIndex int) (addedBytes int) {
+	shared := &b.entries[entryIndex]
+	if !operation.Kind.IsRead() {
+		addedBytes = max(0, register.RecordHeaderBytes+len(operation.Name)+len(operation.Value)-shared.writeBytes)
+		shared.writeBytes += addedBytes
+	}
+	if shared.writeBytes > 0 && !shared.hasSizeEntry && shared.representative.asksForValue() &&
+		len(b.entries) < wire.MaxBatchEntries {
+		shared.hasSizeEntry = true
+		b.entries = append(b.entries, entry{representative: operation, isForSize: true})
+	}
+	return addedBytes
+}
+
 // AppendBody appends the body of the request.
 func (b *RequestBuilder) AppendBody(body []byte) []byte {
 	defer clear(b.entries) // The operations return to their callers.
 	if b.phase != PhaseStore {
 		for _, shared := range b.entries {
 			o := shared.representative
-			body = wire.AppendQuery(body, o.Name, o.placement.Fingerprint, shared.operationCount, o.asksForValue())
+			needsValue := o.asksForValue() && !shared.isForSize
+			body = wire.AppendQuery(body, o.Name, o.placement.Fingerprint, shared.operationCount, needsValue)
 		}
 		return body
 	}

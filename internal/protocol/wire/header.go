@@ -63,6 +63,8 @@ const (
 	// FlagHasCapacity qualifies FlagNearLimit: the replica has nevertheless reserved RequestHeader.WriteBytes within its
 	// physical capacity. Nodes of release 0.3.0 never set it.
 	FlagHasCapacity
+	// FlagOnlyDeletes, in a query, reports that RequestHeader.WriteBytes covers only Deletes. Release 0.3.0 ignores it.
+	FlagOnlyDeletes
 )
 
 // AppendFlushEnd appends the body of a frame with FlagFlushEnd. For holdDuration, the relay may leave the replies of
