@@ -67,7 +67,7 @@ func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
 		round := result.round
 		if round.hasSpace() || !o.addsData(result.answer) {
 			return true
-		} else if round.refusesGrowth(o.Kind) {
+		} else if o.isGrowthRefused(round) {
 			// A Delete is refused only on a reservation of Deletes alone, which every wide query gives it.
 			return o.Kind != KindDelete || !round.HasOtherWrites
 		}
@@ -75,6 +75,12 @@ func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
 		return round.hasCapacity() && (isExhaustive || o.Kind == KindDelete)
 	}
 	return isExhaustive || result.IsConfirmed || result.round.isExhaustive
+}
+
+// isGrowthRefused reports whether round leaves no space for the operation's own version. A Delete in a full group does
+// not await a third reservation from members that are down, because those of release 0.3.0 never report one.
+func (o *Operation) isGrowthRefused(round *Round) bool {
+	return round.refusesGrowth(o.Kind) || (round.isExhaustive && round.nearLimit.IsQuorum() && !round.hasCapacity())
 }
 
 func (o *Operation) repeatQuery(isFinal bool) Action {
@@ -138,7 +144,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 		return
 	}
 	o.exists = result.answer.Has(wire.AnswerExists)
-	o.lacksSpace = o.lacksSpace || (result.round.refusesGrowth(o.Kind) && o.addsData(result.answer))
+	o.lacksSpace = o.lacksSpace || (o.isGrowthRefused(result.round) && o.addsData(result.answer))
 	switch {
 	case !o.Kind.HasInputValue() && (needsValue || !o.exists):
 		o.Value = append(o.Value[:0], result.answer.Value()...)
