@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,9 +12,10 @@ import (
 
 // sharedDisk serves the syncs of several stores one at a time, on the clock of testing/synctest.
 type sharedDisk struct {
-	// serviceTime is that of one commit. Each of its syncs takes an equal share.
 	serviceTime time.Duration
 	storeCount  int
+	// delaysMarker gives the sync of the commit marker its serviceTime too. Otherwise it takes no time.
+	delaysMarker bool
 
 	mutex      sync.Mutex
 	idleTime   time.Time
@@ -21,12 +23,35 @@ type sharedDisk struct {
 	totalDelay time.Duration
 }
 
-func (d *sharedDisk) delaySync(kind vfstest.OperationKind, _ string) error {
-	if kind != vfstest.OperationSync {
+// runWithBothDisks runs test without and with the cost of the commit marker. The former checks the pacing alone.
+func runWithBothDisks(t *testing.T, serviceTime time.Duration, test func(t *testing.T, disk *sharedDisk)) {
+	for _, delaysMarker := range []bool{false, true} {
+		t.Run(fmt.Sprint("delaysMarker=", delaysMarker), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test(t, &sharedDisk{serviceTime: serviceTime, delaysMarker: delaysMarker})
+			})
+		})
+	}
+}
+
+// getCommitTime returns the duration of a commit on the idle disk.
+func (d *sharedDisk) getCommitTime() time.Duration {
+	if d.delaysMarker {
+		return syncsPerCommit * d.serviceTime
+	}
+	return d.serviceTime
+}
+
+func (d *sharedDisk) delaysOperation(kind vfstest.OperationKind, path string) bool {
+	return kind == vfstest.OperationSync && (d.delaysMarker || path != commitMarkerPath)
+}
+
+func (d *sharedDisk) delaySync(kind vfstest.OperationKind, path string) error {
+	if !d.delaysOperation(kind, path) {
 		return nil
 	}
 	d.mutex.Lock()
-	delay := max(time.Until(d.idleTime), 0) + d.serviceTime/syncsPerCommit
+	delay := max(time.Until(d.idleTime), 0) + d.serviceTime
 	d.idleTime = time.Now().Add(delay)
 	d.syncCount++
 	d.totalDelay += delay
@@ -67,17 +92,21 @@ func (h *harness) sendRequests(
 
 const sharingStoreCount = 30
 
-// requireLowLatencyUnderOverload runs sharingStoreCount stores. One commit per request would need three times the
+// requireLowLatencyUnderOverload runs sharingStoreCount stores. One sync per request would need three times the
 // capacity of a disk with a serviceTime of 100 µs.
 func (d *sharedDisk) requireLowLatencyUnderOverload(t *testing.T) {
 	const requestInterval, duration = time.Millisecond, 400 * time.Millisecond
+	limit := 10 * time.Millisecond
+	if d.delaysMarker { // With 60 syncs in a round, a request that waits for two commits needs 12 ms without any pause.
+		limit = 15 * time.Millisecond
+	}
 	var senders sync.WaitGroup
 	for index := range sharingStoreCount {
 		h := d.startStore(t, uint64(index))
 		senders.Go(func() {
 			time.Sleep(time.Duration(h.random.Int64N(int64(requestInterval))))
-			if latency := h.sendRequests(h.store.Commit, requestInterval, duration); latency > 10*time.Millisecond {
-				t.Errorf("longest latency of store %d = %v, expected at most 10ms", index, latency)
+			if latency := h.sendRequests(h.store.Commit, requestInterval, duration); latency > limit {
+				t.Errorf("longest latency of store %d = %v, expected at most %v", index, latency, limit)
 			}
 		})
 	}
@@ -85,11 +114,11 @@ func (d *sharedDisk) requireLowLatencyUnderOverload(t *testing.T) {
 }
 
 func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := sharedDisk{serviceTime: 100 * time.Microsecond, storeCount: sharingStoreCount}
+	runWithBothDisks(t, 100 * time.Microsecond, func(t *testing.T, disk *sharedDisk) {
+		disk.storeCount = sharingStoreCount
 		disk.requireLowLatencyUnderOverload(t)
 		// Without pauses, each sync would wait for those of all other stores.
-		limit := sharingStoreCount * disk.serviceTime / syncsPerCommit / 3
+		limit := sharingStoreCount * disk.serviceTime / 3
 		if actual := disk.totalDelay / time.Duration(disk.syncCount); actual > limit {
 			t.Errorf("mean duration of a sync = %v, expected at most %v", actual, limit)
 		}
@@ -98,47 +127,42 @@ func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 
 // Nodes that no common supervisor has started have no NodesPerDisk.
 func TestStoresThatShareADiskUnknowinglyKeepALowLatency(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := sharedDisk{serviceTime: 100 * time.Microsecond}
+	runWithBothDisks(t, 100 * time.Microsecond, func(t *testing.T, disk *sharedDisk) {
 		disk.requireLowLatencyUnderOverload(t)
 	})
 }
 
 func TestSlowDiskWithoutAQueueCausesNoPause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := sharedDisk{serviceTime: 2 * time.Millisecond}
+	runWithBothDisks(t, 2 * time.Millisecond, func(t *testing.T, disk *sharedDisk) {
 		h := disk.startStore(t, 1)
 		h.sendRequests(h.store.Commit, 100*time.Millisecond, 40*time.Second) // The baseline of the undelayed start expires.
 		initialCount := disk.syncCount
 		h.sendRequests(h.store.Commit, 200*time.Microsecond, time.Second)
 		disk.mutex.Lock()
 		defer disk.mutex.Unlock()
-		actual := time.Duration(disk.syncCount-initialCount) * disk.serviceTime / syncsPerCommit
-		if actual < time.Second {
+		if actual := time.Duration(disk.syncCount-initialCount) * disk.serviceTime; actual < time.Second {
 			t.Errorf("the disk was busy for %v while requests waited for 1s, expected no idle time", actual)
 		}
 	})
 }
 
 func TestDeferredRequestsShareSyncsAndDelayNoOtherRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := sharedDisk{serviceTime: 100 * time.Microsecond}
+	runWithBothDisks(t, 100 * time.Microsecond, func(t *testing.T, disk *sharedDisk) {
 		h := disk.startStore(t, 1)
 		latency := h.sendRequests(h.store.CommitDeferred, 3*time.Millisecond, 10*deferredCommitDelay)
-		if count := h.store.Stats().CommitCount - 1; count > 10 || latency != deferredCommitDelay+disk.serviceTime {
+		if count := h.store.Stats().CommitCount - 1; count > 10 || latency != deferredCommitDelay+disk.getCommitTime() {
 			t.Errorf("deferred requests took %d syncs and up to %v, expected at most 10 and one delay", count, latency)
 		}
 		h.requireSuccess(h.store.CommitDeferred(h.makeRecord("deferred", 0, 1), func(error) {}))
 		time.Sleep(deferredCommitDelay / 2)
-		if latency := h.sendRequests(h.store.Commit, time.Second, time.Second); latency != disk.serviceTime {
-			t.Errorf("latency behind a deferred request = %v, expected %v", latency, disk.serviceTime)
+		if latency := h.sendRequests(h.store.Commit, time.Second, time.Second); latency != disk.getCommitTime() {
+			t.Errorf("latency behind a deferred request = %v, expected %v", latency, disk.getCommitTime())
 		}
 	})
 }
 
 func TestBulkRequestDelaysOthersByOneSliceAtMost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := sharedDisk{serviceTime: time.Millisecond}
+	runWithBothDisks(t, time.Millisecond, func(t *testing.T, disk *sharedDisk) {
 		h := disk.startStore(t, 1)
 		var records []byte
 		for number := 0; len(records) < 3*bulkSliceBytes; number++ {
@@ -150,8 +174,8 @@ func TestBulkRequestDelaysOthersByOneSliceAtMost(t *testing.T) {
 		time.Sleep(disk.serviceTime / 2)
 		startTime := time.Now()
 		h.requireSuccess(h.commitRequests(h.makeRecord("small", 0, 1)))
-		if latency := time.Since(startTime); latency > 2*disk.serviceTime || len(result) > 0 {
-			t.Errorf("latency of a small request = %v, expected at most two commits and before the bulk request", latency)
+		if latency := time.Since(startTime); latency > 2*disk.getCommitTime() || len(result) > 0 {
+			t.Errorf("latency of a small request = %v, expected at most 2 commits and before the bulk request", latency)
 		}
 		h.requireSuccess(<-result)
 		h.disk.LosePower()
@@ -160,8 +184,7 @@ func TestBulkRequestDelaysOthersByOneSliceAtMost(t *testing.T) {
 }
 
 func TestNextSyncOverlapsCallbacksWithoutReorderingThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := sharedDisk{serviceTime: time.Millisecond}
+	runWithBothDisks(t, time.Millisecond, func(t *testing.T, disk *sharedDisk) {
 		h := disk.startStore(t, 1)
 		resume := make(chan struct{})
 		h.requireSuccess(h.store.Commit(h.makeRecord("first", 0, 1), func(error) { <-resume }))

@@ -110,15 +110,16 @@ func TestCommitAtOrBelowDurableTagNeedsNoSync(t *testing.T) {
 }
 
 func TestCommitsArePacedOnlyForConcurrentRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const syncDuration, commitInterval = 300 * time.Microsecond, 2 * time.Millisecond
+	runWithBothDisks(t, 300*time.Microsecond, func(t *testing.T, disk *sharedDisk) {
+		const commitInterval = 2 * time.Millisecond
+		syncDuration := disk.getCommitTime()
 		h := newVirtualClockHarness(t, 1)
 		h.options = Options{Directory: "/data", CommitInterval: commitInterval}
 		h.restartStore()
 		synctest.Wait()
-		h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
-			if kind == vfstest.OperationSync {
-				time.Sleep(syncDuration / syncsPerCommit)
+		h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
+			if disk.delaysOperation(kind, path) {
+				time.Sleep(disk.serviceTime)
 			}
 			return nil
 		})
