@@ -37,6 +37,11 @@ Where space is scarce, the files take at least 1.5 times the records. An extensi
 can wait for a pass over all segments, and the user records of one request no longer become durable atomically, which no protocol
 rule needs.
 
+## Review
+
+Rereading the fix found two faults. A spare file could get the number of an obsolete one and be removed in its place, which failed
+the node. A commit that hung before its write was not reported as stalled (F103).
+
 ## Tests
 
-`storage.TestF106OverwritesContinueWhileAnotherProgramTakesAllFreeSpace` and `storage.TestF106ReplayKeepsTheProgressOfCompaction`.
+`storage.TestF106*`, and `storage.TestF103CommitThatWaitsForAFileOfAFrozenDiskIsReported`.

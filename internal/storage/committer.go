@@ -210,10 +210,14 @@ func (c *committer) commitRecords(records []byte) error {
 	return err
 }
 
+func (c *committer) restartStallTimer() {
+	c.stallTime.Store(int64(c.store.runtime.Now() + commitStallThreshold))
+}
+
 // persistBatch adds a step of compaction to a batch and makes it durable.
 func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	store, written := c.store, writtenBatch{commitBatch: current}
-	c.stallTime.Store(int64(store.runtime.Now() + commitStallThreshold))
+	c.restartStallTimer()
 	if store.table.MayCombine(current.records()) { // The log holds the merged tag and mark (R28).
 		c.applier.waitUntilIdle()
 		store.table.VisitCombined(current.records(), func(record register.Record) { current.appendRecords(record) })

@@ -18,6 +18,7 @@ func (c *committer) persistRequests(current *commitBatch) (writtenBatch, error) 
 	if len(current.records()) == 0 {
 		return c.persistBatch(current)
 	}
+	c.restartStallTimer()
 	if c.waitForSpareFiles(len(current.buffer)) && c.admitsGrowth(len(current.buffer)) {
 		if hasRoom, err := c.findRoom(len(current.buffer)); err != nil {
 			return writtenBatch{commitBatch: current}, err

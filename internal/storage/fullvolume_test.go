@@ -15,6 +15,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/table"
 	"github.com/korimo/quoreg/internal/storage/vfs"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
 // commitWithTimeout commits one request, and fails the test if that takes a minute of virtual time.
@@ -174,6 +175,40 @@ func TestF99BurstOnASharedVolumeLeavesDeletesAndRestartsPossible(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An interrupted creation leaves a file without a header, under the number that the next file gets.
+func TestF106SpareFileIsNotRemovedAsAnObsoleteOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, 1)
+		h.restartStore()
+		synctest.Wait()
+		h.closeStore()
+		_, err := h.disk.Mount().Create("/data/" + formatSegmentName(h.store.maintainer.lastGeneration+1))
+		h.requireSuccess(err)
+		h.disk.SetCapacity(64 << 20)
+		h.restartStore()
+		synctest.Wait()
+		h.requireSuccess(h.writeNames(200, 0, 1000))
+	})
+}
+
+func TestF103CommitThatWaitsForAFileOfAFrozenDiskIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, thaw := newVirtualClockHarness(t, 1), make(chan struct{})
+		defer close(thaw)
+		h.restartStore()
+		synctest.Wait()
+		h.disk.SetHook(func(vfstest.OperationKind, string) error {
+			<-thaw
+			return nil
+		})
+		h.requireSuccess(h.store.Commit(h.makeRecord("name", 0, 100_000), func(error) {}))
+		time.Sleep(2 * commitStallThreshold)
+		if h.store.Shortage() == nil {
+			t.Error("Shortage() = nil, expected the stalled commit")
+		}
+	})
 }
 
 func TestF107IdleStoreNoticesFreedSpace(t *testing.T) {

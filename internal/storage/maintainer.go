@@ -81,7 +81,7 @@ func (m *maintainer) pollDirectory() error {
 // addSpareFile adds a recyclable file if one is needed and fits. Its header tells replay that it is allocated.
 func (m *maintainer) addSpareFile() error {
 	store := m.store
-	if err := cmp.Or(store.directory.checkRequiredFiles(), m.measureDisk()); err != nil {
+	if err := m.cleanDirectory(); err != nil {
 		return err
 	}
 	store.mutex.Lock()
@@ -118,17 +118,22 @@ func (m *maintainer) warnOfLimit() {
 		"required_disk_bytes", current.table.RecordBytes*100/liveDataPercent, "max_disk_bytes", current.diskLimitBytes)
 }
 
-// updateSegments writes a manifest without the compacted segments and, if one is missing, with a new segment. After a
-// shortage, the next call continues the work.
-func (m *maintainer) updateSegments() error {
-	store := m.store
-	if err := store.directory.checkRequiredFiles(); err != nil {
+// cleanDirectory precedes the creation of a file, which may get the number of an obsolete one.
+func (m *maintainer) cleanDirectory() error {
+	if err := m.store.directory.checkRequiredFiles(); err != nil {
 		return err
 	}
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	if err := m.measureDisk(); err != nil {
+	return m.measureDisk()
+}
+
+// updateSegments writes a manifest without the compacted segments and, if one is missing, with a new segment. After a
+// shortage, the next call continues the work.
+func (m *maintainer) updateSegments() error {
+	store := m.store
+	if err := m.cleanDirectory(); err != nil {
 		return err
 	}
 	store.mutex.Lock()

@@ -114,7 +114,7 @@ func (d *sharedDisk) requireLowLatencyUnderOverload(t *testing.T) {
 }
 
 func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
-	runWithBothDisks(t, 100 * time.Microsecond, func(t *testing.T, disk *sharedDisk) {
+	runWithBothDisks(t, 100*time.Microsecond, func(t *testing.T, disk *sharedDisk) {
 		disk.storeCount = sharingStoreCount
 		disk.requireLowLatencyUnderOverload(t)
 		// Without pauses, each sync would wait for those of all other stores.
@@ -127,13 +127,13 @@ func TestStoresOnOneDiskConvergeToLargerBatches(t *testing.T) {
 
 // Nodes that no common supervisor has started have no NodesPerDisk.
 func TestStoresThatShareADiskUnknowinglyKeepALowLatency(t *testing.T) {
-	runWithBothDisks(t, 100 * time.Microsecond, func(t *testing.T, disk *sharedDisk) {
+	runWithBothDisks(t, 100*time.Microsecond, func(t *testing.T, disk *sharedDisk) {
 		disk.requireLowLatencyUnderOverload(t)
 	})
 }
 
 func TestSlowDiskWithoutAQueueCausesNoPause(t *testing.T) {
-	runWithBothDisks(t, 2 * time.Millisecond, func(t *testing.T, disk *sharedDisk) {
+	runWithBothDisks(t, 2*time.Millisecond, func(t *testing.T, disk *sharedDisk) {
 		h := disk.startStore(t, 1)
 		h.sendRequests(h.store.Commit, 100*time.Millisecond, 40*time.Second) // The baseline of the undelayed start expires.
 		initialCount := disk.syncCount
@@ -147,7 +147,7 @@ func TestSlowDiskWithoutAQueueCausesNoPause(t *testing.T) {
 }
 
 func TestDeferredRequestsShareSyncsAndDelayNoOtherRequest(t *testing.T) {
-	runWithBothDisks(t, 100 * time.Microsecond, func(t *testing.T, disk *sharedDisk) {
+	runWithBothDisks(t, 100*time.Microsecond, func(t *testing.T, disk *sharedDisk) {
 		h := disk.startStore(t, 1)
 		latency := h.sendRequests(h.store.CommitDeferred, 3*time.Millisecond, 10*deferredCommitDelay)
 		if count := h.store.Stats().CommitCount - 1; count > 10 || latency != deferredCommitDelay+disk.getCommitTime() {
