@@ -71,7 +71,7 @@ func (r *round) markContestedChunk(hashes register.HashRange, sweep uint64) (las
 	if len(marked) == 0 {
 		return hashes.Last, nil
 	}
-	return hashes.Last, r.Replica.CommitFromPeer(marked)
+	return hashes.Last, r.commitInSlices(marked)
 }
 
 // fetchServingChunk ignores a peer that does not serve, because the replay of a damaged disk can restore freed values.
