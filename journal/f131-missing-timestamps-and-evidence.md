@@ -10,10 +10,15 @@ A model that reviewed the journal and the manual listed these cases.
 | It accepts the output of a failed `scan --json` or `restore --print`. | They flushed complete lines after an error. | They withhold the end of the last object until they have succeeded, so a command that fails after its first record leaves an invalid line. | `TestF131OutputOfAFailedScanIsNoValidInputOfImport` in `cmd/quoreg` |
 | The same, if `scan --json` fails before its first record. | Its output was empty. | It prints `{`. | `admin.TestF131ImportRefusesTheOutputOfAScanThatFailedAtItsStart` |
 | The same, if a signal ends a blocked write at a line end. | A pipe takes part of a large write. | Each write has at most `PIPE_BUF` bytes, and ends within an object. | `jsonlines.TestF131InterruptedWriteLeavesAnInvalidLine` |
-| An older timestamped write follows a DeleteAt that the source had reclaimed. | The backup had neither the tombstone nor the threshold that replaced it. | A backup ends with the highest sweep, and `restore` finally raises every shard's fence to it, unless it is in the future. | `admin.TestF131OlderTimestampedWriteDoesNotFollowAReclaimedDelete` |
+| An older timestamped write follows a DeleteAt that the source had reclaimed. | The backup had neither the tombstone nor the threshold that replaced it. | A backup ends with the highest floor, and `restore` finally raises every shard's fence to it, unless it is in the future. | `admin.TestF131OlderTimestampedWriteDoesNotFollowAReclaimedDelete` |
 
-The sweep is encoded as a tombstone with an invalid timestamp, which 0.3.0 omits, so the format stays 2
-(`fixtures.TestPreviousReleaseRestoresABackupWithASweep`). Raising a fence needs the role `admin`, and takes 2.5 s. Like a cycle,
+A tester broke the first version twice. It saved the sweep, which a restored cluster does not have, so a second backup lost the
+threshold. And after a restore with `--prefix`, the next one omitted the tombstones below the new fence, so an import brought their
+names back. In a shard without a sweep, an expired tombstone is now stored at the floor, below every timestamp that is still
+accepted (`admin.TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor`).
+
+The floor is encoded as a tombstone with an invalid timestamp, which 0.3.0 omits, so the format stays 2
+(`fixtures.TestPreviousReleaseRestoresABackupWithAFloor`). Raising a fence needs the role `admin`, and takes 2.5 s. Like a cycle,
 it applies to all names of the destination, and the first read of each value below it takes a write-back.
 
 ## No fix

@@ -41,7 +41,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	case c.DryRun:
 		return c.describeBackup(ctx, source.OmitTombstones(), result)
 	}
-	return c.restoreRecords(ctx, source.DeferTombstones(), file.Sweep, result)
+	return c.restoreRecords(ctx, source.DeferTombstones(), file.Floor, result)
 }
 
 func (c *restoreCommand) describeBackup(ctx context.Context, source bulk.Source, result restoreResult) (err error) {
@@ -60,13 +60,13 @@ func (c *restoreCommand) describeBackup(ctx context.Context, source bulk.Source,
 	})
 }
 
-// expireTimestamps stands in for the tombstones below sweep, which the backup lacks.
-func (c *restoreCommand) expireTimestamps(ctx context.Context, sweep uint64) error {
-	if sweep == 0 || c.Overwrite {
+// expireTimestamps stands in for the tombstones below floor, which the backup lacks.
+func (c *restoreCommand) expireTimestamps(ctx context.Context, floor uint64) error {
+	if floor == 0 || c.Overwrite {
 		return nil
 	}
 	_, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (struct{}, error) {
-		return struct{}{}, client.RaiseFence(ctx, sweep)
+		return struct{}{}, client.RaiseFence(ctx, floor)
 	})
 	if err != nil {
 		return fmt.Errorf("the records are restored, but timestamps that had expired in the backup's cluster are "+
@@ -76,7 +76,7 @@ func (c *restoreCommand) expireTimestamps(ctx context.Context, sweep uint64) err
 }
 
 func (c *restoreCommand) restoreRecords(
-	ctx context.Context, source bulk.Source, sweep uint64, result restoreResult,
+	ctx context.Context, source bulk.Source, floor uint64, result restoreResult,
 ) error {
 	var skippedNames []string
 	loaded, err := c.loadRecords(ctx, "Restoring", source, func(name string) {
@@ -94,7 +94,7 @@ func (c *restoreCommand) restoreRecords(
 		}
 		fmt.Fprintf(output, "Restored %d of %s.\n", result.RestoredCount, formatCount(result.SelectedCount, "record"))
 	})
-	err = cmp.Or(err, c.expireTimestamps(ctx, sweep))
+	err = cmp.Or(err, c.expireTimestamps(ctx, floor))
 	if err == nil && len(skippedNames) > 0 {
 		advice := "--overwrite replaces those"
 		if deletionCount := int64(len(skippedNames)) - loaded.ConflictCount; deletionCount > 0 {

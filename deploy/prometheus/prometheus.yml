@@ -9,5 +9,6 @@ rule_files:
 scrape_configs:
   - job_name: quoreg
     file_sd_configs:
-      # The --http addresses of nodes and gateways: [{"targets": ["10.0.0.1:8400", "10.0.1.1:8379"]}]
+      # The --http addresses of nodes and gateways, and those of --host-http:
+      # [{"targets": ["10.0.0.1:8400", "10.0.1.1:8379"]}]
       - files: [targets.json]

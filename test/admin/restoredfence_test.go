@@ -52,3 +52,23 @@ func TestF131ImportRefusesTheOutputOfAScanThatFailedAtItsStart(t *testing.T) {
 	output := c.runWithStdin(3, "", "scan", "--json", "--timeout=100ms").Stdout
 	c.runWithStdin(2, output, "import", "-", "--dry-run")
 }
+
+func TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor(t *testing.T) {
+	t.Parallel()
+	source, c := startCluster(t, localcluster.Options{}), startCluster(t, localcluster.Options{})
+	path, sweep := filepath.Join(t.TempDir(), "backup"), time.Now().Add(-time.Hour)
+	older := fmt.Sprint(sweep.UnixMicro() - 10)
+	source.requireExit(0, "", "delete", "b", "--at", older)
+	source.sweepEmptyShard("deleted", sweep)
+	source.requireExit(0, "", "backup", path)
+	for _, prefix := range []string{"a", "b", "b"} {
+		c.requireExit(0, "", "restore", path, "--prefix", prefix)
+	}
+	c.runWithStdin(0, `{"name":"b","value":"old"}`, "import", "-")
+	c.requireRecords("", nil)
+
+	c.requireExit(0, "", "backup", path)
+	next := startCluster(t, localcluster.Options{})
+	next.requireExit(0, "", "restore", path)
+	next.requireExit(expiredExitCode, "", "put", "deleted", "resent", "--at", older)
+}

@@ -6,7 +6,7 @@
 //	entry: name length (2) | value length (3) | kind (1) | name | value | timestamp (8, unless kind is 0)
 //
 // Kind 1 is the value of a PutAt, 2 the tombstone of a DeleteAt, and 0 any other value. Format 1 has only kind 0. An
-// entry of kind 2 with the timestamp 1 is no tombstone: its name of 8 bytes is the highest sweep (R25) of the source.
+// entry of kind 2 with the timestamp 1 is no tombstone: its name of 8 bytes is the highest floor (R25) of the source.
 package backup
 
 import (
@@ -59,8 +59,8 @@ type Summary struct {
 	RecordCount int64
 	FileBytes   int64
 	Checksum    [sha256.Size]byte
-	// Sweep is above the timestamp of every tombstone that the source had reclaimed. It is 0 if there was none.
-	Sweep uint64
+	// Floor is the time below which timestamps had expired in the source, including those of its reclaimed tombstones.
+	Floor uint64
 }
 
 // checksummer is an io.Writer that computes the Summary of a file.
@@ -75,7 +75,7 @@ func (c *checksummer) Write(content []byte) (int, error) {
 }
 
 func (c *checksummer) countRecord(record bulk.Record) {
-	c.Sweep = max(c.Sweep, record.GetSweep())
+	c.Floor = max(c.Floor, record.GetFloor())
 	if !record.IsTombstone {
 		c.RecordCount++
 	}
@@ -191,7 +191,7 @@ func decode(input io.Reader, visit bulk.Visitor) (Summary, error) {
 			break
 		}
 		sum.countRecord(record)
-		if record.GetSweep() != 0 {
+		if record.GetFloor() != 0 {
 			continue
 		}
 		if err := visit(record); err != nil {

@@ -15,13 +15,13 @@ func NewClusterSource(cluster *coordinator.Coordinator, prefix string) Source {
 }
 
 // NewBackupSource is NewClusterSource for all names, with their timestamps and with the tombstones that have one.
-// If tombstones have been reclaimed, it ends with a record for Record.GetSweep.
+// If timestamps have expired, it ends with a record for Record.GetFloor.
 func NewBackupSource(cluster *coordinator.Coordinator) Source {
 	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
 		err := scanRecords(cluster, "", abd.GetTimestamp)(ctx, visit, onProgress)
-		// The directory has every sweep under which the scan has read a shard (R9).
-		if sweep := cluster.Cluster().Directory().GetHighestSweep(); err == nil && sweep > abd.MinTimestamp {
-			return visit(NewSweepRecord(sweep))
+		// The directory has every floor under which the scan has read a shard (R9).
+		if floor := cluster.Cluster().Directory().GetHighestFloor(); err == nil && floor > abd.MinTimestamp {
+			return visit(NewFloorRecord(floor))
 		}
 		return err
 	}

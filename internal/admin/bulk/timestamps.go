@@ -23,6 +23,11 @@ func (l *loader) prepareTimestampedWrite(
 			return write, err
 		}
 	}
+	// Only a sweep stops a later Restore of the name. Without one, an expired tombstone must still be stored.
+	current := l.destination.Cluster().Directory()
+	if placement := current.GetPlacement(current.GetShard(hash)); write.Kind.IsDelete() && placement.Sweep == 0 {
+		write.Timestamp = max(write.Timestamp, placement.Floor)
+	}
 	if !l.clock.isValidTimestamp(write.Timestamp) {
 		return l.omitTimestamp(&write), nil
 	}
@@ -66,7 +71,8 @@ func (l *loader) resolveRefusals(operations []coordinator.Operation) {
 	<-batch.done
 	for index, write := range refused {
 		result := &batch.call.Operations[index]
-		isOutdated := errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion()
+		isOutdated := errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion() &&
+			write.Timestamp > write.GetExpiryThreshold()
 		write.Found, write.Err = result.Found || isOutdated, result.Err
 	}
 }
