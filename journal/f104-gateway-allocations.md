@@ -12,14 +12,14 @@
 | The arguments of a waiting blocking command lost their reservation with the preceding batch. | The task counts them. |
 | `CONFIG GET` matched up to 10 MiB of patterns in the dispatcher. | The limit is 16 KiB. |
 | Nothing ended an expensive `MATCH`. | It fails after half of `--timeout`. |
+| Each name of a `SCAN` page retained the whole reply of a member, tombstones included, and a name on which members differed fetched its value. | The page holds copies of its names, and such a name is read without its value. Its size then follows from its limits. |
 
 **Failed attempt.** With one budget for all three, scans of an unavailable group made `CLIENT LIST` and `SLOWLOG` fail, as an
 independent tester showed. Scans now have their own.
 
 **Cost.** At most 16 `SCAN` pages run at once, and others get `OVERLOADED` after `--timeout`.
 
-**Not changed.** The 16 MiB of a page are an estimate: a range that is full of tombstones can take about twice that. `CLIENT KILL`
-still lists all connections in the dispatcher.
+**Not changed.** `CLIENT KILL` still lists all connections in the dispatcher.
 
 **Tests.** `TestF104SkippedCommandRetainsNoMemoryOutsideBudget`, `TestF104LargeBlockingReplyNeedsMemory`,
-`TestF104ConcurrentScansAreBounded` and `TestF104ExpensivePatternsAreRefused`.
+`TestF104ConcurrentScansAreBounded`, `TestF104ScanPageRetainsNoMemoryForTombstones` and `TestF104ExpensivePatternsAreRefused`.

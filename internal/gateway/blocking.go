@@ -56,16 +56,45 @@ func (e *executor) startBlockingTask() {
 	}()
 }
 
+// listingReservation is the memory in which a handler builds its reply.
+type listingReservation struct {
+	budget        *semaphore.Weighted // budget is nil unless reservedBytes are reserved.
+	reservedBytes int64
+}
+
+// tryReserve fails if others are waiting for budget.
+func (r *listingReservation) tryReserve(budget *semaphore.Weighted, byteCount int64) bool {
+	if budget.TryAcquire(byteCount) {
+		*r = listingReservation{budget: budget, reservedBytes: byteCount}
+	}
+	return r.budget != nil
+}
+
+func (r *listingReservation) reserve(ctx context.Context, budget *semaphore.Weighted, byteCount int64) error {
+	if budget.Acquire(ctx, byteCount) != nil {
+		return errListingsOverloaded
+	}
+	*r = listingReservation{budget: budget, reservedBytes: byteCount}
+	return nil
+}
+
+func (r *listingReservation) release() {
+	if r.budget != nil {
+		r.budget.Release(r.reservedBytes)
+		*r = listingReservation{}
+	}
+}
+
 // computeReply runs the handler within the listing budget, and leaves that once the reply is in the command budget.
 func (t *blockingTask) computeReply(caller *session) ([]byte, error) {
 	server := caller.server
 	ctx, cancel := context.WithTimeout(context.Background(), server.config.Timeout)
 	defer cancel()
-	if listings, listingBytes := t.selectListingBudget(server); listings != nil {
-		if listings.Acquire(ctx, listingBytes) != nil {
-			return nil, errListingsOverloaded
+	defer caller.listing.release()
+	if listingBytes := t.countListingBytes(server); listingBytes > 0 {
+		if err := caller.listing.reserve(ctx, server.budgets.listings, listingBytes); err != nil {
+			return nil, err
 		}
-		defer listings.Release(listingBytes)
 	}
 	reply, err := t.spec.handle(caller, t.arguments)
 	if err != nil {
@@ -85,17 +114,15 @@ func (t *blockingTask) computeReply(caller *session) ([]byte, error) {
 	return reply, nil
 }
 
-// selectListingBudget returns the memory that the handler may need and its budget, or nil if that is a few KiB.
-func (t *blockingTask) selectListingBudget(server *Server) (_ *semaphore.Weighted, listingBytes int64) {
+// countListingBytes returns the memory that the handler may need, or 0 if that is a few KiB. SCAN reserves its own.
+func (t *blockingTask) countListingBytes(server *Server) int64 {
 	switch t.spec.name {
-	case "scan":
-		return server.budgets.scans, scanListingBytes
 	case "slowlog":
-		return server.budgets.listings, maxSlowLogEntries * listingBytesPerEntry
+		return maxSlowLogEntries * listingBytesPerEntry
 	case "client":
-		return server.budgets.listings, min(int64(server.countConnections())*listingBytesPerEntry, listingBudgetBytes)
+		return min(int64(server.countConnections())*listingBytesPerEntry, listingBudgetBytes)
 	default:
-		return nil, 0
+		return 0
 	}
 }
 

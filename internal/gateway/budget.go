@@ -35,6 +35,8 @@ type budgets struct {
 	input, commands, results, output budget
 	// Blocking tasks wait for these in order of arrival. Scans can wait for nodes, so they do not share theirs.
 	scans, listings *semaphore.Weighted
+	// probedScans is for the scans that do not fit into scans, and whose groups have answered.
+	probedScans *semaphore.Weighted
 }
 
 func newBudgets(maxOutputBytes int) *budgets {
@@ -43,8 +45,10 @@ func newBudgets(maxOutputBytes int) *budgets {
 		commands: budget{purpose: "commands in progress", limitBytes: commandBudgetBytes},
 		results:  budget{purpose: "large values", limitBytes: resultBudgetBytes},
 		output:   budget{purpose: "unread replies", limitBytes: outputBudgetFactor * int64(maxOutputBytes)},
-		scans:    semaphore.NewWeighted(listingBudgetBytes),
 		listings: semaphore.NewWeighted(listingBudgetBytes),
+
+		scans:       semaphore.NewWeighted(listingBudgetBytes / 2),
+		probedScans: semaphore.NewWeighted(listingBudgetBytes / 2),
 	}
 }
 

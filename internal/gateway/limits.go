@@ -57,7 +57,8 @@ const (
 	resultBudgetBytes = 256 << 20
 	// listingBudgetBytes is for the SCANs that are building a reply, and again for CLIENT LIST and SLOWLOG.
 	listingBudgetBytes = 256 << 20
-	// scanListingBytes covers the largest COUNT: 2.5 MiB from each of three members, a page of 4 MiB, and its reply.
+	// scanListingBytes covers a page, which ends with the chunk that takes it above 4 MiB, and either its reply or the
+	// next chunk: 256 KiB from each member of two groups, their merge, and the Gets of the names on which they differ.
 	scanListingBytes = 16 << 20
 	// listingBytesPerEntry covers a client of CLIENT LIST, whose 3 KiB of attributes are formatted and then encoded.
 	listingBytesPerEntry = 8 << 10

@@ -65,8 +65,8 @@ type blockedScanBackend struct {
 	resume    chan struct{}
 }
 
-func (b *blockedScanBackend) ScanPage(context.Context, coordinator.ScanRequest) (coordinator.ScanPage, error) {
-	if b.scanCount.Add(1) <= maxConcurrentScanCount {
+func (b *blockedScanBackend) ScanPage(_ context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error) {
+	if !request.IsProbe && b.scanCount.Add(1) <= maxConcurrentScanCount {
 		<-b.resume
 	}
 	return coordinator.ScanPage{}, nil

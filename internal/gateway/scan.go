@@ -44,9 +44,7 @@ func handleScan(caller *session, arguments []string) ([]byte, error) {
 	}
 	var page coordinator.ScanPage
 	if options.includesStrings {
-		ctx, cancel := context.WithTimeout(context.Background(), caller.server.config.Timeout)
-		defer cancel()
-		page, err = caller.server.config.Backend.ScanPage(ctx, coordinator.ScanRequest{
+		page, err = readScanPage(caller, coordinator.ScanRequest{
 			Cursor: options.cursor << cursorShift, CursorZeroBits: cursorShift,
 			Prefix: glob.GetLiteralPrefix(options.pattern), OmitValues: true, MinEntryCount: options.count,
 		})
@@ -69,6 +67,30 @@ func handleScan(caller *session, arguments []string) ([]byte, error) {
 		reply = resp.AppendBulk(reply, entry.Record.Name())
 	}
 	return reply, nil
+}
+
+// readScanPage reserves the memory of a page and reads it. A scan keeps that memory while it waits for a quorum, so
+// half of it is only for scans whose groups have just answered.
+func readScanPage(caller *session, request coordinator.ScanRequest) (coordinator.ScanPage, error) {
+	if !caller.listing.tryReserve(caller.server.budgets.scans, scanListingBytes) {
+		if err := reserveProbedScan(caller, request); err != nil {
+			return coordinator.ScanPage{}, err
+		}
+		request.StaysInGroups = true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), caller.server.config.Timeout)
+	defer cancel()
+	return caller.server.config.Backend.ScanPage(ctx, request)
+}
+
+func reserveProbedScan(caller *session, request coordinator.ScanRequest) error {
+	ctx, cancel := context.WithTimeout(context.Background(), caller.server.config.Timeout)
+	defer cancel()
+	request.IsProbe = true
+	if _, err := caller.server.config.Backend.ScanPage(ctx, request); err != nil {
+		return err
+	}
+	return caller.listing.reserve(ctx, caller.server.budgets.probedScans, scanListingBytes)
 }
 
 // selectScanEntries returns the entries that match pattern and that caller may list. Its timeout is separate from that

@@ -38,6 +38,8 @@ type session struct {
 	certificateUsername        string
 	authenticationFailureCount int
 
+	listing listingReservation // listing belongs to the blockingTask while that runs.
+
 	identityMutex sync.Mutex
 	identity      clientIdentity
 }

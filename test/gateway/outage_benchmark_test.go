@@ -65,7 +65,7 @@ func connectProbeClients(b *testing.B, cluster *localcluster.Cluster, gatewayInd
 }
 
 // findOtherGroup returns the members of a group that location does not name.
-func findOtherGroup(b *testing.B, cluster *localcluster.Cluster, location string) []*localcluster.Server {
+func findOtherGroup(b testing.TB, cluster *localcluster.Cluster, location string) []*localcluster.Server {
 	groups, err := cluster.GetGroups(b.Context())
 	testkit.RequireNoError(b, err)
 	for group, members := range groups {

@@ -10,6 +10,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -24,6 +25,10 @@ type ScanRequest struct {
 	MinEntryCount int
 	// CursorZeroBits is the number of low bits that are zero in NextCursor, so that the caller need not keep them.
 	CursorZeroBits int
+	// IsProbe only waits for a quorum of the groups at which the page begins, and needs no memory for it.
+	IsProbe bool
+	// StaysInGroups ends the page before a shard of other groups, so that it waits only for those of a probe.
+	StaysInGroups bool
 }
 
 func (r ScanRequest) alignCursor(cursor uint64) uint64 {
@@ -43,6 +48,12 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 	page, pageBytes := ScanPage{NextCursor: request.Cursor}, 0
 	listing := wire.TransferRequest{Prefix: []byte(request.Prefix), OmitValues: request.OmitValues}
 	listing.MaxBytes = min(max(request.MinEntryCount, 1), register.MaxNamesPerRequest) * typicalRecordBytes
+	firstHash, firstGroups := c.locateScan(request.Cursor, listing.Prefix)
+	if request.IsProbe {
+		listing.Hashes = register.HashRange{First: firstHash, Last: firstHash}
+		_, err := c.ReadChunk(ctx, listing)
+		return page, err
+	}
 	for chunkCount := 1; ; chunkCount++ {
 		listing.Hashes = register.HashRange{First: page.NextCursor, Last: math.MaxUint64}
 		chunk, err := c.ReadChunk(ctx, listing)
@@ -54,18 +65,15 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 			page.truncateAt(alignedCursor)
 			return page, nil
 		}
-		page.Entries = slices.Grow(page.Entries, len(chunk.Entries))
-		for _, entry := range chunk.Entries {
-			if !entry.Record.IsTombstone() {
-				page.Entries = append(page.Entries, entry)
-				pageBytes += typicalRecordBytes + len(entry.Record)
-			}
-		}
+		pageBytes += page.appendValues(chunk.Entries)
 		page.NextCursor = chunk.LastHash + 1
 		if page.NextCursor == 0 {
 			return page, nil
 		}
 		isFull := len(page.Entries) >= max(request.MinEntryCount, 1) || pageBytes >= maxPageBytes
+		if _, groups := c.locateScan(page.NextCursor, listing.Prefix); request.StaysInGroups && groups != nil {
+			isFull = isFull || !slices.Equal(groups, firstGroups)
+		}
 		alignedCursor := request.alignCursor(page.NextCursor)
 		if (isFull || chunkCount >= maxPageChunkCount) && alignedCursor > request.Cursor {
 			page.truncateAt(alignedCursor)
@@ -73,6 +81,35 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 		}
 		listing.MaxBytes = min(4*listing.MaxBytes, wire.MaxFrameBytes)
 	}
+}
+
+// locateScan returns the first hash from cursor on that a name with prefix can have, and its groups. If there is none,
+// it returns cursor and nil.
+func (c *Coordinator) locateScan(cursor uint64, prefix []byte) (firstHash uint64, groups []directory.GroupID) {
+	matching := register.HashRange{First: cursor, Last: math.MaxUint64}.Intersect(c.hasher.GetPrefixRange(prefix))
+	if matching.IsEmpty() {
+		return cursor, nil
+	}
+	current := c.client.Directory()
+	return matching.First, current.GetPlacement(current.GetShard(matching.First)).Groups
+}
+
+// appendValues adds the entries that are no tombstones, and returns their share of maxPageBytes. It copies their
+// records, each of which would otherwise retain the whole reply of a member.
+func (p *ScanPage) appendValues(entries []transfer.Entry) (addedBytes int) {
+	entries = slices.DeleteFunc(entries, func(entry transfer.Entry) bool { return entry.Record.IsTombstone() })
+	recordBytes := 0
+	for _, entry := range entries {
+		recordBytes += len(entry.Record)
+	}
+	records := make([]byte, 0, recordBytes)
+	p.Entries = slices.Grow(p.Entries, len(entries))
+	for _, entry := range entries {
+		records = append(records, entry.Record...)
+		entry.Record = records[len(records)-len(entry.Record):]
+		p.Entries = append(p.Entries, entry)
+	}
+	return typicalRecordBytes*len(entries) + recordBytes
 }
 
 // truncateAt leaves the names with a hash of at least cursor to the next page.
@@ -121,11 +158,15 @@ func (c *Coordinator) confirmEntries(
 ) ([]transfer.Entry, error) {
 	signal := c.config.Runtime.NewSignal()
 	call, confirmed := Call{Done: signal.Notify}, entries[:0]
+	kind := KindGet
+	if omitValues {
+		kind = KindExists
+	}
 	for _, entry := range entries {
 		if entry.IsConfirmed {
 			confirmed = append(confirmed, entry)
 		} else {
-			call.Operations = append(call.Operations, Operation{Kind: KindGet, Name: string(entry.Record.Name())})
+			call.Operations = append(call.Operations, Operation{Kind: kind, Name: string(entry.Record.Name())})
 		}
 	}
 	c.Submit(&call)
