@@ -132,9 +132,10 @@ func (c *conn) drainBacklog(chargedBytes int) error {
 		if remainingBytes < chargedBytes {
 			budget.addBytes(remainingBytes - chargedBytes)
 			chargedBytes, progressTime = remainingBytes, time.Now()
-		} else if c.writeErr == nil && budget.isExhausted() && time.Since(progressTime) >= stalledOutputTimeout {
+		} else if c.writeErr == nil && budget.hasReached(maxSlowOutputBytes) &&
+			time.Since(progressTime) >= stalledOutputTimeout {
 			c.writeErr = fmt.Errorf("receiver has read nothing for %v, and unsent output is at its limit of %d bytes",
-				stalledOutputTimeout, maxServerOutputBytes)
+				stalledOutputTimeout, maxSlowOutputBytes)
 		}
 		return c.writeErr != nil || remainingBytes == 0
 	}
@@ -146,6 +147,7 @@ func (c *conn) drainBacklog(chargedBytes int) error {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return cmp.Or(err, c.writeErr, c.connection.SetWriteDeadline(time.Time{}))
 		}
+		c.queue.markReceiverSlow()
 	}
 }
 

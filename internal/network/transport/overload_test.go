@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -102,4 +103,77 @@ func TestF109DialDoesNotWaitForAPendingAttempt(t *testing.T) {
 	connection, err := dialer.dial(t.Context(), openListener(t).Addr().String())
 	testkit.RequireNoError(t, err)
 	testkit.RequireNoError(t, connection.Close())
+}
+
+func TestF109AdditionalDialAttemptsAreBounded(t *testing.T) {
+	const dialCount, maxSocketCount = 2 * maxShortAttemptCount, 3 * maxShortAttemptCount
+	var socketCount, attemptCount, excessCount atomic.Int64
+	var dialer hostDialer
+	dialer.socketDialer.ControlContext = func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
+		attemptCount.Add(1)
+		if socketCount.Add(1) > maxSocketCount {
+			excessCount.Add(1)
+		}
+		defer socketCount.Add(-1)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	var dials sync.WaitGroup
+	defer dials.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	address := openListener(t).Addr().String()
+	for range dialCount {
+		dials.Go(func() { _, _ = dialer.dial(ctx, address) }) // Each stays pending until cancel.
+	}
+	testkit.WaitUntil(t, "there is an additional attempt per dial", func() bool { return attemptCount.Load() >= 2*dialCount })
+	if actual := excessCount.Load(); actual > 0 {
+		t.Errorf("%d attempts began with %d sockets open, expected none", actual, maxSocketCount)
+	}
+}
+
+func TestF171SlowReceiversLeaveBudgetForTheOthers(t *testing.T) {
+	connections := make(chan *conn, 1)
+	listener := openListener(t)
+	server := Serve(listener, nil, forwardingHandler{connections}, slog.New(slog.DiscardHandler))
+	defer server.Close()
+	budget := &server.budget
+	acceptReceiver := func() (net.Conn, *conn) {
+		receiver, err := net.Dial("tcp", listener.Addr().String())
+		testkit.RequireNoError(t, err)
+		t.Cleanup(func() { _ = receiver.Close() })
+		_, err = receiver.Write(make([]byte, lengthBytes))
+		testkit.RequireNoError(t, err)
+		return receiver, <-connections
+	}
+	slowReceiver, slow := acceptReceiver()
+	_, healthy := acceptReceiver()
+	testkit.RequireNoError(t, slow.connection.(*net.TCPConn).SetWriteBuffer(64<<10))
+	reply := make([]byte, maxQueueBytes)
+	slow.Send(nil, reply)
+	slow.Flush()
+	testkit.WaitUntil(t, "the receiver counts as slow", func() bool {
+		slow.queue.mutex.Lock()
+		defer slow.queue.mutex.Unlock()
+		return !slow.queue.slowEndTime.IsZero()
+	})
+	_, err := io.CopyN(io.Discard, slowReceiver, int64(lengthBytes+len(reply)))
+	testkit.RequireNoError(t, err)
+	// The slow receiver's queue is empty now, and it stands for many that refill the budget whenever they can.
+	for slow.CanSend(len(reply)) {
+		budget.addBytes(len(reply))
+	}
+	if !healthy.CanSend(len(reply)) {
+		t.Errorf("a receiver without a backlog is refused, because slow ones hold %d bytes", budget.usedBytes.Load())
+	}
+}
+
+// forwardingHandler passes the connection of each frame to its channel.
+type forwardingHandler struct{ connections chan<- *conn }
+
+func (forwardingHandler) HandleClose(platform.Conn, error) {}
+
+func (h forwardingHandler) HandleFrame(accepted platform.Conn, _ []byte) error {
+	h.connections <- accepted.(*conn)
+	return nil
 }
