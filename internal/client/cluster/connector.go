@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// Connect contacts further seeds after maxStepInterval, or sooner if its deadline leaves time for fewer than
-	// minStepCount steps, which reach 15 seeds.
-	maxStepInterval = 4 * pollInterval
-	minStepCount    = 4
+	// seedStepInterval is the time after which Connect contacts further seeds.
+	seedStepInterval = 4 * pollInterval
+	// minStepCount is the number of steps for which even a short timeout leaves time. They reach 15 seeds.
+	minStepCount = 4
 	// maxReportedSeeds bounds the length of the error of Connect.
 	maxReportedSeeds = 5
 )
@@ -65,10 +65,9 @@ func (c *Connector) Connect(ctx context.Context) (*Client, error) {
 	c.callCount++
 	// A seed that many clients dial at once is slow, so it gets all the time that the caller allows. Its timeout
 	// ends after the deadline, so that the error matches ctx.Err().
-	timeout, stepInterval := rpc.DefaultTimeout, maxStepInterval
+	timeout, stepInterval := rpc.DefaultTimeout, computeStepInterval(ctx, rpc.DefaultTimeout, seedStepInterval)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		remaining := max(time.Until(deadline), time.Millisecond)
-		timeout, stepInterval = timeout+remaining, min(stepInterval, remaining/minStepCount)
+		timeout += max(time.Until(deadline), 0)
 	}
 	for _, address := range c.failedSeeds {
 		c.startAttempt(address, timeout)
@@ -96,6 +95,15 @@ func (c *Connector) Connect(ctx context.Context) (*Client, error) {
 	failures = append(failures[:min(len(failures), maxReportedSeeds)], ctx.Err())
 	return nil, fmt.Errorf("%w: none of %d seeds returned a directory: %w",
 		register.ErrUnavailable, seedCount, errors.Join(failures...))
+}
+
+// computeStepInterval returns the time after which further nodes are asked. It is maxInterval, unless timeout or the
+// deadline of ctx is so near that a silent node would use it up.
+func computeStepInterval(ctx context.Context, timeout, maxInterval time.Duration) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	return min(max(timeout/minStepCount, time.Millisecond), maxInterval)
 }
 
 func (c *Connector) startAttempt(address string, timeout time.Duration) {

@@ -27,7 +27,7 @@ func (silentConn) Send(_, _ []byte) bool { return true }
 func (silentConn) Flush()                {}
 func (silentConn) Close()                {}
 
-func TestF111ShortTimeoutReachesTheSeedsBehindAPausedOne(t *testing.T) {
+func TestF172ShortTimeoutReachesTheSeedsBehindAPausedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := new(silentNetwork)
 		pool := rpc.NewPool(platform.System{}, network)

@@ -65,7 +65,7 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 	if request.IsHedged {
 		selected = client.selectQuorum(request.Group)
 	}
-	preferred := selected
+	preferred, hedgeDelay := selected, computeStepInterval(ctx, request.Timeout, pollInterval)
 	for now := startTime; !collector.Counted().IsQuorum(); now = runtime.Now() {
 		switch {
 		case request.IsObsolete != nil && request.IsObsolete(client.Directory()):
@@ -97,7 +97,7 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 				runtime.Go(func() { replies.Put(fetchReply(client, request, endpoint)) })
 			}
 		}
-		for _, reply := range replies.Take(pollInterval) {
+		for _, reply := range replies.Take(hedgeDelay) {
 			outstanding &^= quorum.SetOf(reply.memberIndex)
 			failures[reply.memberIndex] = reply.err
 			if reply.err == nil {
@@ -105,7 +105,7 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 				collector.Add(reply.memberIndex, reply.stamp)
 			}
 		}
-		if runtime.Now()-startTime >= pollInterval || !(outstanding | collector.Counted()).IsQuorum() {
+		if runtime.Now()-startTime >= hedgeDelay || !(outstanding | collector.Counted()).IsQuorum() {
 			selected = quorum.AllMembers
 		}
 	}

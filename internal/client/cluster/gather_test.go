@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -49,4 +50,24 @@ func TestHedgedGatherReplacesAFaultyMemberAndThenAvoidsIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestF172ShortTimeoutReplacesAPausedMember(t *testing.T) {
+	manifest, err := directory.NewManifest(1, register.Hasher{}, make([]directory.GroupManifest, 1))
+	testkit.RequireNoError(t, err)
+	group := directory.New(manifest).GetGroup(manifest.Groups()[0].ID())
+	synctest.Test(t, func(t *testing.T) {
+		client := NewClient(rpc.NewPool(testkit.VirtualClockRuntime{}, nil), nil, directory.New(manifest))
+		client.refreshTime.Store(math.MaxInt64 / 2) // The client has no seeds for a refresh.
+		defer client.Pool.Close()
+		request := Request[wire.Empty]{Group: group.ID, Timeout: pollInterval / 2, IsHedged: true}
+		request.CallMember = func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {
+			if endpoint.Target.MemberIndex == health.GetFirstIndex(group.ID) {
+				<-t.Context().Done()
+			}
+			return wire.Empty{}, group.View.GetStamp(endpoint.Target.MemberIndex), nil
+		}
+		_, err := Gather(t.Context(), client, request)
+		testkit.RequireNoError(t, err)
+	})
 }
