@@ -22,7 +22,9 @@ type link struct {
 	// refusal is the error in the last reply, or nil.
 	refusal error
 	// nextSyncTime is the earliest start of the next directory sync. It equals never while a sync is in progress.
-	nextSyncTime  time.Duration
+	nextSyncTime time.Duration
+	// isSyncRelayed reports that the last sync went through the relay.
+	isSyncRelayed bool
 	lastReplyTime time.Duration
 
 	queryBacklog, storeBacklog backlog
@@ -129,11 +131,11 @@ func (m *link) getFailure() error {
 // startSync merges the directories of the coordinator and of the member in the background (R9, R13).
 func (m *link) startSync() {
 	q := m.queue
-	if q.now < m.nextSyncTime {
+	if hasLostRoute := m.isSyncRelayed && !m.relayRoute.isUsable; q.now < m.nextSyncTime && !hasLostRoute {
 		return
 	}
-	m.nextSyncTime = never
 	endpoint := m.getEndpoint()
+	m.nextSyncTime, m.isSyncRelayed = never, endpoint.Peer != m.direct.peer
 	q.config.Runtime.Go(func() {
 		_, err := rpc.SyncDirectory(endpoint, q.client)
 		q.inbox.postEvent(func() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // hostProbeDuration suffices to probe the members of a host one at a time.
@@ -139,4 +140,22 @@ func TestQuorumDoesNotWaitForProbes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestF173DirectorySyncDoesNotWaitForAPausedRelay(t *testing.T) {
+	runWithKnownRelays(t, func(n *hostNetwork, kind Kind) {
+		names := n.names[1:2] // Its group has no direct connection.
+		n.runCalls(kind, names, time.Second)
+		n.restartFirstHost(firstRelayPort)
+		n.coordinator.Submit(&Call{Operations: []Operation{{Kind: KindGet, Name: names[0]}}, Done: func() {}})
+		time.Sleep(3 * hostRoundTrip / 2) // The replies have started the syncs.
+		for index := range n.hosts {
+			n.changeHost(index, func(host *scriptedHost) { host.states[firstRelayPort] = portPaused })
+		}
+		n.runCalls(kind, names, 500*time.Millisecond)
+		expected := n.directory.Load().GetGroup(n.getOwner(n.directory.Load().GetShard(register.HashNameString(names[0]))))
+		if actual := n.coordinator.Cluster().Directory().GetGroup(expected.ID).View; actual != expected.View {
+			n.t.Errorf("view = %v, expected %v", actual, expected.View)
+		}
+	})
 }

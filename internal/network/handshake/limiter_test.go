@@ -60,3 +60,23 @@ func TestF58NewestOpenHandshakeIsAdmittedFirst(t *testing.T) {
 		t.Errorf("admitted clients = %v, expected %v", admittedIndexes, expected)
 	}
 }
+
+// unsynchronizedConn returns one byte for each read, and discards writes.
+type unsynchronizedConn struct{ net.Conn }
+
+func (unsynchronizedConn) Read([]byte) (int, error)       { return 1, nil }
+func (unsynchronizedConn) Write(data []byte) (int, error) { return len(data), nil }
+
+// An established connection reads and writes on different goroutines. Only the race detector can fail this test.
+func TestF111WriteAfterTheHandshakeDoesNotRaceWithRead(t *testing.T) {
+	socket, buffer := &Socket{Conn: unsynchronizedConn{}, limiter: &Limiter{SlotCount: 1}}, make([]byte, 1)
+	_, err := socket.Write(buffer)
+	testkit.RequireNoError(t, err)
+	writeErr := make(chan error)
+	go func() {
+		_, err := socket.Write(buffer)
+		writeErr <- err
+	}()
+	_, err = socket.Read(buffer)
+	testkit.RequireNoError(t, errors.Join(err, <-writeErr))
+}

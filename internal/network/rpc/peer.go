@@ -28,7 +28,8 @@ const (
 	pausedSilenceTimeout = 15 * time.Second
 	// An address may denote another process than it did at the dial, as when a host name was resolved from a stale
 	// record. A connection is replaced if it reaches another node or an empty one after misdirectedLifetime, or a
-	// member that does not serve, such as a retired one, after notServingLifetime.
+	// member that does not serve, such as a retired one, after notServingLifetime. Each served query or store restarts
+	// both, because a relay's connection carries the refusals of one node together with the replies of the others.
 	misdirectedLifetime = time.Second
 	notServingLifetime  = 15 * time.Second
 )
@@ -54,8 +55,8 @@ type Peer struct {
 	address          string
 	conn             platform.Conn
 	isClosed         bool
-	dialTime         time.Duration
-	needsRedial      bool // The next request replaces conn, unless a call is using it.
+	confirmationTime time.Duration // The time of the dial, or of the last query or store that a node served.
+	needsRedial      bool          // The next request replaces conn, unless a call is using it.
 	lastError        error
 	redialTime       time.Duration
 	redialDelay      time.Duration
@@ -117,7 +118,7 @@ func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) b
 		p.disconnect(nil)
 	}
 	if p.conn == nil {
-		p.conn, p.dialTime = p.network.Dial(p.address, p), now
+		p.conn, p.confirmationTime = p.network.Dial(p.address, p), now
 	}
 	p.lastSendTime = now
 	if p.silenceStartTime == 0 {
@@ -210,6 +211,9 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 	if conn == p.conn {
 		p.silenceStartTime, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
 		p.needsRedial = p.needsRedial || p.isConnectionStale(header.Status)
+		if !isControl && header.Status == wire.StatusOK {
+			p.confirmationTime = p.runtime.Now()
+		}
 	}
 	if isBulk(header.Kind) && header.Status == wire.StatusOK {
 		p.lastBulkReplyTime = p.runtime.Now()
@@ -234,9 +238,9 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 func (p *Peer) isConnectionStale(status wire.Status) bool {
 	switch status {
 	case wire.StatusWrongTarget, wire.StatusUninitialized:
-		return p.runtime.Now()-p.dialTime >= misdirectedLifetime
+		return p.runtime.Now()-p.confirmationTime >= misdirectedLifetime
 	case wire.StatusNotServing:
-		return p.runtime.Now()-p.dialTime >= notServingLifetime
+		return p.runtime.Now()-p.confirmationTime >= notServingLifetime
 	default:
 		return false
 	}

@@ -31,3 +31,21 @@ func TestF98AddressIsResolvedAgainWhileItReachesAnotherNode(t *testing.T) {
 		})
 	}
 }
+
+func TestF173RefusalsOfOneNodeDoNotCloseARelayConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, runtime := &silentNetwork{}, testkit.VirtualClockRuntime{}
+		peer := NewPeer(runtime, network, "relay:7400", nil)
+		for range 4 * notServingLifetime / time.Second {
+			for _, status := range []wire.Status{wire.StatusOK, wire.StatusNotServing} {
+				peer.Send(wire.RequestHeader{}, nil, runtime.Now())
+				time.Sleep(time.Second / 2)
+				reply := wire.ReplyHeader{Kind: wire.KindQuery, Status: status}
+				testkit.RequireNoError(t, peer.HandleFrame(network.conns[len(network.conns)-1], reply.Append(nil)))
+			}
+		}
+		if actual := len(network.conns); actual != 1 {
+			t.Errorf("%d dials, expected 1", actual)
+		}
+	})
+}
