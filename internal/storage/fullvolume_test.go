@@ -124,6 +124,30 @@ func TestF99NodesOnOneVolumeReserveOnlyTheirShare(t *testing.T) {
 	}
 }
 
+func TestF99SeparateNodesOfOneGroupReserveAtMostTheVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const volumeBytes, nodeCount, stepBytes = 80 << 20, 5, 100_000
+		var nodes []*harness
+		for index := range nodeCount {
+			h := newVirtualClockHarness(t, 1)
+			nodes = append(nodes, h)
+			h.disk, h.options.Directory, h.options.MaxSegmentBytes = nodes[0].disk, fmt.Sprint("/", index), 0
+			h.disk.SetCapacity(volumeBytes)
+			h.restartStore()
+		}
+		time.Sleep(2 * volumePollInterval)
+		reservedBytes := 0
+		for _, h := range nodes {
+			for h.store.ReserveGrowth(stepBytes) {
+				reservedBytes += stepBytes
+			}
+		}
+		if reservedBytes < volumeBytes/8 || reservedBytes > volumeBytes/2 {
+			t.Errorf("the nodes reserved %d of %d bytes, expected an eighth to a half", reservedBytes, volumeBytes)
+		}
+	})
+}
+
 // Each store admits the burst, because it counts the free space as its own.
 func TestF99BurstOnASharedVolumeLeavesDeletesAndRestartsPossible(t *testing.T) {
 	const volumeBytes, nodeCount, requestCount, valueBytes = 24 << 20, 3, 20, 250_000

@@ -64,6 +64,8 @@ const (
 	// reservablePercent is the share of the free capacity that queries may reserve. A write reserves at three to five
 	// members and is stored at five.
 	reservablePercent = 60
+	// maxAssumedSharerCount is the size of a group. It bounds the loss on a volume that is shared with static files.
+	maxAssumedSharerCount = 5
 	// reservationHalfLife releases the reservations of writes that have failed.
 	reservationHalfLife = time.Second
 	// reserveFileBytes is the space that a full volume still has for replacing the manifest and the metadata. The

@@ -340,8 +340,13 @@ func (m *maintainer) measureDisk() error {
 	if err != nil {
 		return err
 	}
+	volumeUsedBytes, err := store.options.FileSystem.UsedBytes(store.directory.path)
+	if err != nil {
+		return err
+	}
 	store.updateState(func() {
 		u := &store.usage
+		u.volumeUsedBytes = volumeUsedBytes
 		u.volumeFreeBytes = volumeFreeBytes / int64(max(store.options.NodesPerDisk, 1))
 		u.diskBytes, u.largestFileBytes, u.largestRecordBytes = 0, 0, 0
 		for _, counted := range slices.Concat(m.listed, m.released, m.recyclable) {

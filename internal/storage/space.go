@@ -16,6 +16,8 @@ type usage struct {
 	diskBytes int64
 	// volumeFreeBytes is the node's share of the free space.
 	volumeFreeBytes int64
+	// volumeUsedBytes is the space of all programs, this node included.
+	volumeUsedBytes int64
 	// isVolumeFull is set from a failure to create a segment file until the next poll of the volume.
 	isVolumeFull bool
 	// firstFullTime is the time of the first such failure since a file was last created, or 0.
@@ -126,7 +128,7 @@ func (s *Store) ReserveGrowth(growthBytes int64) bool {
 		s.reservedBytes >>= halvingCount
 		s.reservationTime = now
 	}
-	isGranted := s.reservedBytes+growthBytes <= s.computeAvailableBytes()*reservablePercent/100
+	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes()*reservablePercent/100
 	if isGranted {
 		s.reservedBytes += growthBytes
 	}
@@ -184,4 +186,15 @@ func (s *Store) computeAvailableBytes() int64 {
 	memoryBytes := s.computeMemoryCapacity() - s.usage.table.MemoryBytes
 	volumeBytes := s.usage.recordCapacityBytes() - s.usage.table.RecordBytes
 	return min(memoryBytes, volumeBytes) - s.queue.growthBytes
+}
+
+// computeReservableBytes is computeAvailableBytes for reservations, which allocate nothing. Whatever else occupies the
+// volume may be other nodes that reserve for the same writes, so the node counts on the free space only in proportion
+// to its files. The caller holds mutex.
+func (s *Store) computeReservableBytes() int64 {
+	share := s.usage
+	sharerCount := min(share.volumeUsedBytes/max(share.diskBytes, 1), maxAssumedSharerCount)
+	share.volumeFreeBytes /= max(sharerCount/int64(max(s.options.NodesPerDisk, 1)), 1)
+	volumeBytes := share.recordCapacityBytes() - share.table.RecordBytes - s.queue.growthBytes
+	return min(s.computeAvailableBytes(), volumeBytes)
 }

@@ -11,7 +11,7 @@ func (s *Store) ReserveTombstones(growthBytes int64) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isGranted := s.reservedBytes+growthBytes <= s.computeAvailableBytes()*tombstoneReservablePercent/100
+	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes()*tombstoneReservablePercent/100
 	if isGranted {
 		s.reservedBytes += growthBytes
 	}

@@ -3,6 +3,7 @@
 package knownissues_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -21,14 +22,14 @@ func startStore(t *testing.T, disk *vfstest.MemoryDisk, directory string) *stora
 	return store
 }
 
-func TestF99SeparateNodesReserveAtMostTheVolume(t *testing.T) {
+func TestF99ManySeparateNodesReserveAtMostTheVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const volumeBytes = 800 << 20
+		const volumeBytes, nodeCount, stepBytes = 4 << 30, 30, 1 << 20
 		disk, reservedBytes := vfstest.NewMemoryDisk(1), 0
 		disk.SetCapacity(volumeBytes)
-		for _, directory := range []string{"/a", "/b", "/c", "/d", "/e"} {
-			if startStore(t, disk, directory).ReserveGrowth(volumeBytes / 4) {
-				reservedBytes += volumeBytes / 4
+		for index := range nodeCount {
+			for store := startStore(t, disk, fmt.Sprint("/", index)); store.ReserveGrowth(stepBytes); {
+				reservedBytes += stepBytes
 			}
 		}
 		if reservedBytes > volumeBytes {

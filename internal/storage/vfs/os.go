@@ -101,6 +101,13 @@ func (OS) FreeBytes(directory string) (int64, error) {
 	return computeAvailableBytes(&status), WrapPathError("statfs", directory, err)
 }
 
+// UsedBytes implements FileSystem.
+func (OS) UsedBytes(directory string) (int64, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(directory, &status)
+	return computeUsedBytes(&status), WrapPathError("statfs", directory, err)
+}
+
 type osFile struct{ *os.File }
 
 func openUncached(path string, flags int) (File, error) {

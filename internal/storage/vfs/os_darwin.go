@@ -18,6 +18,10 @@ func computeAvailableBytes(status *unix.Statfs_t) int64 {
 	return int64(status.Bavail) * int64(status.Bsize)
 }
 
+func computeUsedBytes(status *unix.Statfs_t) int64 {
+	return int64(status.Blocks-status.Bfree) * int64(status.Bsize)
+}
+
 func syncDirectoryFile(directory *os.File) error { return directory.Sync() }
 
 func (osFile) Allocate(int64) error { return errors.ErrUnsupported }

@@ -23,6 +23,10 @@ func disablePageCache(descriptor uintptr) error {
 // computeAvailableBytes uses f_frsize, the unit of f_bavail. On virtiofs, f_bsize is 256 times as large.
 func computeAvailableBytes(status *unix.Statfs_t) int64 { return int64(status.Bavail) * status.Frsize }
 
+func computeUsedBytes(status *unix.Statfs_t) int64 {
+	return int64(status.Blocks-status.Bfree) * status.Frsize
+}
+
 // WriteAt implements File. It allocates the blocks first, because a write that extends a file is never asynchronous.
 func (f osFile) WriteAt(content []byte, offset int64) (int, error) {
 	_ = unix.Fallocate(int(f.Fd()), 0, offset, int64(len(content))) // After a failure, the write allocates or fails.

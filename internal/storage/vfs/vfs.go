@@ -40,6 +40,8 @@ type FileSystem interface {
 	SyncDirectory(directory string) error
 	// FreeBytes returns the space available on the volume of directory.
 	FreeBytes(directory string) (int64, error)
+	// UsedBytes returns the space that all programs occupy on the volume of directory.
+	UsedBytes(directory string) (int64, error)
 }
 
 // File is an open file. Offsets and lengths are multiples of BlockBytes, and buffers come from NewAlignedBuffer.

@@ -179,6 +179,8 @@ func (m *memoryMount) FreeBytes(directory string) (freeBytes int64, err error) {
 	return freeBytes, err
 }
 
+func (m *memoryMount) UsedBytes(string) (int64, error) { return m.disk.UsedBytes(), nil }
+
 type memoryFile struct {
 	mount *memoryMount
 	path  string
