@@ -52,7 +52,8 @@ Separate damage to both the last batch and the marker therefore has the same eff
 
 A commit takes two durable writes in sequence instead of one, so the disk's part of the write latency and the write operations
 per commit double. In the storage tests' model of 30 saturated stores on a disk with 10,000 syncs per second, the longest latency
-rose from under 10 ms to about 14 ms. Those tests now give a commit, not a sync, the model's service time. Reads are unaffected.
+rose from under 10 ms to about 14 ms. No bound on the pause changes that (0.4 ms per node gave 20 ms, and none 23). Those tests run
+with their original model and limits while the marker takes no time, and again with its sync and a limit of 15 ms. Reads are unaffected.
 
 With fewer than three serving members, a restart now waits for the comparison with its slowest answering peer (F157).
 
