@@ -45,7 +45,7 @@ containers do not see it.
 
 A member that changes its address with an untrusted disk needs `replace`, except in the case of F152. Each start makes one more
 connection, and takes 1 s longer if the recorded address neither answers nor refuses; at a new address, 2 s. A moved volume waits
-while any program at its old address keeps a connection open without answering.
+while any program at its old address accepts connections without answering, a proxy included.
 
 ## Tests
 

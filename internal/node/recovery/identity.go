@@ -119,14 +119,16 @@ func (a *attempt) checkRecordedAddress() error {
 	if current.NeedsCommand || (!current.MayReplace && current.GetRecordedAddress() == a.Replica.Member.Address) {
 		return nil
 	}
-	// One connection serves all checks, so a proxy that gives up on its backend ends the wait.
+	// One connection serves many checks, so that they do not fill the accept queue of a paused process.
 	recorded := a.newRecordedPeer()
 	defer recorded.Close()
 	var check addressCheck
 	err := a.waitUntil("a process at the member's recorded address accepts connections and does not answer; "+
 		"resume or stop it, or run replace", func() bool {
+		// One check can miss a paused process, when its connection reaches a timeout such as that of a TLS handshake.
+		wasPaused := check.isPaused
 		check = a.checkAddress(recorded)
-		return check.duplicate != nil || !check.isPaused || current.HasCommand()
+		return check.duplicate != nil || (!check.isPaused && !wasPaused) || current.HasCommand()
 	})
 	switch {
 	case err != nil || check.duplicate == nil:
