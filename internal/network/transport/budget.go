@@ -9,10 +9,12 @@ const (
 	// maxServerOutputBytes bounds the output of all connections of a Server that the kernel has not accepted. It lasts
 	// for 27 ms at 10 Gbit/s.
 	maxServerOutputBytes = 32 << 20
-	// A receiver is slow for slowReceiverDuration after a write to it has taken outputCheckInterval. Its output is
-	// refused from maxSlowOutputBytes on, which leaves the rest of the budget to the receivers that return it at once.
+	// A receiver is fast if it has acknowledged its last large write within outputCheckInterval. Only fast ones can use
+	// the whole budget, because they return it at once. The others share maxSlowOutputBytes. Beyond that, each may queue
+	// 1/slowQueueDivisor of what remains of maxSharedOutputBytes, so that a new receiver can show that it is fast.
 	maxSlowOutputBytes   = maxServerOutputBytes / 2
-	slowReceiverDuration = 10 * time.Second
+	maxSharedOutputBytes = maxServerOutputBytes * 3 / 4
+	slowQueueDivisor     = 8
 	// reservedQueueBytes is the queue that each connection may use beyond that, so that small replies and refusals do
 	// not depend on other receivers.
 	reservedQueueBytes = 64 << 10
@@ -32,8 +34,16 @@ func (b *outputBudget) addBytes(deltaBytes int) {
 	}
 }
 
-func (b *outputBudget) hasReached(limitBytes int64) bool {
-	return b != nil && b.usedBytes.Load() >= limitBytes
+func (b *outputBudget) hasReached(limitBytes int) bool {
+	return b != nil && b.usedBytes.Load() >= int64(limitBytes)
 }
 
 func (b *outputBudget) isExhausted() bool { return b.hasReached(maxServerOutputBytes) }
+
+// admitsQueue reports whether the queue of a receiver may grow to queuedBytes.
+func (b *outputBudget) admitsQueue(queuedBytes int, isFast bool) bool {
+	if isFast {
+		return !b.isExhausted()
+	}
+	return !b.hasReached(max(maxSlowOutputBytes, maxSharedOutputBytes-slowQueueDivisor*queuedBytes))
+}

@@ -3,7 +3,7 @@ package transport
 import (
 	"bytes"
 	"sync"
-	"time"
+	"sync/atomic"
 )
 
 // bufferPool lets idle connections hold no send buffer.
@@ -26,8 +26,8 @@ type sendBuffer struct {
 	// budget is charged for each byte in append, and is credited by the caller of take.
 	budget   *outputBudget
 	isClosed bool
-	// slowEndTime is the time until which the receiver counts as slow.
-	slowEndTime time.Time
+	// isReceiverFast selects the receiver's part of budget.
+	isReceiverFast atomic.Bool
 }
 
 // hasSpace reports whether append would accept byteCount bytes. The caller holds b.mutex.
@@ -36,19 +36,8 @@ func (b *sendBuffer) hasSpace(byteCount int) bool {
 	if b.buffer != nil {
 		queuedBytes = b.buffer.Len()
 	}
-	return queuedBytes+byteCount <= reservedQueueBytes || (queuedBytes < maxQueueBytes && b.hasBudget())
-}
-
-// hasBudget reports whether the receiver's part of the budget has space. The caller holds b.mutex.
-func (b *sendBuffer) hasBudget() bool {
-	return !b.budget.hasReached(maxSlowOutputBytes) || (!b.budget.isExhausted() && time.Now().After(b.slowEndTime))
-}
-
-// markReceiverSlow records that a write has taken outputCheckInterval.
-func (b *sendBuffer) markReceiverSlow() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.slowEndTime = time.Now().Add(slowReceiverDuration)
+	return queuedBytes+byteCount <= reservedQueueBytes ||
+		(queuedBytes < maxQueueBytes && b.budget.admitsQueue(queuedBytes+byteCount, b.isReceiverFast.Load()))
 }
 
 // append adds all parts, which have byteCount bytes, or none if the queue is full. A closed queue discards them.

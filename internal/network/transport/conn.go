@@ -97,7 +97,10 @@ func (c *conn) write(buffer *bytes.Buffer) (isComplete bool) {
 	c.unwritten = buffer.Bytes()
 	closedErr := c.raw.Write(c.writeCallback)
 	c.unwritten = nil
-	c.progress.writtenBytes.Add(int64(buffer.Len()))
+	writtenBytes := c.progress.writtenBytes.Add(int64(buffer.Len()))
+	if c.queue.budget != nil && buffer.Len() > reservedQueueBytes {
+		c.measureReceiver(writtenBytes)
+	}
 	defer c.queue.budget.addBytes(-buffer.Len())
 	releaseBuffer(buffer)
 	if err := cmp.Or(closedErr, c.writeErr); err != nil {
@@ -147,7 +150,7 @@ func (c *conn) drainBacklog(chargedBytes int) error {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return cmp.Or(err, c.writeErr, c.connection.SetWriteDeadline(time.Time{}))
 		}
-		c.queue.markReceiverSlow()
+		c.queue.isReceiverFast.Store(false)
 	}
 }
 

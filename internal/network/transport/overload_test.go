@@ -146,26 +146,23 @@ func TestF171SlowReceiversLeaveBudgetForTheOthers(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		return receiver, <-connections
 	}
-	slowReceiver, slow := acceptReceiver()
-	_, healthy := acceptReceiver()
-	testkit.RequireNoError(t, slow.connection.(*net.TCPConn).SetWriteBuffer(64<<10))
-	reply := make([]byte, maxQueueBytes)
-	slow.Send(nil, reply)
-	slow.Flush()
-	testkit.WaitUntil(t, "the receiver counts as slow", func() bool {
-		slow.queue.mutex.Lock()
-		defer slow.queue.mutex.Unlock()
-		return !slow.queue.slowEndTime.IsZero()
+	const mediumBytes, largeBytes = 4 * reservedQueueBytes, 1 << 20
+	_, slow := acceptReceiver()
+	_, unused := acceptReceiver()
+	fastReceiver, fast := acceptReceiver()
+	go func() { _, _ = io.Copy(io.Discard, fastReceiver) }() // It ends with the test.
+	// The slow receiver stands for many that refill the budget whenever they can.
+	for slow.CanSend(largeBytes) {
+		budget.addBytes(largeBytes)
+	}
+	if !unused.CanSend(mediumBytes) {
+		t.Fatalf("a new receiver cannot get %d bytes, because slow ones hold %d", mediumBytes, budget.usedBytes.Load())
+	}
+	testkit.WaitUntil(t, "a receiver that reads its replies can get a large one", func() bool {
+		fast.Send(nil, make([]byte, mediumBytes))
+		fast.Flush()
+		return fast.CanSend(largeBytes)
 	})
-	_, err := io.CopyN(io.Discard, slowReceiver, int64(lengthBytes+len(reply)))
-	testkit.RequireNoError(t, err)
-	// The slow receiver's queue is empty now, and it stands for many that refill the budget whenever they can.
-	for slow.CanSend(len(reply)) {
-		budget.addBytes(len(reply))
-	}
-	if !healthy.CanSend(len(reply)) {
-		t.Errorf("a receiver without a backlog is refused, because slow ones hold %d bytes", budget.usedBytes.Load())
-	}
 }
 
 // forwardingHandler passes the connection of each frame to its channel.

@@ -23,6 +23,9 @@ type progressMeter struct {
 	// writtenBytes counts the bytes that were passed to the stream. It is positive only after conn.establish.
 	writtenBytes atomic.Int64
 
+	// isMeasuringReceiver is set while conn.measureReceiver has a timer.
+	isMeasuringReceiver atomic.Bool
+
 	// mutex guards sample, which is the result of the last call of MeasureStall.
 	mutex  sync.Mutex
 	sample outputSample
@@ -53,6 +56,17 @@ func (c *conn) MeasureStall() time.Duration {
 		return max(current.time-time.Duration(progressTime), 0)
 	}
 	return platform.NoTimeout
+}
+
+// measureReceiver finds out whether the first writtenBytes of the output arrive within outputCheckInterval. The kernel
+// accepts megabytes for a slow link too, so the end of a write shows nothing.
+func (c *conn) measureReceiver(writtenBytes int64) {
+	if !c.progress.isMeasuringReceiver.Swap(true) {
+		time.AfterFunc(outputCheckInterval, func() {
+			c.queue.isReceiverFast.Store(c.sampleOutput().acknowledgedBytes >= writtenBytes)
+			c.progress.isMeasuringReceiver.Store(false)
+		})
+	}
 }
 
 func (c *conn) sampleOutput() outputSample {
