@@ -60,8 +60,8 @@ const (
 	_
 	// FlagFlushEnd marks a frame for the relay itself, which gets no reply. See AppendFlushEnd.
 	FlagFlushEnd
-	// FlagHasCapacity qualifies FlagNearLimit: the replica has nevertheless reserved RequestHeader.WriteBytes within its
-	// physical capacity. Nodes of release 0.3.0 never set it.
+	// FlagHasCapacity qualifies FlagNearLimit: the replica has nevertheless reserved RequestHeader.WriteBytes within
+	// its physical capacity. Nodes of release 0.3.0 never set it.
 	FlagHasCapacity
 	// FlagOnlyDeletes, in a query, reports that RequestHeader.WriteBytes covers only Deletes. Release 0.3.0 ignores it.
 	FlagOnlyDeletes

@@ -60,7 +60,8 @@ func TestF156RefusedPutsDoNotStopDeletes(t *testing.T) {
 		for paddingBytes := 16 << 10; paddingBytes >= 8; paddingBytes /= 2 {
 			for index := range 16 {
 				put := &operation{kind: coordinator.KindPut, name: "new", paddingBytes: paddingBytes}
-				deletion := &operation{kind: coordinator.KindDelete, name: fmt.Sprint("absent/", paddingBytes, "/", index)}
+				name := fmt.Sprint("absent/", paddingBytes, "/", index)
+				deletion := &operation{kind: coordinator.KindDelete, name: name}
 				writer.submit(put, deletion)
 				s.expectResult(register.ErrNoSpace, put)
 				s.expectResult(nil, deletion)
@@ -78,7 +79,8 @@ func TestF156TombstonesStopAtThePhysicalCapacity(t *testing.T) {
 			if s.waitUntil("a Delete", deletion.hasEnded); errors.Is(deletion.err, register.ErrNoSpace) {
 				break
 			} else if deletion.err != nil || index*1000 > smallVolumeBytes {
-				s.t.Fatalf("Delete %d = %v, expected success or ErrNoSpace before the volume is full", index, deletion.err)
+				s.t.Fatalf("Delete %d = %v, expected success or ErrNoSpace before the volume is full",
+					index, deletion.err)
 			}
 		}
 	})

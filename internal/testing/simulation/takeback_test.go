@@ -18,7 +18,9 @@ func TestF101DelayedReturnOfAShardLeavesNoRemovedOwner(t *testing.T) {
 			})
 		},
 		"before chunk": func(source []*machine) packetFilter {
-			return func(packet *network.Packet) bool { return hasKind(wire.Move.Kind)(packet) && isTo(source...)(packet) }
+			return func(packet *network.Packet) bool {
+				return hasKind(wire.Move.Kind)(packet) && isTo(source...)(packet)
+			}
 		},
 		"before owner": func([]*machine) packetFilter { return carriesRegister(directory.KindOwner) },
 	}
@@ -36,7 +38,8 @@ func TestF101DelayedReturnOfAShardLeavesNoRemovedOwner(t *testing.T) {
 						s.waitUntilServing(member)
 					}
 				}
-				first, resume := s.pauseCommandAt(s.newGroupRemove(getGroupID(source)), carriesRegister(directory.KindTarget))
+				first, resume := s.pauseCommandAt(s.newGroupRemove(getGroupID(source)),
+					carriesRegister(directory.KindTarget))
 				setMemoryLimit(1)
 				held := s.holdPackets(isFrom(first.Address), newFilter(source))
 				resume()
