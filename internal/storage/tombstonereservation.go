@@ -1,6 +1,6 @@
 package storage
 
-// tombstoneReservablePercent is reservablePercent for the queries of Deletes. No other write can reserve the difference,
+// tombstoneReservablePercent is reservablePercent for Deletes. No other write can reserve the difference,
 // so the reservations of writes that coordinators refuse do not stop Deletes.
 const tombstoneReservablePercent = (reservablePercent + 100) / 2
 
