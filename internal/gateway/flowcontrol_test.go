@@ -112,3 +112,26 @@ func TestF167ShortPipelineGetsNoBacklogWhileOthersFillTheReadAheadBudget(t *test
 		t.Errorf("hasBacklog = %t after the reply %.40q, expected false", socket.hasBacklog.Load(), reply)
 	}
 }
+
+func TestF165LateReadDefersWritesOrStartsBacklog(t *testing.T) {
+	const delay = maxWriteDelay + 100*time.Millisecond
+	for timeout, expectsBacklog := range map[time.Duration]bool{time.Hour: false, 2 * delay: true} {
+		server := startServer(t, Config{Timeout: timeout})
+		client, socket := connectAndGetSocket(t, server)
+		server.dispatcher.mutex.Lock() // This stalls the dispatcher.
+		client.SendBytes(resptest.EncodeCommand("SELECT", largeValue[:2*minReceiveWindowBytes]))
+		time.Sleep(delay)
+		resumeTime, _ := server.pauses.observeTime()
+		server.dispatcher.mutex.Unlock()
+		client.ReadReply()
+		hasBacklog := socket.hasBacklog.Load()
+		now, _ := server.pauses.observeTime()
+		if hasBacklog != expectsBacklog && (hasBacklog || now-resumeTime < catchUpTime) {
+			t.Errorf("hasBacklog = %t with a timeout of %v, expected %t", hasBacklog, timeout, expectsBacklog)
+		}
+		deferral := time.Duration(socket.deferralEndTime.Load()) - resumeTime
+		if expected := min(delay, timeout/4) * 9 / 10; deferral < expected {
+			t.Errorf("deferral = %v with a timeout of %v, expected at least %v", deferral, timeout, expected)
+		}
+	}
+}

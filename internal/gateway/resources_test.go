@@ -65,7 +65,9 @@ type blockedScanBackend struct {
 	resume    chan struct{}
 }
 
-func (b *blockedScanBackend) ScanPage(_ context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error) {
+func (b *blockedScanBackend) ScanPage(
+	_ context.Context, request coordinator.ScanRequest,
+) (coordinator.ScanPage, error) {
 	if !request.IsProbe && b.scanCount.Add(1) <= maxConcurrentScanCount {
 		<-b.resume
 	}

@@ -35,10 +35,11 @@ func TestF104ScanPageRetainsNoMemoryForTombstones(t *testing.T) {
 	page, err := scanner.ScanPage(t.Context(), coordinator.ScanRequest{OmitValues: true, MinEntryCount: 10_000})
 	scanner.Close()
 	testkit.RequireNoError(t, err)
-	totalBytes := measureLiveBytes()
 	if len(page.Entries) != valueCount {
 		t.Fatalf("entry count = %d, expected %d", len(page.Entries), valueCount)
 	}
+	totalBytes := measureLiveBytes()
+	runtime.KeepAlive(page.Entries)
 	if retainedBytes := totalBytes - measureLiveBytes(); retainedBytes > maxRetainedBytes {
 		t.Errorf("the page retained %d bytes, expected at most %d", retainedBytes, maxRetainedBytes)
 	}
