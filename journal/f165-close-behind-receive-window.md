@@ -14,15 +14,19 @@ to catch up is delayed more by its link than by the gateway.
 - Input of the period counts as sent at its start, so the newer write is a later one for R24.
 - If the client has closed, the start is also the write's clock, so a newer write that is in flight outranks it. If the read was over
   200 ms late, that clock would be too old, and the write is refused.
-- If the read was over 2 ms late, the connection's plain writes wait until the period ends or the close arrives. A write that is already
-  running, and finds a later one while a close may be hidden, starts again once. Nothing is refused to a connected client.
+- If the read was over 2 ms late, a write that finds a later one, or that arrived in the period, waits after its query until the period ends
+  or the close arrives. It keeps the counter of that query. A further stall of 25 ms prolongs the wait. Nothing is refused to a connected
+  client.
+
+**Failed attempt.** The first version deferred every write before its query. An independent tester showed that such a write then
+replaced one that was made during the wait, while a slow link hid the close, and that a second stall used up the wait.
 
 | Option, rejected by reasoning | Flaw |
 |---|---|
 | Start a backlog at every late read | A busy gateway would fail the concurrent writers of a hot name. Even at 225 ms, `TestHotRecordAndSlowGroupCauseNoRefusal` failed once at a load average of 44, most likely for that reason. |
 | Defer writes until the socket stays empty | It never does for a continuous sender. |
 
-**Cost.** After a late read of 16 KiB, plain writes take that much longer again, at most a quarter of `--timeout`. A large read takes two
+**Cost.** After a late read of 16 KiB, plain writes can take a second query and that much longer again, at most a quarter of `--timeout`. A large read takes two
 more system calls, and a write that finds a later one takes one. The clock of a half-closing client's write behind 16 KiB can precede its
 call by the length of the period. macOS has no arrival times, so nothing is deferred there.
 

@@ -117,7 +117,11 @@ func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 	switch {
 	case pauseCount != c.arrival.pauseCount, hasLaterWrite && c.mayBeSilentlyAbandoned(), needsOpenClient && isClosed:
 		c.wasAbandoned = true
-	case isClosed, hasLaterWrite && !c.isRetry && socket.mayHideClose(now):
+	case isClosed: // The write needs the clock for a closed client.
+		c.wasDeferred = true
+	case c.isRetry:
+		return false
+	case hasLaterWrite && socket.mayHideClose(now), c.assumesOpenClient && socket.isDeferringWrites(now):
 		c.wasDeferred = true
 	default:
 		return false

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -71,34 +72,40 @@ func TestF165FlowControlPeriodOfContinuousSenderCoversTheRecentPast(t *testing.T
 
 func TestF165WriteWaitsWhileFlowControlMayHideAClose(t *testing.T) {
 	backend := newHoldingBackend()
-	server := startServer(t, Config{Backend: backend, Timeout: time.Minute})
+	server := startServer(t, Config{Backend: backend, Timeout: time.Hour})
 	client, socket := connectAndGetSocket(t, server)
 	client.SendBytes("SET submitted 1\n")
 	submitted := backend.expectCall(t, "put submitted 1")
 	now, _ := server.pauses.observeTime()
-	endTime := now + 300*time.Millisecond
-	socket.deferralEndTime.Store(int64(endTime))
-	isDeferred := submitted.IsAbandoned(true)
-	if now, _ = server.pauses.observeTime(); !isDeferred && now < endTime {
+	socket.deferralEndTime.Store(int64(now + time.Hour))
+	if !submitted.IsAbandoned(true) {
 		t.Fatal("IsAbandoned(true) = false during a deferral, expected true")
 	}
-	submitted.Operations[0].Err = injectedErrors["unavailable"]
+	endTime := now + 300*time.Millisecond
+	socket.deferralEndTime.Store(int64(endTime))
+	submitted.Operations[0].Err = coordinator.ErrAbandoned
+	client.SendBytes("SET submitted 2\n")
 	submitted.Done()
-	repeated := backend.expectCall(t, "put submitted 1")
-	if now, _ = server.pauses.observeTime(); now < endTime {
-		t.Errorf("the write started again at %v, expected not before %v", now, endTime)
+	repeated := backend.expectCall(t, "put submitted 1") // The query is not valid for the later SET.
+	if now, _ = server.pauses.observeTime(); now < endTime || repeated.Operations[0].MinCounter != 1 {
+		t.Errorf("the write started again at %v with MinCounter %d, expected 1 and not before %v",
+			now, repeated.Operations[0].MinCounter, endTime)
 	}
 
-	// Further input delays only the later writes, and those only until a close arrives.
+	// Further late reads delay only the later writes, and those only until a close arrives.
 	socket.deferralEndTime.Store(int64(now + time.Hour))
 	if repeated.IsAbandoned(true) {
 		t.Error("IsAbandoned(true) = true for a write that has waited, expected false")
 	}
 	backend.executeCall(repeated)
-	client.SendBytes("SET later 1\nGET a\n")
-	backend.executeCall(backend.expectCall(t, "get a"))
+	later := backend.expectCall(t, "put submitted 2")
+	if later.IsAbandoned(false) || !later.IsAbandoned(true) || later.Operations[0].MinCounter != 0 {
+		t.Error("expected a new write that waits only if it finds a later one")
+	}
+	later.Operations[0].Err = coordinator.ErrAbandoned
+	later.Done()
 	testkit.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-	backend.executeCall(backend.expectCall(t, "put later 1"))
+	backend.executeCall(backend.expectCall(t, "put submitted 2"))
 	client.ExpectReplies(resp.OK)
 }
 

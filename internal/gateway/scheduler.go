@@ -129,8 +129,9 @@ func (s *scheduler) finishCall(ended *call) {
 			endedRun.first.isRunnable = true
 		case errors.Is(operation.Err, register.ErrUnknownOutcome):
 			s.finishRun(endedRun, operation)
-		case ended.wasDeferred && errors.Is(operation.Err, register.ErrUnavailable) && s.clock.now < ended.fullDeadline:
-			s.deferWrite(endedRun.first, ended.fullDeadline)
+		case ended.wasDeferred && errors.Is(operation.Err, coordinator.ErrAbandoned) &&
+			s.clock.now < ended.fullDeadline:
+			s.deferWrite(endedRun, operation, ended.fullDeadline)
 		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
 			s.clock.now < ended.fullDeadline:
 			s.finishAbandonedRun(endedRun)
@@ -196,14 +197,11 @@ func (s *scheduler) startSuccessor(done *access) {
 }
 
 func (s *scheduler) startOrPostponeRun(first *access, deadline time.Duration) {
-	switch {
-	case first.kind == coordinator.KindGet && s.results.isFull():
+	if first.kind == coordinator.KindGet && s.results.isFull() {
 		first.isRunnable = true
-	case first.kind.IsPlainWrite() && s.calls.socket.isDeferringWrites(s.clock.now):
-		s.deferWrite(first, deadline)
-	default:
-		s.startRun(first, deadline)
+		return
 	}
+	s.startRun(first, deadline)
 }
 
 // startRun adds the run that starts at first to an open call, which it returns.

@@ -20,9 +20,11 @@ type clientSocket struct {
 	lastPollTime atomic.Int64 // lastPollTime is the time at which checkDisconnected last asked the kernel.
 	// deferralEndTime is the time until which a FIN may follow input that the gateway has read late.
 	deferralEndTime atomic.Int64
+	// stallDeferralEndTime is deferralEndTime for the reads that were over minStallTime late. Only turns use it.
+	stallDeferralEndTime time.Duration
 }
 
-// isDeferringWrites reports whether a plain write waits before it starts. Any goroutine may call it.
+// isDeferringWrites reports whether a FIN may still follow a late read. Any goroutine may call it.
 func (s *clientSocket) isDeferringWrites(now time.Duration) bool {
 	return now < time.Duration(s.deferralEndTime.Load()) && !s.isPeerClosed.Load()
 }

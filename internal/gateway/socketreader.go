@@ -184,6 +184,9 @@ func (r *socketReader) recordFullWindow() {
 	}
 	endTime := platform.System{}.Now() + min(delay, r.clock.getMaxDeferralTime())
 	r.socket.deferralEndTime.Store(max(r.socket.deferralEndTime.Load(), int64(endTime)))
+	if delay > minStallTime {
+		r.socket.stallDeferralEndTime = max(r.socket.stallDeferralEndTime, endTime)
+	}
 	if delay > r.clock.getMaxReadDelay() {
 		r.startBacklog() // The sender may need longer to catch up than its writes can wait.
 	}

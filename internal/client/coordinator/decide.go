@@ -8,7 +8,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-var errAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline passed or its caller may have given up",
+// ErrAbandoned ends a write after a complete query, and before it has a tag.
+var ErrAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline passed or its caller may have given up",
 	register.ErrUnavailable)
 
 // decideBatch advances the tasks of b, which has replies from a quorum. A task that those do not decide waits for
@@ -80,7 +81,7 @@ func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
 // admitWrite follows ActionAdmitWrite, which b has decided.
 func (q *groupQueue) admitWrite(b *batch, t *task) abd.Action {
 	if t.isTooLate(q.now) {
-		return t.operation.Fail(errAbandoned)
+		return t.operation.Fail(ErrAbandoned)
 	}
 	action := t.startWrite(&q.table.writer, &b.round)
 	t.valueLength = int32(t.operation.StoredValueLength())

@@ -77,3 +77,10 @@ func TestF162WriteThatFailsDuringItsWriteBackIsNotApplied(t *testing.T) {
 	r.Fail(register.ErrUnavailable)
 	r.checkError(register.ErrUnavailable)
 }
+
+func TestF165RepeatedWriteKeepsTheCounterOfItsFirstQuery(t *testing.T) {
+	r, later := startTrace(t, abd.KindPut, "x", now-2*second), newState(now, "later")
+	r.MinCounter = now - second
+	r.answerQuery(abd.ActionAdmitWrite, later, later, later)
+	r.checkOwnStore(now-second, "x")
+}

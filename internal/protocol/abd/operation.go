@@ -119,7 +119,10 @@ type Operation struct {
 	Timestamp uint64
 	// EarliestTimestamp is the earliest time at which a plain write may have been invoked (R24).
 	EarliestTimestamp uint64
-	Location          *Location
+	// MinCounter, if not 0, is 1 plus the HighestCounter of an earlier attempt of this Put or Delete, which ended after
+	// ActionAdmitWrite and sent nothing. The write then need not exceed the counters of its new query (R24).
+	MinCounter uint64
+	Location   *Location
 	// Err wraps one of the errors of package register, or the cause given to Fail.
 	Err error
 }

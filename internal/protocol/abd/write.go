@@ -1,6 +1,7 @@
 package abd
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -55,7 +56,8 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 		o.selection.Tag, o.selection.Mark = o.getTimestampedTag(), o.Timestamp
 	default:
 		writer.lastSequence = max(writer.lastSequence+1, o.Timestamp, minWriteSequence)
-		counter := max(o.selection.HighestCounter+1, round.capClock(o.Timestamp), o.placement.Floor+1)
+		minCounter := cmp.Or(o.MinCounter, o.selection.HighestCounter+1)
+		counter := max(minCounter, round.capClock(o.Timestamp), o.placement.Floor+1)
 		o.selection.Tag = register.Tag{Counter: counter, Sequence: writer.lastSequence, WriterID: writer.id}
 		o.selection.Mark = counter
 	}
