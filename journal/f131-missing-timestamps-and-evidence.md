@@ -15,7 +15,8 @@ A model that reviewed the journal and the manual listed these cases.
 A tester broke the first version twice. It saved the sweep, which a restored cluster does not have, so a second backup lost the
 threshold. And after a restore with `--prefix`, the next one omitted the tombstones below the new fence, so an import brought their
 names back. In a shard without a sweep, an expired tombstone is now stored at the floor, below every timestamp that is still
-accepted (`admin.TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor`).
+accepted (`admin.TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor`). Deciding that from the cached directory missed a floor
+that a concurrent restore had raised, so it now follows the refusal.
 
 The floor is encoded as a tombstone with an invalid timestamp, which 0.3.0 omits, so the format stays 2
 (`fixtures.TestPreviousReleaseRestoresABackupWithAFloor`). Raising a fence needs the role `admin`, and takes 2.5 s. Like a cycle,

@@ -23,11 +23,6 @@ func (l *loader) prepareTimestampedWrite(
 			return write, err
 		}
 	}
-	// Only a sweep stops a later Restore of the name. Without one, an expired tombstone must still be stored.
-	current := l.destination.Cluster().Directory()
-	if placement := current.GetPlacement(current.GetShard(hash)); write.Kind.IsDelete() && placement.Sweep == 0 {
-		write.Timestamp = max(write.Timestamp, placement.Floor)
-	}
 	if !l.clock.isValidTimestamp(write.Timestamp) {
 		return l.omitTimestamp(&write), nil
 	}
@@ -42,6 +37,16 @@ func (l *loader) omitTimestamp(write *coordinator.Operation) coordinator.Operati
 	return l.newRestore(write.Name, write.Value)
 }
 
+// getSubstitute is omitTimestamp for a write that was refused. An expired tombstone is repeated at the floor if its
+// shard has no sweep, because nothing else would stop a later Restore of the name.
+func (l *loader) getSubstitute(write *coordinator.Operation) coordinator.Operation {
+	floor, sweep := write.GetExpiryThreshold(), l.destination.Cluster().Directory().GetSweep(write.Hash())
+	if write.Kind == coordinator.KindDeleteAt && write.Timestamp < floor && sweep == 0 {
+		return coordinator.Operation{Kind: write.Kind, Name: write.Name, Timestamp: floor, IsRestored: true}
+	}
+	return l.omitTimestamp(write)
+}
+
 // isTimestampRefused reports whether a PutAt or DeleteAt has failed because its name has been written, or because its
 // timestamp has expired or is in the future.
 func isTimestampRefused(operation *coordinator.Operation) bool {
@@ -53,7 +58,7 @@ func isTimestampRefused(operation *coordinator.Operation) bool {
 		errors.Is(err, register.ErrExpired) || errors.Is(err, register.ErrInvalidArgument))
 }
 
-// resolveRefusals gives each refused PutAt or DeleteAt of operations the Found and Err of omitTimestamp. The saved
+// resolveRefusals gives each refused PutAt or DeleteAt of operations the Found and Err of getSubstitute. The saved
 // state at a lower version is a conflict too, because raising that version could replace a concurrent write.
 func (l *loader) resolveRefusals(operations []coordinator.Operation) {
 	var refused []*coordinator.Operation
@@ -61,7 +66,7 @@ func (l *loader) resolveRefusals(operations []coordinator.Operation) {
 	for index := range operations {
 		if write := &operations[index]; isTimestampRefused(write) {
 			refused = append(refused, write)
-			batch.call.Operations = append(batch.call.Operations, l.omitTimestamp(write))
+			batch.call.Operations = append(batch.call.Operations, l.getSubstitute(write))
 		}
 	}
 	if len(refused) == 0 {
@@ -69,6 +74,7 @@ func (l *loader) resolveRefusals(operations []coordinator.Operation) {
 	}
 	l.destination.Submit(&batch.call)
 	<-batch.done
+	l.resolveRefusals(batch.call.Operations)
 	for index, write := range refused {
 		result := &batch.call.Operations[index]
 		isOutdated := errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion() &&
