@@ -80,7 +80,8 @@ func (p *pollingClients) waitForReads(stage string) {
 		}
 		summary := fmt.Sprintf("%s: after %v, %d of %d clients have connected and %d have read; "+
 			"%d calls of Dial and %d reads have failed so far", stage, time.Since(startTime).Round(time.Millisecond),
-			p.connectedCount.Load(), len(p.successTimes), readerCount, p.dialFailureCount.Load(), p.readErrorCount.Load())
+			p.connectedCount.Load(), len(p.successTimes), readerCount, p.dialFailureCount.Load(),
+			p.readErrorCount.Load())
 		if readerCount == len(p.successTimes) {
 			p.t.Log(summary)
 			return

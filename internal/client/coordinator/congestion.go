@@ -6,6 +6,7 @@ import (
 	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -28,8 +29,11 @@ type congestion struct {
 	// lacksSuccess reports that no limited operation has ended in time since eventTime.
 	lacksSuccess bool
 	// admissionInterval separates the calls of a queue for which one at a time is too much. The next may begin at
-	// resumeTime.
-	admissionInterval, resumeTime time.Duration
+	// resumeTime. A call with more than twice eventTimeout, the timeout of the last event, can wait in the queue.
+	admissionInterval, resumeTime, eventTimeout time.Duration
+	// probeSequence identifies the empty request that followed the last event. probed members have not answered it.
+	probeSequence uint64
+	probed        quorum.Set
 	// Until endTime, a call is refused if the queue holds at least limitBytes, unless that is 0.
 	endTime    time.Duration
 	limitBytes int
@@ -44,7 +48,7 @@ type congestion struct {
 
 type expiredCall struct {
 	submitTime, timeout time.Duration
-	kind                wire.Kind
+	phase               abd.Phase
 }
 
 func (c *congestion) getSlowReplyTime(kind wire.Kind) *time.Duration {
@@ -105,7 +109,7 @@ func (q *groupQueue) recordTimeout(call *Call, phase abd.Phase) {
 	}
 	state.limitsReads = state.limitsReads || (phase != abd.PhaseStore && state.isSlow(phase))
 	if call.submitTime > state.eventTime {
-		state.lastTimeout = expiredCall{call.submitTime, timeout, getRequestKind(phase)}
+		state.lastTimeout = expiredCall{call.submitTime, timeout, phase}
 		q.detectOverload()
 	}
 }
@@ -114,26 +118,54 @@ func (q *groupQueue) recordTimeout(call *Call, phase abd.Phase) {
 // limits nothing, because it may be the end of a stall. Each later one halves the queue, or the rate of its calls.
 func (q *groupQueue) detectOverload() {
 	state, expired := &q.congestion, q.congestion.lastTimeout
-	if expired.timeout == 0 || *state.getSlowReplyTime(expired.kind) <= expired.submitTime {
+	if expired.timeout == 0 || *state.getSlowReplyTime(getRequestKind(expired.phase)) <= expired.submitTime {
 		return
 	}
 	isAnswering := func(member *link) bool { return member.refusal == nil && member.lastReplyTime > expired.submitTime }
-	if !q.filterMembers(isAnswering).IsQuorum() {
+	answering := q.filterMembers(isAnswering)
+	if !answering.IsQuorum() {
 		return
 	}
-	state.limitsReads = expired.kind != wire.KindStore || (state.limitsReads && q.now < state.endTime)
+	state.limitsReads = expired.phase != abd.PhaseStore || (state.limitsReads && q.now < state.endTime)
 	if q.now >= max(state.endTime, state.memoryEndTime) && !state.lacksSuccess {
 		state.limitBytes, state.admissionInterval, state.startTime = 0, 0, q.now
 	} else {
 		state.limitBytes = max(q.getLimitedBytes()/2, 1)
 		state.memoryEndTime = q.now + overloadMemoryFactor*expired.timeout
 		if state.lacksSuccess || len(q.calls.pending) <= maxPacedCallCount {
-			state.admissionInterval = min(max(2*state.admissionInterval, minAdmissionInterval), maxAdmissionInterval)
+			minInterval := min(expired.timeout, DefaultTimeout)
+			state.admissionInterval = min(max(2*state.admissionInterval, minInterval), maxIntervalFactor*minInterval)
 			state.resumeTime = q.now + platform.AddJitter(q.config.Runtime, state.admissionInterval)
 		}
 	}
-	state.lastTimeout, state.lacksSuccess = expiredCall{}, true
+	state.lastTimeout, state.lacksSuccess, state.eventTimeout = expiredCall{}, true, expired.timeout
 	state.eventTime, state.endTime = q.now, q.now+2*(expired.timeout+state.admissionInterval)
+	q.sendCongestionProbe(answering, expired.phase)
+}
+
+// sendCongestionProbe measures the present queue. The replies that end a stall are as late as those of an overload.
+func (q *groupQueue) sendCongestionProbe(members quorum.Set, phase abd.Phase) {
+	q.lastSequence = q.lastSequence%maxSequence + 1
+	q.congestion.probeSequence, q.congestion.probed = q.lastSequence, members
+	probe := q.newRequest(&batch{delivery: delivery{sequence: q.lastSequence, phase: phase, group: q.group}}, 0)
+	probe.body = wire.GetBarrierBody(probe.kind)
+	for memberIndex := range members.All() {
+		member := &q.links[memberIndex]
+		member.send(probe, member.selectRelay(len(probe.body)))
+	}
+}
+
+// recordProbeReply ends the congestion if no probed member has a queue.
+func (q *groupQueue) recordProbeReply(memberIndex int) {
+	state := &q.congestion
+	if q.now-state.eventTime > maxRetryDelay {
+		return
+	}
+	state.probed &^= quorum.SetOf(memberIndex)
+	if state.probed == 0 {
+		state.endTime, state.memoryEndTime, state.lacksSuccess = 0, 0, false
+		state.admissionInterval, state.resumeTime = 0, 0
+	}
 }
 
 func (c *congestion) exemptsReads() bool { return !c.limitsReads || !c.isSlow(abd.PhaseQuery) }
@@ -160,7 +192,7 @@ func (q *groupQueue) raiseLimit(t *task, queuedBytes int) {
 	}
 	state.lacksSuccess = false
 	state.admissionInterval /= 2
-	if state.admissionInterval < minAdmissionInterval/8 || latency <= timeout/8 {
+	if state.admissionInterval < min(timeout, DefaultTimeout)/8 || latency <= timeout/8 {
 		state.admissionInterval, state.resumeTime = 0, 0
 	}
 	switch {
@@ -194,7 +226,7 @@ func (q *groupQueue) admitsCall(call *Call, operation *Operation) bool {
 			state.limitBytes, state.endTime = 1, max(state.endTime, q.now+2*q.config.Timeout)
 		}
 		return false
-	case q.now < state.resumeTime:
+	case q.now < state.resumeTime && timeout <= 2*state.eventTimeout:
 		return false
 	case state.limitBytes == 0 || q.getLimitedBytes() < state.limitBytes:
 		state.admittedCall, state.admissionTime = call, q.now

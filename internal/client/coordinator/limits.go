@@ -88,9 +88,9 @@ const (
 	baselineRiseDivisor = 40
 	// An overload that returns within overloadMemoryFactor timeouts of a limit is limited at its first event.
 	overloadMemoryFactor = 8
-	// The jitter of an admission interval adds up to half of it, so refusals outlast an overload by at most 6 s.
-	minAdmissionInterval = DefaultTimeout
-	maxAdmissionInterval = 2 * DefaultTimeout
+	// An admission interval starts at the timeout, at most DefaultTimeout, and grows by up to maxIntervalFactor. With
+	// its jitter, refusals outlast an overload by at most three timeouts.
+	maxIntervalFactor = 2
 	// minCongestionDuration lets resumed members answer the requests of their pause before a backlog refuses calls.
 	minCongestionDuration = 500 * time.Millisecond
 	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout or was refused for overload.

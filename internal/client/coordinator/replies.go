@@ -30,6 +30,9 @@ func (t *queueTable) handleReply(frame []byte) {
 		}
 		return
 	}
+	if id.sequence == q.congestion.probeSequence && id.sequence != 0 && header.Status == wire.StatusOK {
+		q.recordProbeReply(id.memberIndex)
+	}
 	b := q.findBatch(id.sequence)
 	if b == nil {
 		q.recordUnusedReply(member, header.Kind, roundTrip)

@@ -153,7 +153,8 @@ func TestF173DirectorySyncDoesNotWaitForAPausedRelay(t *testing.T) {
 			n.changeHost(index, func(host *scriptedHost) { host.states[firstRelayPort] = portPaused })
 		}
 		n.runCalls(kind, names, 500*time.Millisecond)
-		expected := n.directory.Load().GetGroup(n.getOwner(n.directory.Load().GetShard(register.HashNameString(names[0]))))
+		current := n.directory.Load()
+		expected := current.GetGroup(n.getOwner(current.GetShard(register.HashNameString(names[0]))))
 		if actual := n.coordinator.Cluster().Directory().GetGroup(expected.ID).View; actual != expected.View {
 			n.t.Errorf("view = %v, expected %v", actual, expected.View)
 		}

@@ -10,8 +10,8 @@ const (
 	// for 27 ms at 10 Gbit/s.
 	maxServerOutputBytes = 32 << 20
 	// A receiver is fast if it has acknowledged its last large write within outputCheckInterval. Only fast ones can use
-	// the whole budget, because they return it at once. The others share maxSlowOutputBytes. Beyond that, each may queue
-	// 1/slowQueueDivisor of what remains of maxSharedOutputBytes, so that a new receiver can show that it is fast.
+	// the whole budget, because they return it at once. The others share maxSlowOutputBytes. Beyond that, each may
+	// queue 1/slowQueueDivisor of the rest of maxSharedOutputBytes, so that a new receiver can show that it is fast.
 	maxSlowOutputBytes   = maxServerOutputBytes / 2
 	maxSharedOutputBytes = maxServerOutputBytes * 3 / 4
 	slowQueueDivisor     = 8

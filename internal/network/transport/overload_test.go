@@ -126,7 +126,7 @@ func TestF109AdditionalDialAttemptsAreBounded(t *testing.T) {
 	for range dialCount {
 		dials.Go(func() { _, _ = dialer.dial(ctx, address) }) // Each stays pending until cancel.
 	}
-	testkit.WaitUntil(t, "there is an additional attempt per dial", func() bool { return attemptCount.Load() >= 2*dialCount })
+	testkit.WaitUntil(t, "the attempts double", func() bool { return attemptCount.Load() >= 2*dialCount })
 	if actual := excessCount.Load(); actual > 0 {
 		t.Errorf("%d attempts began with %d sockets open, expected none", actual, maxSocketCount)
 	}

@@ -144,17 +144,17 @@ func TestF95ExemptReadsDoNotKeepWritesRefused(t *testing.T) {
 	})
 }
 
-// One stall is no overload, however few calls the client makes.
-func TestF95EndOfAStallRefusesNothing(t *testing.T) {
+// Stalls are no overload, even if no call succeeds between them.
+func TestF95RepeatedStallsRefuseNothing(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		caller := s.connectClient()
 		for _, kind := range []coordinator.Kind{coordinator.KindGet, coordinator.KindPut, coordinator.KindGet} {
-			applyToAll(func(m *machine) { m.host.Pause() }, s.machines[:3]...)
 			for range 3 {
+				applyToAll(func(m *machine) { m.host.Pause() }, s.machines[:3]...)
 				s.countRefusals(caller, 1, coordinator.Operation{Kind: kind, Name: "a"})
+				applyToAll(func(m *machine) { m.host.Resume() }, s.machines[:3]...)
+				s.RunFor(100 * time.Millisecond)
 			}
-			applyToAll(func(m *machine) { m.host.Resume() }, s.machines[:3]...)
-			s.RunFor(100 * time.Millisecond)
 			s.countRefusals(caller, 10, coordinator.Operation{Kind: kind, Name: "a"})
 			s.RunFor(time.Second)
 		}
