@@ -12,8 +12,9 @@ bound, and R12 forbade that owner to take the shards back. Two related faults af
 **Fix.**
 
 - A draining group receives the shards that it still owns, so every owner can cancel a move.
-- A removal measures its shards, and refuses before `draining` unless they fit. Each step does the same before it adds a target.
+- A removal measures its shards, and refuses before `draining` unless they fit. So does its dry run. Each step does the same before it adds a target.
 - A node refuses chunks beyond its 10% reserve, unless its group owns the shards.
+- A member that refuses a chunk cancels such a move only if the reserves of the others are too small as well.
 - A plan finishes or cancels each of its moves that has a target.
 
 **Why R12 stays safe.** The danger is a delayed command that makes a removed group G the owner. It must first store a chunk at

@@ -54,13 +54,25 @@ func (c *Client) repairAbandonedGroups(
 				err = c.restartMembers(ctx, s, id, members, true)
 			}
 		case repairByRemoval:
-			err = removeUnusedGroup(s.connection, id, syncPlacements)
+			if !isDryRun { // Any later request can send the directory of the connection to a node.
+				err = removeUnusedGroup(s.connection, id, syncPlacements)
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// previewRemovals returns current with the removals that a dry run of repairAbandonedGroups has omitted.
+func previewRemovals(current *directory.Directory, nodes []wire.NodeStatus) *directory.Directory {
+	for _, id := range current.ListLiveGroups() {
+		if repair, _ := chooseRepair(current, id, nodes); repair == repairByRemoval {
+			current = current.Merge([]directory.Register{directory.NewGroupRegister(id, directory.GroupRemoved)})
+		}
+	}
+	return current
 }
 
 // removeIncompleteGroups removes each of groups that some founders have joined, while a concurrent command has given

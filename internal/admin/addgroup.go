@@ -52,8 +52,12 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	if err := c.repairAbandonedGroups(ctx, s, nodes, options.DryRun); err != nil {
 		return result, err
 	}
-	changedGroups, founders := separateChangedGroups(s.connection.Directory(), nodes)
-	groups, err := chooseGroups(s.connection.Directory(), founders, options.AllowColocation)
+	current := s.connection.Directory()
+	if options.DryRun {
+		current = previewRemovals(current, nodes)
+	}
+	changedGroups, founders := separateChangedGroups(current, nodes)
+	groups, err := chooseGroups(current, founders, options.AllowColocation)
 	if err != nil {
 		return result, err
 	}
@@ -61,7 +65,7 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	for _, group := range groups {
 		registers = append(registers, group.Registers()...)
 	}
-	extended, m := s.connection.Directory().Merge(registers), c.newMover(s.connection, options.MoveOptions)
+	extended, m := current.Merge(registers), c.newMover(s.connection, options.MoveOptions)
 	plan := m.newWeightedPlan(ctx, (*directory.WeightedPlanner).PlanBalance)
 	if err := checkExtension(extended, groups); err != nil {
 		return result, err

@@ -12,6 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
 )
 
 const (
@@ -160,7 +161,8 @@ func (c *copier) storeRecords(ctx context.Context, request wire.MoveRequest, rec
 		if !errors.Is(failures, wire.StatusNoSpace) || c.destination == c.placement.Owner.Group {
 			return nil // The limits do not apply to an owner, so they do not show that its other members will refuse.
 		}
-		return c.checkSpace(ctx, c.destination, spaceRequirement{})
+		chunk := storage.Footprint{RecordBytes: int64(len(records)), MemoryBytes: int64(len(records))}
+		return c.checkSpace(ctx, c.destination, spaceRequirement{chunk, c.usesReserve})
 	}
 	err := transfer.StoreChunk(ctx, c.connection, c.destination, request, records, c.config.Timeout, checkFailures)
 	if errors.Is(err, wire.StatusNoSpace) {

@@ -102,7 +102,7 @@ func (m *mover) removeGroups(ctx context.Context, groups []directory.GroupID) (M
 	if errors.Is(err, errNoActiveGroup) {
 		err = fmt.Errorf("group %v cannot be removed: no other group is active; add one first", groups[0])
 	}
-	if err != nil || m.DryRun {
+	if err != nil {
 		return preview, err
 	}
 	isActive := func(group directory.GroupID) bool {
@@ -112,6 +112,9 @@ func (m *mover) removeGroups(ctx context.Context, groups []directory.GroupID) (M
 		if err := m.checkPlanSpace(ctx, preview.Moves); err != nil && !errors.Is(err, cluster.ErrObsolete) {
 			return m.result, fmt.Errorf("check the destinations before draining: %w", err)
 		}
+	}
+	if m.DryRun {
+		return preview, nil
 	}
 	for _, r := range removals {
 		if err := r.startDraining(ctx); err != nil {

@@ -55,7 +55,9 @@ func TestF101RemovalIntoASmallGroupChangesNothing(t *testing.T) {
 			c, initial := startTestCluster(t, 1)
 			c.writeRecords(600, 1000)
 			c.addEmptyGroup(configure)
-			c.requireNoSpace(getError(c.newClient().RemoveGroup(t.Context(), initial[0].Group, MoveOptions{})))
+			for _, options := range []MoveOptions{{DryRun: true}, {}} {
+				c.requireNoSpace(getError(c.newClient().RemoveGroup(t.Context(), initial[0].Group, options)))
+			}
 			for _, group := range c.getStatus().Groups {
 				if group.State != directory.GroupActive.String() || group.ShardCount%testShardCount != 0 {
 					t.Errorf("group = %+v, expected an active one with all shards or none", group)

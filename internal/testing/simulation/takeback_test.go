@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -59,8 +60,40 @@ func TestF101DelayedReturnOfAShardLeavesNoRemovedOwner(t *testing.T) {
 				first.Crash()
 				resumeSecond()
 				s.finishCommand(second)
+				for shard := range s.config.shardCount {
+					if placement := s.versions.merged.GetPlacement(shard); placement.Contains(getGroupID(source)) {
+						s.t.Errorf("shard %d has the groups %v, expected none that is removed", shard, placement.Groups)
+					}
+				}
 				s.readAllNames()
 			})
 		})
 	}
+}
+
+// One member refuses the chunk, and the others store it slowly in their reserve.
+func TestF101OneSmallMemberDoesNotCancelAMoveIntoTheReserve(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.storage.MaxMemoryBytes = 128 << 10
+	runSeed(t, 0, config, func(s *schedule) {
+		s.formCluster(2)
+		writer, source, destination := s.connectClient(), s.groups[0], s.groups[1]
+		for shard := range config.shardCount {
+			s.fillShard(writer, shard, 1)
+		}
+		removal, resume := s.pauseCommandAt(s.newGroupRemove(getGroupID(source)), carriesRegister(directory.KindTarget))
+		names := s.listNamesOfShard(config.shardCount-1, maxFillNameCount)
+		s.fillUntilFull(writer, func(index int) string { return names[index] })
+		destination[0].limits.memoryBytes = 1
+		destination[0].restart()
+		s.waitUntilServing(destination[0])
+		chunks := s.holdPackets(hasKind(wire.Move.Kind), isTo(destination[1:]...))
+		resume()
+		s.waitForPacket(chunks)
+		s.RunFor(time.Second)
+		chunks.Release()
+		s.finishCommand(removal)
+		s.readAllNames()
+	})
 }
