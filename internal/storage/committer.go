@@ -147,7 +147,7 @@ func (c *committer) commitBatch(current *commitBatch) {
 		store.recordFailure(err)
 	}
 	if !isBackground && c.active != nil {
-		c.compactor.lastCleanupGeneration = c.active.generation + preparedSegmentCount
+		c.compactor.lastCleanupOrdinal = c.active.ordinal + preparedSegmentCount
 	}
 	c.applier.applyBatch(written, c.scheduleNextBatch(written))
 }
@@ -245,7 +245,10 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		written.requested, written.generation = requested, c.active.tableGeneration
 	}
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {
-		store.updateState(func() { store.compacted = append(store.compacted, compacted...) })
+		store.updateState(func() {
+			store.compacted = append(store.compacted, compacted...)
+			store.usage.writtenBytes = c.computeWrittenBytes()
+		})
 		// Otherwise the next rotation wakes the maintainer, and one manifest update serves both.
 		if requestBytes == 0 || compacted[0].isUntrusted || c.usage.isOversized(compacted[0].fileBytes) {
 			store.maintainer.signal.Notify()

@@ -20,9 +20,9 @@ type compactor struct {
 	pass                      table.CompactionPass
 	// debtBytes is the size of the segment data that should have been compacted by now.
 	debtBytes int64
-	// lastCleanupGeneration is the newest segment that existed at the last request. Cleanup stops after it, so an idle
-	// store copies each record at most once.
-	lastCleanupGeneration uint64
+	// lastCleanupOrdinal is the newest segment that existed at the last request. Cleanup stops after it, so an idle
+	// store copies each record at most once, unless it is in an oversized file, which is not reused.
+	lastCleanupOrdinal uint64
 	// forcedGeneration is the newest segment that cleanup compacts however little garbage there is.
 	forcedGeneration uint64
 	// isOldestLive is the result of the last check since a segment was added.
@@ -54,7 +54,7 @@ func (c *compactor) hasCleanup(usage *usage, isRemovingDamage bool) bool {
 	}
 	hasGarbage := c.fullBytes > usage.amplifiedBytes()+maxLagSegmentCount*usage.segmentBytes
 	return (isRemovingDamage && c.full[0].isUntrusted) || c.full[0].generation <= c.forcedGeneration ||
-		(hasGarbage && c.full[0].generation <= c.lastCleanupGeneration)
+		(hasGarbage && (c.full[0].ordinal <= c.lastCleanupOrdinal || usage.isOversized(c.full[0].preparedBytes)))
 }
 
 // isBehind reports whether the debt is too large to leave to the next request.

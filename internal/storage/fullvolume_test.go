@@ -235,6 +235,25 @@ func TestF103CommitThatWaitsForAFileOfAFrozenDiskIsReported(t *testing.T) {
 	})
 }
 
+func TestF176IdleStoreReturnsItsSpareFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nameCount, valueBytes, maxRemainingBytes = 3000, 10_000, 12 << 20
+		h := newVirtualClockHarness(t, 1)
+		h.options.MaxSegmentBytes, h.options.MaxDiskBytes = 0, 512<<20
+		h.restartStore()
+		h.requireSuccess(h.writeNames(nameCount, 0, valueBytes))
+		var tombstones []byte
+		for number := range nameCount {
+			tombstones = append(tombstones, h.makeRecord(formatName(number), register.FlagTombstone, 0)...)
+		}
+		h.requireSuccess(h.commitRequests(tombstones))
+		time.Sleep(time.Minute)
+		if actual := h.disk.UsedBytes(); actual > maxRemainingBytes {
+			t.Errorf("files use %d bytes, expected at most %d", actual, maxRemainingBytes)
+		}
+	})
+}
+
 func TestF107IdleStoreNoticesFreedSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newVirtualClockHarness(t, 1)

@@ -27,10 +27,10 @@ type maintainer struct {
 	recyclable        []*segment
 	obsoleteFileNames []string
 
-	lastGeneration      uint64
-	lastTableGeneration table.Generation
-	nextWarningTime     time.Duration
-	nextPollTime        time.Duration
+	lastGeneration  uint64
+	lastOrdinal     uint64
+	nextWarningTime time.Duration
+	nextPollTime    time.Duration
 }
 
 // run maintains the files until the committer has ended or the store has failed.
@@ -71,11 +71,14 @@ func (m *maintainer) run() {
 
 // pollDirectory notices what other programs have done to the files and to the free space of the volume.
 func (m *maintainer) pollDirectory() error {
-	if err := m.store.directory.checkRequiredFiles(); err != nil {
-		return err
+	if len(m.recyclable) > maxRecyclableCount { // The target size can fall without a change of the manifest.
+		m.store.mutex.Lock()
+		segmentBytes := m.store.usage.computeNewFileBytes()
+		m.store.mutex.Unlock()
+		m.keepRecyclableFiles(nil, segmentBytes)
 	}
 	m.store.updateState(func() { m.store.usage.isVolumeFull = false })
-	return m.measureDisk()
+	return m.cleanDirectory()
 }
 
 // addSpareFile adds a recyclable file if one is needed and fits. Its header tells replay that it is allocated.
@@ -198,9 +201,10 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 	for _, file := range unused {
 		hasSimilarSize := 3*file.fileBytes >= 2*segmentBytes && 2*file.fileBytes <= 3*segmentBytes
 		// Another program may take the space of a removed file, so a file of any size is kept while it is needed.
-		isNeeded := (missingBytes > 0 && !current.isOversized(file.fileBytes)) ||
+		isNeeded := missingBytes > 0 ||
 			(current.isVolumeNearlyFull() && len(m.listed)+len(m.recyclable) < minRetainedFileCount)
-		isUsable := !file.isUntrusted && file.fileBytes >= current.computeMinFileBytes()
+		isUsable := !file.isUntrusted && file.fileBytes >= current.computeMinFileBytes() &&
+			!current.isOversized(file.fileBytes)
 		if isUsable && (isNeeded || (hasSimilarSize && len(m.recyclable) < maxCount)) {
 			missingBytes -= file.fileBytes
 			m.recyclable = append(m.recyclable, file)
@@ -214,10 +218,11 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 // listSegment appends a segment to the next manifest.
 func (m *maintainer) listSegment(descriptor segmentDescriptor) *segment {
 	m.lastGeneration = max(m.lastGeneration, descriptor.generation, descriptor.fileNumber)
-	m.lastTableGeneration++
+	m.lastOrdinal++
 	added := &segment{
 		segmentDescriptor: descriptor,
-		tableGeneration:   m.lastTableGeneration,
+		tableGeneration:   table.Generation(m.lastOrdinal),
+		ordinal:           m.lastOrdinal,
 		fileBytes:         descriptor.preparedBytes,
 		appendOffset:      segmentHeaderBytes,
 	}

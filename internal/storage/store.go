@@ -29,6 +29,8 @@ type segment struct {
 	segmentDescriptor
 	// tableGeneration numbers the segments consecutively from Open on.
 	tableGeneration table.Generation
+	// ordinal is tableGeneration without its wraparound. Generations have gaps, because spare files take numbers too.
+	ordinal uint64
 	// file is open until the segment is full.
 	file vfs.File
 	// required is nil if the file was missing at replay.
