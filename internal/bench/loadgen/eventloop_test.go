@@ -24,8 +24,11 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 	dataset.MaxSizeRecordCount = 1
 	load.Reads.SingleShare, load.RotateSessions = 1, true
 	var lastGoodSecond atomic.Int64
+	// Count has only the operations that end within progressDelay of the second in which they were due, which none does
+	// while a busy machine has a backlog. A completion that follows the timeout of 2 s is one through the next gateway.
 	load.OnSecond = func(second *report.Window) {
-		if second.CountErrors() == 0 && second.Reads.Count > 0 && second.GetClass(report.ClassLarge).Writes.Count > 0 {
+		largeWriteCount := second.GetClass(report.ClassLarge).Writes.CompletedCount
+		if second.CountErrors() == 0 && second.Reads.CompletedCount > 0 && largeWriteCount > 0 {
 			lastGoodSecond.Store(int64(second.StartSeconds))
 		}
 	}
@@ -38,7 +41,7 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 	}
 	testkit.RequireNoError(t, cluster.Gateways[0].Pause())
 	pauseSecond := int64(run.getElapsedTime().Seconds())
-	testkit.WaitUntil(t, "a second without errors", func() bool { return lastGoodSecond.Load() > pauseSecond })
+	testkit.WaitUntil(t, "a second without errors", func() bool { return lastGoodSecond.Load() > pauseSecond+1 })
 	if firstError := run.Stop().FirstError; !strings.Contains(firstError, "timeout") {
 		t.Errorf("first error = %q, expected a timeout", firstError)
 	}
