@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -123,29 +122,9 @@ func TestF35WritesBeforeHalfCloseSucceed(t *testing.T) {
 	}
 }
 
-// A busy machine can keep a gateway from running for 200 ms, after which R24 requires refusals. Such a run decides
-// nothing, so one run must have no refusal, and none may have a refusal without a pause.
 func TestHotRecordAndSlowGroupCauseNoRefusal(t *testing.T) {
-	const maxRunCount = 5
-	for range maxRunCount {
-		cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 2, GatewayFlags: longTimeoutFlags})
-		refusal, gateway := writeHotRecordDuringStall(t, cluster)
-		if gateway == nil {
-			return
-		}
-		t.Logf("%s replied %q", gateway.Name, refusal)
-		testkit.WaitUntil(t, "the gateway that refused a write reports a pause", func() bool {
-			log, err := os.ReadFile(gateway.LogPath)
-			return err == nil && strings.Contains(string(log), "the process was paused")
-		})
-		cluster.Close()
-	}
-	t.Errorf("a gateway reported a pause in each of %d runs, expected a run without a refusal", maxRunCount)
-}
-
-// writeHotRecordDuringStall returns the first reply other than OK and its gateway, or nil.
-func writeHotRecordDuringStall(t *testing.T, cluster *localcluster.Cluster) (reply string, _ *localcluster.Server) {
 	const writerCount, commandCount = 8, 30_000
+	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 2, GatewayFlags: longTimeoutFlags})
 	// Every write finds a counter above its invocation time, as it does after a writer with a fast clock.
 	client := connectClient(t, cluster)
 	client.SendBytes(fmt.Sprintln("QUOREG.SETAT hot", time.Now().Add(50*time.Second).UnixMicro(), "0"))
@@ -164,13 +143,10 @@ func writeHotRecordDuringStall(t *testing.T, cluster *localcluster.Cluster) (rep
 	for _, node := range cluster.Nodes {
 		testkit.RequireNoError(t, node.Resume())
 	}
-	for index, client := range clients {
+	for _, client := range clients {
 		for range commandCount {
-			if reply = client.ReadReply(); reply != resp.OK {
-				return reply, cluster.Gateways[index%2] // The writers end with the cluster.
-			}
+			client.ExpectReplies(resp.OK)
 		}
 	}
 	writers.Wait()
-	return "", nil
 }
