@@ -16,4 +16,5 @@ accompanies a pending dial every 500 ms.
 `transport.TestF109DialDoesNotWaitForAPendingAttempt`.
 
 **Regression.** The second attempt of each dial doubled the descriptors of 3,000 clients on a saturated machine, and
-`faults.TestF12RestartedNodeHasOneConnectionPerClient` ran out of them. A process now has at most 256 such attempts.
+`faults.TestF12RestartedNodeHasOneConnectionPerClient` ran out of them. A process now has at most 256 such attempts
+(`transport.TestF109AdditionalDialAttemptsAreBounded`).

@@ -6,8 +6,8 @@
 
 **Cause:** The fix of F95 took any round trip above 100 ms for a queue, and let the hedge wait for half of the timeout.
 
-**Fix:** Until calls time out, a hedge leaves time for four round trips of the baseline, which is the round trip without
-a queue.
+**Fix:** Until calls time out, no hedge is withheld if the timeout is below four times the baseline, which is the round
+trip without a queue. `f95-resend-collapse.md` has the rule for the other hedges.
 
 **Failed attempts:** Leaving time for the average round trip brought the collapse of F95 back. So did a baseline that
 rose during an overload.

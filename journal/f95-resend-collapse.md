@@ -17,16 +17,52 @@ no success. Withholding hedges only from backlogged members failed too, because 
 average of completed batches saw nothing once all batches expired, so late replies count as well. The first version
 caused F148 to F150.
 
-At twice the capacity from 32 simulated clients, whose loops make one or two Gets per second, no call succeeded, and
-failures went on for about 20 s after the load fell. Each loop must learn of the overload from its own timeouts. That part
-is open.
-
-**Cost:** One list entry per request. A lost frame takes one more round trip. In a congested group, a request can wait
-for a paused member for half of its timeout, or longer once calls are being refused. An overloaded client returns
+**Cost:** One list entry per request. A lost frame takes one more round trip. An overloaded client returns
 `ErrOverloaded` where it timed out.
 
 **Tests:** `simulation.TestF95*` and `transport.TestF95OutputOfAllConnectionsIsBounded`.
 `TestF95SilentlyDroppedFramesAreSentAgain` guards the resends, and passes without the fix too.
 
-**Review.** A model that read the code found that exempt reads alone could fill the limit, while each refused write
-extended it. A refusal now extends it only within one timeout of an admission. This was not reproduced, and has no test.
+## Operations waited for a paused member
+
+**Cause:** In a slow group, the first fix withheld a hedge for three average round trips of silence, and for the whole
+timeout once calls were refused. With a round trip of 200 ms and two members paused, a Get took 1,020 ms.
+
+**Fix:** A common queue delays all members alike, and one of three queried members answers while two are paused. A query
+is hedged as soon as a member is later than those that have answered it. That needs no average. Stores are always hedged.
+
+**Failed attempt:** Counting every member's silence from its last reply cost a further round trip under load, because
+replies of the paused member were still in transit.
+
+**Cost:** Above a round trip of 180 ms, a hedge leaves later than in 0.3.0, which hedged every request after 202 ms. A
+simulated Get that meets a pause takes 620 ms with a round trip of 280 ms.
+
+**Test:** `simulation.TestF95SlowGroupDoesNotWaitForAPausedMember`.
+
+## Many clients with few calls each
+
+**Symptom:** At twice the capacity from 32 simulated clients, no call succeeded, and failures went on for up to 20 s after
+the load fell. So it was for one client at five times the capacity of a link with a single queue.
+
+**Cause:** A timeout counted only if replies had been slow before it, and a queue of one call cannot be halved. The state
+also ended while requests that had timed out still filled the link.
+
+**Fix:** A timeout and a slow reply count in either order. A small queue separates its calls by an interval. A refusal for
+the backlog extends the state, and restarts the limit from one call. Exempt reads no longer count toward the limit of
+writes, which replaces a special case of the limit's end.
+
+**Failed attempts:** The first version took repeated stalls for an overload, and refused calls for up to 6 s after them,
+whatever the timeout. It failed 47 of 10,000 simulator seeds, and a model acting as an independent tester showed it on a
+gateway. An empty probe now ends the state if it finds no queue. Halving the interval after a prompt success, instead of
+ending it, doubled the time to recover.
+
+**Open:** With 150 simulated clients at twice the capacity, nothing succeeds for about 30 s. Even one call per loop and
+interval nearly fills the link. A longer interval would refuse calls for longer after every overload, so a fix needs
+admission at the nodes. `TestF95OverloadByHundredsOfLowRateClientsCompletesWork` is the expected failure.
+
+**Cost:** Up to five empty frames per overload event. Refusals can outlast an overload by three timeouts, at most 6 s.
+Successes come in waves: 32 clients complete between 7% and 100% of the capacity in 8 s.
+
+**Tests:** `simulation.TestF95OverloadByManyLowRateClientsCompletesWorkAndEnds`,
+`TestF95SevereOverloadOfASingleQueueCompletesWork`, `TestF95ExemptReadsDoNotKeepWritesRefused` and
+`TestF95RepeatedStallsRefuseNothing`.

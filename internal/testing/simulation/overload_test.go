@@ -138,7 +138,7 @@ func TestF95LoadThatFitsRecoversFromAStall(t *testing.T) {
 
 func TestF95OverloadCompletesWorkAndEndsWithItsCause(t *testing.T) {
 	const duration = 8 * time.Second
-	runLimitedLoads(t, 200, []int{1, 8, 32}, func(s *schedule, running *openLoad) {
+	runLimitedLoads(t, 200, []int{1, 8}, func(s *schedule, running *openLoad) {
 		s.RunFor(2 * duration)
 		successCount, _ := s.measureLoad(running, duration)
 		if capacity := int(duration / callTransmissionTime); successCount < capacity/5 {
@@ -147,6 +147,23 @@ func TestF95OverloadCompletesWorkAndEndsWithItsCause(t *testing.T) {
 		running.interval = 2 * callTransmissionTime
 		s.RunFor(duration)
 		if _, failureCount := s.measureLoad(running, duration); failureCount > 0 {
+			s.t.Errorf("%d calls failed after the overload, expected none", failureCount)
+		}
+	})
+}
+
+// The rate of successes oscillates with a period of about 16 s.
+func TestF95OverloadByManyLowRateClientsCompletesWorkAndEnds(t *testing.T) {
+	const duration = 16 * time.Second
+	runLimitedLoads(t, 200, []int{32}, func(s *schedule, running *openLoad) {
+		s.RunFor(duration)
+		successCount, _ := s.measureLoad(running, duration)
+		if capacity := int(duration / callTransmissionTime); successCount < capacity/4 {
+			s.t.Errorf("%d calls succeeded under overload, expected a quarter of %d", successCount, capacity)
+		}
+		running.interval = 2 * callTransmissionTime
+		s.RunFor(duration / 2)
+		if _, failureCount := s.measureLoad(running, duration/2); failureCount > 0 {
 			s.t.Errorf("%d calls failed after the overload, expected none", failureCount)
 		}
 	})

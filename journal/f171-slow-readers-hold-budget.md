@@ -1,0 +1,19 @@
+# F171: Slow readers held a node's output budget
+
+**Found by:** A model acting as an independent tester.
+
+**Symptom:** While 128 clients overloaded their own link with values of 1 MiB and two members were down, 2% to 6% of the
+reads above 64 KiB failed at a gateway on an idle link.
+
+**Cause:** The fix of F95 gave all connections one budget. Slow receivers refilled it as soon as it drained.
+
+**Fix:** Only a receiver that has acknowledged its last large write within 250 ms can use the whole budget. The others
+share half of it, and a further quarter for smaller replies, with which a new receiver can show that it is fast.
+
+**Failed attempt:** Marking the receivers whose writes were slow did not pass the tester's script. The kernel accepts
+megabytes for a slow link too, and each new connection began unmarked.
+
+**Cost:** Slow receivers get 16 MiB instead of 32, and one that reads nothing for 1 s is disconnected from that use on.
+A new connection whose first replies are as large as those of the slow readers competes with them until one is sent.
+
+**Test:** `transport.TestF171SlowReceiversLeaveBudgetForTheOthers`.
