@@ -7,13 +7,14 @@ reads above 64 KiB failed at a gateway on an idle link.
 
 **Cause:** The fix of F95 gave all connections one budget. Slow receivers refilled it as soon as it drained.
 
-**Fix:** Only a receiver that has acknowledged its last large write within 250 ms can use the whole budget. The others
-share half of it, and a further quarter for smaller replies, with which a new receiver can show that it is fast.
+**Fix:** Only a receiver that has acknowledged its last large write within 250 ms can use the whole budget. Slow ones
+share half of it. A further quarter lets a new receiver show its speed with its first large write.
 
-**Failed attempt:** Marking the receivers whose writes were slow did not pass the tester's script. The kernel accepts
-megabytes for a slow link too, and each new connection began unmarked.
+**Failed attempts:** Marking the receivers whose writes were slow did not pass the tester's script. The kernel accepts
+megabytes for a slow link too, and each new connection began unmarked. Reserving that quarter for small replies instead
+starved new clients of large values, which another model acting as a tester found.
 
 **Cost:** Slow receivers get 16 MiB instead of 32, and one that reads nothing for 1 s is disconnected from that use on.
-A new connection whose first replies are as large as those of the slow readers competes with them until one is sent.
+A new connection, and a receiver that was paused, shares the limit of the slow ones until one large write has been measured.
 
 **Test:** `transport.TestF171SlowReceiversLeaveBudgetForTheOthers`.

@@ -9,12 +9,6 @@ const (
 	// maxServerOutputBytes bounds the output of all connections of a Server that the kernel has not accepted. It lasts
 	// for 27 ms at 10 Gbit/s.
 	maxServerOutputBytes = 32 << 20
-	// A receiver is fast if it has acknowledged its last large write within outputCheckInterval. Only fast ones can use
-	// the whole budget, because they return it at once. The others share maxSlowOutputBytes. Beyond that, each may
-	// queue 1/slowQueueDivisor of the rest of maxSharedOutputBytes, so that a new receiver can show that it is fast.
-	maxSlowOutputBytes   = maxServerOutputBytes / 2
-	maxSharedOutputBytes = maxServerOutputBytes * 3 / 4
-	slowQueueDivisor     = 8
 	// reservedQueueBytes is the queue that each connection may use beyond that, so that small replies and refusals do
 	// not depend on other receivers.
 	reservedQueueBytes = 64 << 10
@@ -34,16 +28,21 @@ func (b *outputBudget) addBytes(deltaBytes int) {
 	}
 }
 
-func (b *outputBudget) hasReached(limitBytes int) bool {
-	return b != nil && b.usedBytes.Load() >= int64(limitBytes)
+// receiverSpeed tells whether a receiver has acknowledged its last large write within outputCheckInterval.
+type receiverSpeed = int32
+
+const (
+	speedUnknown receiverSpeed = iota
+	speedSlow
+	speedFast
+)
+
+// outputLimits holds the use of the budget from which the output for a receiver is refused. Slow receivers refill
+// their part as soon as it drains, so a new one needs more to show its speed. A fast one returns its part at once.
+var outputLimits = [...]int64{
+	speedSlow: maxServerOutputBytes / 2, speedUnknown: maxServerOutputBytes * 3 / 4, speedFast: maxServerOutputBytes,
 }
 
-func (b *outputBudget) isExhausted() bool { return b.hasReached(maxServerOutputBytes) }
-
-// admitsQueue reports whether the queue of a receiver may grow to queuedBytes.
-func (b *outputBudget) admitsQueue(queuedBytes int, isFast bool) bool {
-	if isFast {
-		return !b.isExhausted()
-	}
-	return !b.hasReached(max(maxSlowOutputBytes, maxSharedOutputBytes-slowQueueDivisor*queuedBytes))
+func (b *outputBudget) isExhaustedFor(speed receiverSpeed) bool {
+	return b != nil && b.usedBytes.Load() >= outputLimits[speed]
 }

@@ -26,8 +26,8 @@ type sendBuffer struct {
 	// budget is charged for each byte in append, and is credited by the caller of take.
 	budget   *outputBudget
 	isClosed bool
-	// isReceiverFast selects the receiver's part of budget.
-	isReceiverFast atomic.Bool
+	// speed is a receiverSpeed, which selects the limit on budget.
+	speed atomic.Int32
 }
 
 // hasSpace reports whether append would accept byteCount bytes. The caller holds b.mutex.
@@ -37,7 +37,7 @@ func (b *sendBuffer) hasSpace(byteCount int) bool {
 		queuedBytes = b.buffer.Len()
 	}
 	return queuedBytes+byteCount <= reservedQueueBytes ||
-		(queuedBytes < maxQueueBytes && b.budget.admitsQueue(queuedBytes+byteCount, b.isReceiverFast.Load()))
+		(queuedBytes < maxQueueBytes && !b.budget.isExhaustedFor(b.speed.Load()))
 }
 
 // append adds all parts, which have byteCount bytes, or none if the queue is full. A closed queue discards them.

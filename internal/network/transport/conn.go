@@ -135,10 +135,10 @@ func (c *conn) drainBacklog(chargedBytes int) error {
 		if remainingBytes < chargedBytes {
 			budget.addBytes(remainingBytes - chargedBytes)
 			chargedBytes, progressTime = remainingBytes, time.Now()
-		} else if c.writeErr == nil && budget.hasReached(maxSlowOutputBytes) &&
+		} else if c.writeErr == nil && budget.isExhaustedFor(speedSlow) &&
 			time.Since(progressTime) >= stalledOutputTimeout {
 			c.writeErr = fmt.Errorf("receiver has read nothing for %v, and unsent output is at its limit of %d bytes",
-				stalledOutputTimeout, maxSlowOutputBytes)
+				stalledOutputTimeout, outputLimits[speedSlow])
 		}
 		return c.writeErr != nil || remainingBytes == 0
 	}
@@ -150,7 +150,7 @@ func (c *conn) drainBacklog(chargedBytes int) error {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return cmp.Or(err, c.writeErr, c.connection.SetWriteDeadline(time.Time{}))
 		}
-		c.queue.isReceiverFast.Store(false)
+		c.queue.speed.Store(speedSlow)
 	}
 }
 

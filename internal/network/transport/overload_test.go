@@ -52,7 +52,9 @@ func TestF95OutputOfAllConnectionsIsBounded(t *testing.T) {
 	if limit := maxServerOutputBytes*5/4 + handler.closedCount.Load()*maxQueueBytes; acceptedBytes > limit {
 		t.Errorf("the server accepted %d bytes that nobody reads, expected at most %d", acceptedBytes, limit)
 	}
-	testkit.WaitUntil(t, "stalled receivers release the budget", func() bool { return !server.budget.isExhausted() })
+	testkit.WaitUntil(t, "stalled receivers release the budget", func() bool {
+		return !server.budget.isExhaustedFor(speedSlow)
+	})
 	server.Close()
 	testkit.WaitUntil(t, "the budget is unused", func() bool { return server.budget.usedBytes.Load() == 0 })
 }
@@ -146,21 +148,29 @@ func TestF171SlowReceiversLeaveBudgetForTheOthers(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		return receiver, <-connections
 	}
-	const mediumBytes, largeBytes = 4 * reservedQueueBytes, 1 << 20
+	const mediumBytes, largeBytes = 2 * reservedQueueBytes, 1 << 20
 	_, slow := acceptReceiver()
 	_, unused := acceptReceiver()
 	fastReceiver, fast := acceptReceiver()
 	go func() { _, _ = io.Copy(io.Discard, fastReceiver) }() // It ends with the test.
-	// The slow receiver stands for many that refill the budget whenever they can.
-	for slow.CanSend(largeBytes) {
-		budget.addBytes(largeBytes)
+	testkit.RequireNoError(t, slow.connection.(*net.TCPConn).SetWriteBuffer(64<<10))
+	slow.Send(nil, make([]byte, maxQueueBytes))
+	slow.Flush()
+	// Each receiver stands for many of its kind that refill the budget whenever they can.
+	fillBudget := func(receiver *conn) {
+		for receiver.CanSend(mediumBytes) {
+			budget.addBytes(mediumBytes)
+		}
 	}
-	if !unused.CanSend(mediumBytes) {
-		t.Fatalf("a new receiver cannot get %d bytes, because slow ones hold %d", mediumBytes, budget.usedBytes.Load())
+	fillBudget(slow)
+	if !unused.CanSend(largeBytes) {
+		t.Fatalf("a new receiver cannot get %d bytes, because slow ones hold %d", largeBytes, budget.usedBytes.Load())
 	}
-	testkit.WaitUntil(t, "a receiver that reads its replies can get a large one", func() bool {
+	testkit.WaitUntil(t, "a receiver that reads its replies can get more than new ones", func() bool {
+		budget.usedBytes.Store(0)
 		fast.Send(nil, make([]byte, mediumBytes))
 		fast.Flush()
+		fillBudget(unused)
 		return fast.CanSend(largeBytes)
 	})
 }

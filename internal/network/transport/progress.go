@@ -62,8 +62,13 @@ func (c *conn) MeasureStall() time.Duration {
 // accepts megabytes for a slow link too, so the end of a write shows nothing.
 func (c *conn) measureReceiver(writtenBytes int64) {
 	if !c.progress.isMeasuringReceiver.Swap(true) {
+		c.queue.speed.CompareAndSwap(speedUnknown, speedSlow)
 		time.AfterFunc(outputCheckInterval, func() {
-			c.queue.isReceiverFast.Store(c.sampleOutput().acknowledgedBytes >= writtenBytes)
+			speed := speedSlow
+			if c.sampleOutput().acknowledgedBytes >= writtenBytes {
+				speed = speedFast
+			}
+			c.queue.speed.Store(speed)
 			c.progress.isMeasuringReceiver.Store(false)
 		})
 	}
