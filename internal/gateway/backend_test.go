@@ -74,7 +74,7 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 		switch operation.Found, operation.Err = isFound, injectedErrors[name]; {
 		case operation.Err != nil:
 		case operation.Kind.IsPlainWrite() && call.IsAbandoned(false):
-			operation.Err = register.ErrUnavailable
+			operation.Err = coordinator.ErrAbandoned
 		case operation.Kind == coordinator.KindPut:
 			b.values[name], b.timestamps[name] = string(operation.Value), 0
 		case operation.Kind.IsTimestamped():
