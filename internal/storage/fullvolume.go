@@ -19,7 +19,7 @@ func (c *committer) persistRequests(current *commitBatch) (writtenBatch, error) 
 		return c.persistBatch(current)
 	}
 	c.restartStallTimer()
-	if c.waitForSpareFiles(len(current.buffer)) && c.admitsGrowth(len(current.buffer)) {
+	if c.waitForSpareFiles(len(current.buffer)) && c.admitsGrowth(current.records()) {
 		if hasRoom, err := c.findRoom(len(current.buffer)); err != nil {
 			return writtenBatch{commitBatch: current}, err
 		} else if hasRoom {
@@ -59,9 +59,23 @@ func (c *committer) waitForSpareFiles(batchBytes int) (hasSpace bool) {
 	return !c.usage.isVolumeFull || !c.lacksCompactionSpace(batchBytes)
 }
 
-// admitsGrowth reports whether a batch of batchBytes may add data. A store without a segment can only wait for one.
-func (c *committer) admitsGrowth(batchBytes int) bool {
-	return !c.usage.isVolumeFull || c.usage.canCopyRecords(batchBytes) || c.active == nil
+// admitsGrowth reports whether records may add data. A store without a segment can only wait for one.
+func (c *committer) admitsGrowth(records []byte) bool {
+	if c.active == nil {
+		return true
+	}
+	current := c.usage
+	if current.isVolumeFull && !current.canCopyRecords(len(records)) {
+		return false
+	}
+	current.volumeFreeBytes = 0
+	if current.canHoldRecord(int64(len(records))) || current.canHoldRecord(measureLargestRecord(records)) {
+		return true
+	}
+	// The last measurement may be a second old. After an error, the extension of the file reports it.
+	freeBytes, err := c.store.options.FileSystem.FreeBytes(c.store.directory.path)
+	current.volumeFreeBytes = freeBytes
+	return err != nil || current.canHoldRecord(measureLargestRecord(records))
 }
 
 // compactForSpace compacts until a batch of batchBytes leaves the compaction reserve unused. It reports false if that
@@ -109,7 +123,7 @@ func (c *committer) commitInParts(current *commitBatch) error {
 			part = cutPart(part, int(c.active.computeRoomBytes())-batchHeaderBytes)
 		}
 		admitted := part
-		if !hasSpace || !c.admitsGrowth(len(part)) {
+		if !hasSpace || !c.admitsGrowth(part) {
 			var refusedEnds []int
 			admitted, refusedEnds = c.removeGrowth(part)
 			if len(refusedEnds) > 0 && c.store.runtime.Now() < c.usage.firstFullTime+fullVolumeDelay {

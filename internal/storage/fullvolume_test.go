@@ -29,8 +29,7 @@ func (h *harness) commitWithTimeout(records []byte) error {
 	case <-time.After(time.Minute):
 		shortage := h.store.Shortage()
 		h.closeStore()
-		<-result
-		h.Fatalf("the commit of record %d is blocked: %v", h.counter, shortage)
+		h.Fatalf("the commit of record %d was blocked by %v, and ended with %v", h.counter, shortage, <-result)
 		return nil
 	}
 }
@@ -252,6 +251,48 @@ func TestF176IdleStoreReturnsItsSpareFiles(t *testing.T) {
 			t.Errorf("files use %d bytes, expected at most %d", actual, maxRemainingBytes)
 		}
 	})
+}
+
+func TestF177RecordAboveEveryFileIsRefusedOnAFullVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const valueBytes = 150_000
+		h := newVirtualClockHarness(t, 1)
+		h.options.MaxSegmentBytes = 128 << 10
+		h.disk.SetCapacity(64 << 20)
+		h.restartStore()
+		h.requireSuccess(h.writeNames(100, 0, 100))
+		h.takeFreeSpace()
+		if err := h.commitWithTimeout(h.makeRecord("large", 0, valueBytes)); !errors.Is(err, register.ErrNoSpace) {
+			t.Errorf("commit of %d bytes = %v, expected ErrNoSpace", valueBytes, err)
+		}
+		for range 100 {
+			h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(0), 0, 100)))
+		}
+		if h.store.ReserveGrowth(valueBytes) {
+			t.Errorf("ReserveGrowth(%d) = true, expected false", valueBytes)
+		}
+	})
+}
+
+func TestF178SmallVolumeStoresEveryRecordThatItReserves(t *testing.T) {
+	for volumeMebibytes := 4; volumeMebibytes <= 16; volumeMebibytes++ {
+		synctest.Test(t, func(t *testing.T) {
+			h := newVirtualClockHarness(t, uint64(volumeMebibytes))
+			h.options.MaxSegmentBytes = 0
+			h.disk.SetCapacity(int64(volumeMebibytes) << 20)
+			h.restartStore()
+			synctest.Wait()
+			for number := 0; h.store.ReserveGrowth(register.MaxValueBytes); number++ {
+				if err := h.commitWithTimeout(h.makeRecord(formatName(number), 0, register.MaxValueBytes)); err != nil {
+					t.Fatalf("value %d on a volume of %d MiB: %v", number, volumeMebibytes, err)
+				}
+				time.Sleep(2 * volumePollInterval)
+			}
+			if actual := len(h.acknowledged); actual < volumeMebibytes/4 {
+				t.Errorf("a volume of %d MiB holds %d values, expected at least a quarter full", volumeMebibytes, actual)
+			}
+		})
+	}
 }
 
 func TestF107IdleStoreNoticesFreedSpace(t *testing.T) {

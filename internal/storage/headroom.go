@@ -52,7 +52,23 @@ func (u *usage) computeWastePercent() int64 {
 // canCopyRecords reports whether the files can hold the copies of the records, and of growthBytes more.
 func (u *usage) canCopyRecords(growthBytes int) bool {
 	copyBytes := (u.table.RecordBytes + int64(growthBytes)) * (100 + u.computeWastePercent()) / 100
-	return copyBytes+u.computeCompactionReserveBytes() <= u.diskBytes
+	// However large the records are, their copies fill at least half of the files.
+	return min(copyBytes+u.computeCompactionReserveBytes(), 2*(u.table.RecordBytes+int64(growthBytes))) <= u.diskBytes
+}
+
+// computeCopyableBytes returns the growth up to which canCopyRecords holds once the files have filled the volume, which
+// leaves up to one file unused.
+func (u *usage) computeCopyableBytes() int64 {
+	usableBytes := u.volumeBytes() - u.computeNewFileBytes() - u.computeCompactionReserveBytes()
+	return usableBytes*100/(100+u.computeWastePercent()) - u.table.RecordBytes
+}
+
+// canHoldRecord reports whether the files suit a record of recordBytes, or the active and the prepared ones can be
+// extended for it. Otherwise neither the committer nor compaction could write it.
+func (u *usage) canHoldRecord(recordBytes int64) bool {
+	fileBytes := segmentHeaderBytes + vfs.RoundUpToBlock(batchHeaderBytes+recordBytes)
+	return recordBytes <= u.largestRecordBytes || fileBytes <= u.smallestFileBytes ||
+		u.volumeFreeBytes >= (1+preparedSegmentCount)*fileBytes+reserveFileBytes
 }
 
 // computeTargetDiskBytes returns the size that the files should have at least.

@@ -353,9 +353,10 @@ func (m *maintainer) measureDisk() error {
 		u := &store.usage
 		u.volumeUsedBytes = volumeUsedBytes
 		u.volumeFreeBytes = volumeFreeBytes / int64(max(store.options.NodesPerDisk, 1))
-		u.diskBytes, u.largestFileBytes, u.largestRecordBytes = 0, 0, 0
+		u.diskBytes, u.smallestFileBytes, u.largestFileBytes, u.largestRecordBytes = 0, unlimitedBytes, 0, 0
 		for _, counted := range slices.Concat(m.listed, m.released, m.recyclable) {
 			u.diskBytes += counted.fileBytes
+			u.smallestFileBytes = min(u.smallestFileBytes, counted.fileBytes)
 			u.largestFileBytes = max(u.largestFileBytes, counted.fileBytes)
 		}
 		for _, listed := range m.listed {

@@ -21,8 +21,8 @@ type usage struct {
 	// isVolumeFull is set from a failure to create a segment file until the next poll of the volume.
 	isVolumeFull bool
 	// firstFullTime is the time of the first such failure since a file was last created, or 0.
-	firstFullTime                        time.Duration
-	largestFileBytes, largestRecordBytes int64
+	firstFullTime                                           time.Duration
+	smallestFileBytes, largestFileBytes, largestRecordBytes int64
 	// writtenBytes is the part of diskBytes that is in use once the current batch has been written.
 	writtenBytes int64
 	// droppedBytes is the result of table.CountDroppedBytes.
@@ -128,7 +128,10 @@ func (s *Store) ReserveGrowth(growthBytes int64) bool {
 		s.reservedBytes >>= halvingCount
 		s.reservationTime = now
 	}
-	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes()*reservablePercent/100
+	// One write needs no margin for its copies, because the margin is for the writes that only other members reserve.
+	pendingBytes := s.reservedBytes*100/reservablePercent + s.queue.growthBytes + growthBytes
+	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes()*reservablePercent/100 &&
+		pendingBytes <= s.usage.computeCopyableBytes() && s.usage.canHoldRecord(growthBytes)
 	if isGranted {
 		s.reservedBytes += growthBytes
 	}
