@@ -14,7 +14,7 @@ A model that reviewed the journal and the manual listed these cases.
 
 A tester broke the first version twice. It saved the sweep, which a restored cluster does not have, so a second backup lost the
 threshold. And after a restore with `--prefix`, the next one omitted the tombstones below the new fence, so an import brought their
-names back. In a shard without a sweep, an expired tombstone is now stored at the floor, below every timestamp that is still
+names back. In a shard without a sweep, an expired tombstone is now stored at the floor, the lowest timestamp that is still
 accepted (`admin.TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor`). Deciding that from the cached directory missed a floor
 that a concurrent restore had raised, so it now follows the refusal.
 
