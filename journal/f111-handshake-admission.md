@@ -43,7 +43,10 @@ of 20,000 descriptors allowed no more nodes. Each passed.
 
 The last two probably reach the descriptor limit until their idle connections to seeds close.
 
-**Cost:** Connections and goroutines outlive a `Dial` that has timed out by 5 s. A program that calls `LoadTLSConfig` before
+**Failed attempt:** The first version also used a directory that had arrived between two calls, so `Dial` succeeded after
+every seed had died. A model acting as a tester found it. Such a seed is now asked again on its open connection.
+
+**Cost:** A `Dial` soon after a partition can inherit TCP's retransmission backoff. Connections and goroutines outlive a `Dial` that has timed out by 5 s. A program that calls `LoadTLSConfig` before
 each `Dial`, or exits after a failure, starts again each time.
 
 **Tests:** `quoreg.TestF111*` and `faults.TestF111TLSClientsStartTogetherAndSurviveARestartOfTwoZones`, whose flags set its size.

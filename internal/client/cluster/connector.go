@@ -69,6 +69,11 @@ func (c *Connector) Connect(ctx context.Context) (*Client, error) {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout += max(time.Until(deadline), 0)
 	}
+	if c.callCount > 1 {
+		for _, outdated := range c.results.Take(0) { // A seed may have stopped since, even if it succeeded.
+			c.startAttempt(outdated.address, timeout)
+		}
+	}
 	for _, address := range c.failedSeeds {
 		c.startAttempt(address, timeout)
 	}
