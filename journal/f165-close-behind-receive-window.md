@@ -14,12 +14,15 @@ to catch up is delayed more by its link than by the gateway.
 - Input of the period counts as sent at its start, so the newer write is a later one for R24.
 - If the client has closed, the start is also the write's clock, so a newer write that is in flight outranks it. If the read was over
   200 ms late, that clock would be too old, and the write is refused.
-- If the read was over 2 ms late, a write that finds a later one, or that arrived in the period, waits after its query until the period ends
+- If the read was over 2 ms late, a write that finds a later one waits after its query until the period ends
   or the close arrives. It keeps the counter of that query. A further stall of 25 ms prolongs the wait. Nothing is refused to a connected
   client.
 
 **Failed attempt.** The first version deferred every write before its query. An independent tester showed that such a write then
-replaced one that was made during the wait, while a slow link hid the close, and that a second stall used up the wait.
+replaced one that was made during the wait, while a slow link hid the close, and that a second stall used up the wait. The second still
+deferred all writes of the period, for the choice of their clock, which did the same to their successors, Creates and `DEL`s.
+
+**Limit.** A write in the middle of a pipeline that runs before the close has crossed the link can replace one that is in flight.
 
 | Option, rejected by reasoning | Flaw |
 |---|---|

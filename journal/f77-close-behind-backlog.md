@@ -15,14 +15,16 @@ and input from the client's send buffer got new arrival times.
 - If the queue cannot grow, a backlog begins. Until the sender has caught up, all input is as old as the backlog, and a write that
   finds a later one of another connection is refused.
 - A query misses a newer write that is still in flight. But the queue is longer than the sender's buffers, so the FIN arrives before
-  the input that followed the close is parsed. A `SET` or `DEL` that arrived in a backlog is refused once its client has closed.
+  the input that followed the close is parsed. Once the client has closed, input of a backlog waits until it has been queued for 2 s,
+  or `--timeout` if that is less. A write that began before it arrived is then visible, or has timed out.
 - A Create has no counter. A `DEL` of a closed connection is therefore refused once it has been queued for 200 ms. During a backlog, a
   `DEL` is refused if it finds a Create that the gateway does not know to be its connection's own or an earlier one. Independent
   testers showed both cases.
 
 **Failed attempt.** The first version gave every backlogged write the start of the backlog as its clock. A tester showed that older
 writes then replaced it, with no fault. The gateway sees the same whether the write in flight is the older or the newer one, so no
-clock is right for both, and only a refusal is.
+clock is right for both. The second version refused the input of a backlog after a close. That is always safe, but a tester showed that
+`nc -N` then lost 43% of a load of 60 MB, with no fault and no other writer.
 
 | Option, rejected by reasoning | Flaw |
 |---|---|
@@ -30,12 +32,12 @@ clock is right for both, and only a refusal is.
 | Reply `OK` without storing | If the higher counter came from a fast clock, an acknowledged write is lost. P2 must not depend on clocks. |
 | Enlarge the kernel's buffer | `net.core.rmem_max` limits it, and it is in no budget. |
 | End the backlog as after a pause (the first version) | On a slow link, 250 ms of waiting pass long before the send buffer is empty. |
-| After a close, wait for `--timeout` until the writes in flight are visible | A Go client can have a longer deadline. |
 
 **Limits.** The write in flight can still lose if the close stays hidden while the abandoned one runs: if a library or proxy holds more
-than the queue, if other connections have used up the input budget, or if the link is slower than the gateway after a backlog.
+than the queue, if other connections have used up the input budget, or if the link is slower than the gateway after a backlog. It
+can also lose if it takes longer than that wait.
 
-**Cost.** See [F159](f159-backlog-refuses-healthy-writes.md). A client that half-closes during a backlog is refused the plain writes
-that have not run by then, and a long pipeline of `DEL`s must not half-close. Queued input is copied once more.
+**Cost.** See [F159](f159-backlog-refuses-healthy-writes.md). A load that half-closes during a backlog takes up to 2 s
+longer, and a long pipeline of `DEL`s must not half-close. Queued input is copied once more.
 
 **Tests.** `TestF77…` in `test/gateway` and `internal/gateway`, and the mutation `gateway-ignores-backlog`.

@@ -119,9 +119,7 @@ func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 		c.wasAbandoned = true
 	case isClosed: // The write needs the clock for a closed client.
 		c.wasDeferred = true
-	case c.isRetry:
-		return false
-	case hasLaterWrite && socket.mayHideClose(now), c.assumesOpenClient && socket.isDeferringWrites(now):
+	case hasLaterWrite && !c.isRetry && socket.mayHideClose(now):
 		c.wasDeferred = true
 	default:
 		return false

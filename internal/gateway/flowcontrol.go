@@ -44,4 +44,6 @@ type inputOrigin struct {
 	blockedTime uint64
 	// isOverdue is true if the delay may be too long for blockedTime to be the clock of a write.
 	isOverdue bool
+	// isBehindBacklog is true if the start of the delay is unknown.
+	isBehindBacklog bool
 }

@@ -29,19 +29,26 @@ func sendBeforeRead(server *Server, client *resptest.Client, data string) {
 	client.SendBytes(data)
 }
 
-func TestF77WriteBehindBacklogIsRefusedOnceItsClientHasClosed(t *testing.T) {
+func TestF77WriteBehindBacklogWaitsForWritesInFlightOnceItsClientHasClosed(t *testing.T) {
 	backend := &blockedScanBackend{memoryBackend: newMemoryBackend(), resume: make(chan struct{})}
 	server := startServer(t, Config{Backend: backend, Timeout: time.Minute})
 	client, socket := connectAndGetSocket(t, server)
-	occupyBudget(t, &server.budgets.input, priorityLow)
+	release := occupyBudget(t, &server.budgets.input, priorityLow)
 	client.SendBytes("SCAN 0\n")
 	waitUntil(t, "the scan has started", func() bool { return backend.scanCount.Load() == 1 })
-	client.SendBytes("SET a 1\nQUOREG.SETAT b 1700000000000000 1\n")
+	startTime := time.Now()
+	client.SendBytes("PING\n")
 	waitUntil(t, "a backlog has begun", socket.hasBacklog.Load)
+	client.SendBytes("SET a 1\n")
 	testkit.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
 	waitUntil(t, "the FIN has arrived", socket.isPeerClosed.Load)
+	release()
+	waitUntil(t, "the input is queued", func() bool { return server.budgets.input.usedBytes.Load() > 0 })
 	close(backend.resume)
-	client.ExpectReplies("*2\r\n", "-UNAVAILABLE ", ":1\r\n")
+	client.ExpectReplies("*2\r\n", "+PONG", resp.OK)
+	if elapsed := time.Since(startTime); elapsed < maxInFlightTime*9/10 {
+		t.Errorf("the SET ended after %v, expected about %v", elapsed, maxInFlightTime)
+	}
 }
 
 func TestF159StartOfEndlessBacklogAdvances(t *testing.T) {

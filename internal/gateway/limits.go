@@ -132,6 +132,8 @@ const (
 	maxReadAheadBytes = 32 << 20
 	// minDeferralTime is the delay of a read up to which it counts as part of the network's.
 	minDeferralTime = 2 * maxPollDelay
+	// maxInFlightTime is the default timeout of a write.
+	maxInFlightTime = 2 * time.Second
 	// minStallTime exceeds the duration of an iteration on a busy gateway that meets the latency goal of 20 ms.
 	minStallTime = 25 * time.Millisecond
 	// maxKnownVersionCount is the size of each of the two generations of the versionCache, at about 100 bytes a name.

@@ -73,12 +73,15 @@ func (r *receiver) receiveCommands() (isEOF bool) {
 	}
 	if r.canTakeSegment() {
 		r.notifier.notify(eventProgress)
+	} else if len(r.reader.segments) > 0 && r.socket.isPeerClosed.Load() {
+		r.clock.scheduleRetry() // socketReader.isAwaitingOtherWrites ends by time alone.
 	}
 	return r.reader.hasEnded() && !r.hasUnparsedCommands
 }
 
 func (r *receiver) canTakeSegment() bool {
-	return r.reader.hasInput() && !r.hasUnparsedCommands && r.executor.canAcceptCommand()
+	return r.reader.hasInput() && !r.hasUnparsedCommands && r.executor.canAcceptCommand() &&
+		(r.timing.delayed.isActive || !r.reader.isAwaitingOtherWrites())
 }
 
 func (r *receiver) consumeSegment() {

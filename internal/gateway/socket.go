@@ -24,14 +24,9 @@ type clientSocket struct {
 	stallDeferralEndTime time.Duration
 }
 
-// isDeferringWrites reports whether a FIN may still follow a late read. Any goroutine may call it.
-func (s *clientSocket) isDeferringWrites(now time.Duration) bool {
-	return now < time.Duration(s.deferralEndTime.Load()) && !s.isPeerClosed.Load()
-}
-
 // mayHideClose reports whether flow control may be holding back a FIN. Any goroutine may call it.
 func (s *clientSocket) mayHideClose(now time.Duration) bool {
-	return countUnreadBytes(s.descriptor) >= minReceiveWindowBytes || s.isDeferringWrites(now)
+	return countUnreadBytes(s.descriptor) >= minReceiveWindowBytes || now < time.Duration(s.deferralEndTime.Load())
 }
 
 // checkDisconnected reports whether the connection shows a FIN or a reset. It asks the kernel, because the dispatcher

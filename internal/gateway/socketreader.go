@@ -72,6 +72,15 @@ func (r *socketReader) hasInput() bool { return len(r.segments) > 0 || (r.isRead
 // hasEnded reports whether takeSegment will never return data again.
 func (r *socketReader) hasEnded() bool { return len(r.segments) == 0 && (r.isEOF || r.isStopped) }
 
+// isAwaitingOtherWrites reports whether the first queued segment may have arrived after the client's close, and so
+// recently that a write which began between the two may still be in flight, where no query finds it.
+func (r *socketReader) isAwaitingOtherWrites() bool {
+	if len(r.segments) == 0 || !r.segments[0].origin.isBehindBacklog || !r.socket.isPeerClosed.Load() || r.isStopped {
+		return false
+	}
+	return r.clock.now-r.segments[0].readTime < min(r.clock.timeout, maxInFlightTime)
+}
+
 // takeSegment requires hasInput. It returns the first queued segment, or reads into buffer if there is none.
 func (r *socketReader) takeSegment(buffer []byte) inputSegment {
 	if len(r.segments) == 0 {
@@ -200,7 +209,7 @@ func (r *socketReader) recordArrival(byteCount int, isDrained bool) (arrival arr
 	switch {
 	case r.socket.hasBacklog.Load():
 		r.advanceBacklog(byteCount, arrivalTime)
-		arrival.earliestTime, origin.isOverdue = min(r.backlogStartTime, arrivalTime), true
+		arrival.earliestTime, origin.isBehindBacklog = min(r.backlogStartTime, arrivalTime), true
 	case r.flowControl.includesTime(arrivalTime):
 		arrival.earliestTime = min(r.flowControl.start.earliestTime, r.emptyTime)
 		if r.flowControl.start.latestTime < arrivalTime {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/transfer"
@@ -48,11 +49,9 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 	page, pageBytes := ScanPage{NextCursor: request.Cursor}, 0
 	listing := wire.TransferRequest{Prefix: []byte(request.Prefix), OmitValues: request.OmitValues}
 	listing.MaxBytes = min(max(request.MinEntryCount, 1), register.MaxNamesPerRequest) * typicalRecordBytes
-	firstHash, firstGroups := c.locateScan(request.Cursor, listing.Prefix)
+	firstGroups := c.locateScan(request.Cursor, listing.Prefix)
 	if request.IsProbe {
-		listing.Hashes = register.HashRange{First: firstHash, Last: firstHash}
-		_, err := c.ReadChunk(ctx, listing)
-		return page, err
+		return page, c.probeGroups(ctx, firstGroups)
 	}
 	for chunkCount := 1; ; chunkCount++ {
 		listing.Hashes = register.HashRange{First: page.NextCursor, Last: math.MaxUint64}
@@ -71,7 +70,7 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 			return page, nil
 		}
 		isFull := len(page.Entries) >= max(request.MinEntryCount, 1) || pageBytes >= maxPageBytes
-		if _, groups := c.locateScan(page.NextCursor, listing.Prefix); request.StaysInGroups && groups != nil {
+		if groups := c.locateScan(page.NextCursor, listing.Prefix); request.StaysInGroups && groups != nil {
 			isFull = isFull || !slices.Equal(groups, firstGroups)
 		}
 		alignedCursor := request.alignCursor(page.NextCursor)
@@ -83,15 +82,32 @@ func (c *Coordinator) ScanPage(ctx context.Context, request ScanRequest) (ScanPa
 	}
 }
 
-// locateScan returns the first hash from cursor on that a name with prefix can have, and its groups. If there is none,
-// it returns cursor and nil.
-func (c *Coordinator) locateScan(cursor uint64, prefix []byte) (firstHash uint64, groups []directory.GroupID) {
+// locateScan returns the groups of the first hash from cursor on that a name with prefix can have, or nil.
+func (c *Coordinator) locateScan(cursor uint64, prefix []byte) []directory.GroupID {
 	matching := register.HashRange{First: cursor, Last: math.MaxUint64}.Intersect(c.hasher.GetPrefixRange(prefix))
 	if matching.IsEmpty() {
-		return cursor, nil
+		return nil
 	}
 	current := c.client.Directory()
-	return matching.First, current.GetPlacement(current.GetShard(matching.First)).Groups
+	return current.GetPlacement(current.GetShard(matching.First)).Groups
+}
+
+// probeGroups reads a name of each of groups. Unlike chunks, thousands of such reads share their requests.
+func (c *Coordinator) probeGroups(ctx context.Context, groups []directory.GroupID) error {
+	const maxAttemptCount = 1 << 14 // This finds a name for a group that has a thousandth of the shards.
+	current, missing := c.client.Directory(), slices.Clone(groups)
+	var probes []transfer.Entry
+	for index := 0; len(missing) > 0 && index < maxAttemptCount; index++ {
+		name := "quoreg-scan-probe/" + strconv.Itoa(index)
+		holders := current.GetPlacement(current.GetShard(c.hasher.HashNameString(name))).Groups
+		missingCount := len(missing)
+		missing = slices.DeleteFunc(missing, func(id directory.GroupID) bool { return slices.Contains(holders, id) })
+		if len(missing) < missingCount {
+			probes = append(probes, transfer.Entry{Record: register.AppendRecord(nil, name, register.Tag{}, 0, nil)})
+		}
+	}
+	_, err := c.confirmEntries(ctx, probes, true)
+	return err
 }
 
 // appendValues adds the entries that are no tombstones, and returns their share of maxPageBytes. It copies their
