@@ -37,6 +37,11 @@ Where space is scarce, the files take at least 1.5 times the records. An extensi
 can wait for a pass over all segments, and the user records of one request no longer become durable atomically, which no protocol
 rule needs.
 
+## Left open
+
+Files are not enlarged for a record above 1/24 of `--max-disk-bytes`, because they would exceed that limit. If the volume is then
+filled at once, such a record waits for free space (`knownissues.TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume`).
+
 ## Review
 
 Rereading the fix found two faults. A spare file could get the number of an obsolete one and be removed in its place, which failed

@@ -6,14 +6,15 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-func startStore(t *testing.T, disk *vfstest.MemoryDisk, directory string) *storage.Store {
-	options := storage.Options{FileSystem: disk.Mount(), Directory: directory}
+func startStore(t *testing.T, options storage.Options) *storage.Store {
 	store, err := storage.Open(testkit.VirtualClockRuntime{}, options)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() }) // A blocked commit makes Close fail.
@@ -28,12 +29,33 @@ func TestF99ManySeparateNodesReserveAtMostTheVolume(t *testing.T) {
 		disk, reservedBytes := vfstest.NewMemoryDisk(1), 0
 		disk.SetCapacity(volumeBytes)
 		for index := range nodeCount {
-			for store := startStore(t, disk, fmt.Sprint("/", index)); store.ReserveGrowth(stepBytes); {
+			store := startStore(t, storage.Options{FileSystem: disk.Mount(), Directory: fmt.Sprint("/", index)})
+			for store.ReserveGrowth(stepBytes) {
 				reservedBytes += stepBytes
 			}
 		}
 		if reservedBytes > volumeBytes {
 			t.Errorf("the nodes reserved %d bytes, expected at most %d", reservedBytes, volumeBytes)
+		}
+	})
+}
+
+func TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfstest.NewMemoryDisk(1)
+		store := startStore(t, storage.Options{FileSystem: disk.Mount(), Directory: "/data", MaxDiskBytes: 16 << 20})
+		for counter := range uint64(20) {
+			if counter == 3 {
+				disk.SetCapacity(disk.UsedBytes())
+			}
+			tag, result := register.Tag{Counter: 1 + counter}, make(chan error, 1)
+			record := register.AppendRecord(nil, "name", tag, 0, make([]byte, register.MaxValueBytes))
+			testkit.RequireNoError(t, store.Commit(record, func(err error) { result <- err }))
+			time.Sleep(10 * time.Second)
+			if len(result) == 0 {
+				t.Fatalf("write %d is blocked: %v", counter, store.Shortage())
+			}
+			testkit.RequireNoError(t, <-result)
 		}
 	})
 }
