@@ -47,6 +47,10 @@ filled at once, such a record waits for free space (`knownissues.TestF106LargeVa
 Rereading the fix found two faults. A spare file could get the number of an obsolete one and be removed in its place, which failed
 the node. A commit that hung before its write was not reported as stalled (F103).
 
+Of 1,000 further random cases, one blocked: a spare file from before the first large record was prepared, and the committer kept
+extending it after a larger one was ready. One of 12,000 simulator seeds (2121939) looped on a recycled file that had been
+truncated to its header. Such files are now removed before use, and the committer takes a larger file as soon as there is one.
+
 ## Tests
 
 `storage.TestF106*`, and `storage.TestF103CommitThatWaitsForAFileOfAFrozenDiskIsReported`.

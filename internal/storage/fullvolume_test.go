@@ -98,6 +98,9 @@ func TestF106OverwritesContinueWhileAnotherProgramTakesAllFreeSpace(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) { testCase.run(t, 56) })
 	}
+	t.Run("large value after small spare files", func(t *testing.T) {
+		fullVolumeCase{24 * mebibyte, 1_258_291, 0, mebibyte, 0}.run(t, 303)
+	})
 	t.Run("large values in a new store", func(t *testing.T) {
 		fullVolumeCase{largeVolumeBytes, 4 * mebibyte, 0, mebibyte, 0}.run(t, 132)
 	})
@@ -292,6 +295,13 @@ func TestF178SmallVolumeStoresEveryRecordThatItReserves(t *testing.T) {
 				t.Errorf("a volume of %d MiB holds %d values, expected at least a quarter full", volumeMebibytes, actual)
 			}
 		})
+	}
+}
+
+func TestF106FileWithOnlyAHeaderIsNotReused(t *testing.T) {
+	current := usage{maxDiskBytes: MinDiskBytes, volumeFreeBytes: 1 << 30, largestRecordBytes: 100_000}
+	if actual := current.computeMinFileBytes(); actual <= segmentHeaderBytes {
+		t.Errorf("computeMinFileBytes() = %d, expected room for a batch after the header", actual)
 	}
 }
 

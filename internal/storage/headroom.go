@@ -25,7 +25,7 @@ func (u *usage) isVolumeNearlyFull() bool {
 func (u *usage) computeMinFileBytes() int64 {
 	fileBytes := segmentHeaderBytes + vfs.RoundUpToBlock(batchHeaderBytes+u.largestRecordBytes)
 	if minEnlargedFileCount*fileBytes > u.maxDiskBytes && u.volumeFreeBytes >= u.maxDiskBytes {
-		return 0
+		return segmentHeaderBytes + vfs.BlockBytes
 	}
 	return fileBytes
 }

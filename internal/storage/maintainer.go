@@ -126,6 +126,15 @@ func (m *maintainer) cleanDirectory() error {
 	if err := m.store.directory.checkRequiredFiles(); err != nil {
 		return err
 	}
+	m.store.mutex.Lock()
+	minFileBytes := m.store.usage.computeMinFileBytes() // It rises with the largest record.
+	m.store.mutex.Unlock()
+	m.recyclable = slices.DeleteFunc(m.recyclable, func(file *segment) bool {
+		if file.fileBytes < minFileBytes {
+			m.obsoleteFileNames = append(m.obsoleteFileNames, file.fileName())
+		}
+		return file.fileBytes < minFileBytes
+	})
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}

@@ -27,18 +27,30 @@ func (c *committer) waitForRoom(batchBytes int) error {
 		if hasRoom, err := c.findRoom(batchBytes); hasRoom || err != nil {
 			return err
 		}
-		c.store.mutex.Lock()
-		hasLargerFile := slices.ContainsFunc(c.store.prepared, func(prepared *segment) bool {
-			return prepared.computeRoomBytes() >= int64(batchBytes)
-		})
-		c.store.mutex.Unlock()
-		if c.active.appendOffset == segmentHeaderBytes && !hasLargerFile {
-			return c.store.retryDuringShortage(func() error { return c.extendFile(c.active, int64(batchBytes)) })
+		if c.active.appendOffset == segmentHeaderBytes {
+			err := c.store.retryDuringShortage(func() error {
+				if c.hasPreparedFile(batchBytes) {
+					return nil
+				}
+				return c.extendFile(c.active, int64(batchBytes))
+			})
+			if err != nil || c.active.computeRoomBytes() >= int64(batchBytes) {
+				return err
+			}
 		}
 		if err := c.rotateSegment(); err != nil {
 			return err
 		}
 	}
+}
+
+// hasPreparedFile reports whether a prepared segment holds a batch of batchBytes.
+func (c *committer) hasPreparedFile(batchBytes int) bool {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	return slices.ContainsFunc(c.store.prepared, func(prepared *segment) bool {
+		return prepared.computeRoomBytes() >= int64(batchBytes)
+	})
 }
 
 // findRoom rotates to the next segment if little of the active one remains, and extends the file if a batch of

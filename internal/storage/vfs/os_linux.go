@@ -21,7 +21,12 @@ func disablePageCache(descriptor uintptr) error {
 }
 
 // computeAvailableBytes uses f_frsize, the unit of f_bavail. On virtiofs, f_bsize is 256 times as large.
-func computeAvailableBytes(status *unix.Statfs_t) int64 { return int64(status.Bavail) * status.Frsize }
+func computeAvailableBytes(status *unix.Statfs_t) int64 {
+	if status.Files > 0 && status.Ffree < 2 { // The last inode is for the replacement of a file.
+		return 0
+	}
+	return int64(status.Bavail) * status.Frsize
+}
 
 func computeUsedBytes(status *unix.Statfs_t) int64 {
 	return int64(status.Blocks-status.Bfree) * status.Frsize

@@ -29,3 +29,12 @@ func TestOpenSynchronizesEveryWrite(t *testing.T) {
 		t.Errorf("file status flags = %#o, expected O_DSYNC", flags)
 	}
 }
+
+func TestF180LastFreeInodeIsNoFreeSpace(t *testing.T) {
+	for freeInodeCount, expected := range []int64{0, 0, 40960} {
+		status := unix.Statfs_t{Bavail: 10, Frsize: 4096, Files: 100, Ffree: uint64(freeInodeCount)}
+		if actual := computeAvailableBytes(&status); actual != expected {
+			t.Errorf("computeAvailableBytes(%+v) = %d, expected %d", status, actual, expected)
+		}
+	}
+}
