@@ -8,5 +8,6 @@ every report was empty although the failover had worked. With `--batch-interval 
 backlog and earlier reports, the test timed out while a large write completed in each of its last seconds. The original failure left
 no log, so this is the only cause that was reproduced.
 
-**Fix.** The test counts operations in the second of their completion, and only from 2 s after the pause, when no reply can come
-from the paused gateway. Its load, its timeouts and its other assertions are unchanged.
+**Not changed.** The test still needs a machine that sustains 4,000 operations per second over TLS. Counting operations in the second
+of their completion removed the timeout, but a model that reviewed it found that the test then passes with a permanent backlog, so
+that was undone. It now ignores the first second after the pause, in which no session can have moved yet.

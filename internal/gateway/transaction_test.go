@@ -50,9 +50,14 @@ func TestF88OversizedCommandsDelimitTransaction(t *testing.T) {
 }
 
 func TestF88OnlyExecOrDiscardEndsUnauthenticatedTransaction(t *testing.T) {
-	client := connectClient(t, startServer(t, Config{Users: parsePassword(t, "secret")}))
+	server := startServer(t, Config{Users: parsePassword(t, "secret")})
+	client := connectClient(t, server)
 	client.SendBytes("MULTI\nDI\u017fCARD\nAUTH secret\nSET a 1\nAUTH secret\nEXEC\nEXISTS a\n")
-	client.ExpectReplies("-NOAUTH ", "-NOAUTH ", resp.OK, refusedInTransaction, `-ERR "AUTH" was not run`, "-", ":0\r\n")
+	client.ExpectReplies("-NOAUTH ", "-NOAUTH ", resp.OK, refusedInTransaction, `-ERR "AUTH" was not run`,
+		`-ERR "EXEC" was not run`, ":0\r\n")
+	client = connectClient(t, server)
+	client.SendBytes("MULTI\nSET a 1\nEXEC\nAUTH secret\nEXISTS a\n")
+	client.ExpectReplies("-NOAUTH ", "-NOAUTH ", "-NOAUTH ", resp.OK, ":0\r\n")
 }
 
 func TestF169ConnectionAuthenticatesAfterUnauthenticatedMulti(t *testing.T) {

@@ -147,7 +147,7 @@ func TestF77AbandonedWriteBehindLongPipelineYieldsToWriteInFlight(t *testing.T) 
 	replyCount := delayCommands(abandoned, 700*time.Millisecond) + paddingCount
 	abandoned.SendBytes(strings.Repeat(paddingCommand, paddingCount) + "SET a old\n")
 	closeOutput(t, abandoned)
-	closeTime := time.Now().Add(time.Millisecond)
+	closeTime := time.Now()
 	discardReplies(abandoned, replyCount+1)
 	expectWriteInFlightToWin(other, "a", closeTime)
 }
@@ -174,7 +174,7 @@ func TestF165WriteBeyondReceiveWindowReplacesNoNewerWrite(t *testing.T) {
 		testkit.RequireNoError(t, pair.paused.Pause())
 		abandoned.SendBytes(resptest.EncodeCommand("SET", name, strings.Repeat("x", 250<<10)))
 		closeOutput(t, abandoned)
-		closeTime := time.Now().Add(time.Millisecond)
+		closeTime := time.Now()
 		if name == "acknowledged" {
 			pair.other.RunCommand("SET", name, "new")
 		}

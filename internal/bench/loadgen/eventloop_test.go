@@ -24,11 +24,9 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 	dataset.MaxSizeRecordCount = 1
 	load.Reads.SingleShare, load.RotateSessions = 1, true
 	var lastGoodSecond atomic.Int64
-	// Count has only the operations that end within progressDelay of the second in which they were due, which none does
-	// while a busy machine has a backlog. A completion that follows the timeout of 2 s is one through the next gateway.
 	load.OnSecond = func(second *report.Window) {
-		largeWriteCount := second.GetClass(report.ClassLarge).Writes.CompletedCount
-		if second.CountErrors() == 0 && second.Reads.CompletedCount > 0 && largeWriteCount > 0 {
+		largeWriteCount := second.GetClass(report.ClassLarge).Writes.Count
+		if second.CountErrors() == 0 && second.Reads.Count > 0 && largeWriteCount > 0 {
 			lastGoodSecond.Store(int64(second.StartSeconds))
 		}
 	}
