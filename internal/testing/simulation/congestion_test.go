@@ -116,7 +116,10 @@ func TestF95SlowGroupDoesNotWaitForAPausedMember(t *testing.T) {
 					s.RunFor(12 * time.Second)
 					second := s.machines[(index+1)%len(s.machines)]
 					applyToAll(func(m *machine) { m.host.Pause() }, first, second)
-					_, failureCount := s.measureLoad(running, 3*time.Second)
+					successCount, failureCount := s.measureLoad(running, 3*time.Second)
+					if minCount := int(2 * time.Second / interval); successCount < minCount {
+						s.t.Errorf("%d calls succeeded during the pause, expected at least %d", successCount, minCount)
+					}
 					if limit := 5 * roundTrip / 2; failureCount > 0 || running.maxLatency > limit {
 						s.t.Errorf("with %s and %s paused, %d calls failed and one took %v, expected at most %v",
 							first.address, second.address, failureCount, running.maxLatency, limit)
@@ -137,8 +140,8 @@ func TestF95ExemptReadsDoNotKeepWritesRefused(t *testing.T) {
 		writes := s.startStoreCongestion(caller)
 		applyToAll(func(m *machine) { m.disk.latency = s.config.diskLatency }, s.machines...)
 		s.RunFor(10 * time.Second)
-		if successCount, failureCount := s.measureLoad(writes, time.Second); failureCount > 0 {
-			s.t.Errorf("%d writes failed and %d succeeded after the congestion, expected no failure",
+		if successCount, failureCount := s.measureLoad(writes, time.Second); failureCount > 0 || successCount < 15 {
+			s.t.Errorf("%d writes failed and %d succeeded after the congestion, expected none and at least 15",
 				failureCount, successCount)
 		}
 	})

@@ -163,8 +163,8 @@ func TestF95OverloadByManyLowRateClientsCompletesWorkAndEnds(t *testing.T) {
 		}
 		running.interval = 2 * callTransmissionTime
 		s.RunFor(duration / 2)
-		if _, failureCount := s.measureLoad(running, duration/2); failureCount > 0 {
-			s.t.Errorf("%d calls failed after the overload, expected none", failureCount)
+		if successCount, failureCount := s.measureLoad(running, duration/2); failureCount > 0 || successCount == 0 {
+			s.t.Errorf("%d calls failed and %d succeeded afterwards, expected only successes", failureCount, successCount)
 		}
 	})
 }
