@@ -196,6 +196,7 @@ func TestF144ReplaceTimesOutWhileClientsWrite(t *testing.T) {
 		running := s.startLoad(s.connectClient(), 500*time.Millisecond)
 		replacement, replace := s.newReplace(s.groups[0][0])
 		s.holdPackets(isFrom(replacement.address), hasKind(wire.Transfer.Kind))
+		s.holdPackets(isFrom(replacement.address), hasKind(wire.Forward.Kind)) // It would carry the transfer (R17).
 		if err := s.runFailingCommand(replace); !errors.Is(err, register.ErrUnavailable) {
 			s.t.Errorf("replace = %v, expected %v", err, register.ErrUnavailable)
 		}
