@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxServerOutputBytes bounds the output of all connections of a Server that the kernel has not accepted. It lasts
-	// for 27 ms at 10 Gbit/s.
+	// for 27 ms at 10 Gbit/s. outputLimits adds a quarter for fast receivers.
 	maxServerOutputBytes = 32 << 20
 	// reservedQueueBytes is the queue that each connection may use beyond that, so that small replies and refusals do
 	// not depend on other receivers.
@@ -40,7 +40,7 @@ const (
 // outputLimits holds the use of the budget from which the output for a receiver is refused. Slow receivers refill
 // their part as soon as it drains, so a new one needs more to show its speed. A fast one returns its part at once.
 var outputLimits = [...]int64{
-	speedSlow: maxServerOutputBytes / 2, speedUnknown: maxServerOutputBytes * 3 / 4, speedFast: maxServerOutputBytes,
+	speedSlow: maxServerOutputBytes / 2, speedUnknown: maxServerOutputBytes, speedFast: maxServerOutputBytes * 5 / 4,
 }
 
 func (b *outputBudget) isExhaustedFor(speed receiverSpeed) bool {

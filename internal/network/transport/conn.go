@@ -150,7 +150,6 @@ func (c *conn) drainBacklog(chargedBytes int) error {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return cmp.Or(err, c.writeErr, c.connection.SetWriteDeadline(time.Time{}))
 		}
-		c.queue.speed.Store(speedSlow)
 	}
 }
 

@@ -149,7 +149,7 @@ func TestF171SlowReceiversLeaveBudgetForTheOthers(t *testing.T) {
 		return receiver, <-connections
 	}
 	const mediumBytes, largeBytes = 2 * reservedQueueBytes, 1 << 20
-	_, slow := acceptReceiver()
+	slowReceiver, slow := acceptReceiver()
 	_, unused := acceptReceiver()
 	fastReceiver, fast := acceptReceiver()
 	go func() { _, _ = io.Copy(io.Discard, fastReceiver) }() // It ends with the test.
@@ -166,6 +166,10 @@ func TestF171SlowReceiversLeaveBudgetForTheOthers(t *testing.T) {
 	if !unused.CanSend(largeBytes) {
 		t.Fatalf("a new receiver cannot get %d bytes, because slow ones hold %d", largeBytes, budget.usedBytes.Load())
 	}
+	budget.usedBytes.Store(0) // The server would otherwise disconnect the receiver that reads nothing.
+	time.Sleep(2 * outputCheckInterval)
+	go func() { _, _ = io.Copy(io.Discard, slowReceiver) }()
+	testkit.WaitUntil(t, "one late write no longer counts", func() bool { return slow.queue.speed.Load() != speedSlow })
 	testkit.WaitUntil(t, "a receiver that reads its replies can get more than new ones", func() bool {
 		budget.usedBytes.Store(0)
 		fast.Send(nil, make([]byte, mediumBytes))

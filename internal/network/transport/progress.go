@@ -23,8 +23,9 @@ type progressMeter struct {
 	// writtenBytes counts the bytes that were passed to the stream. It is positive only after conn.establish.
 	writtenBytes atomic.Int64
 
-	// isMeasuringReceiver is set while conn.measureReceiver has a timer.
+	// isMeasuringReceiver is set while conn.measureReceiver has a timer. Only that timer uses wasReceiverLate.
 	isMeasuringReceiver atomic.Bool
+	wasReceiverLate     bool
 
 	// mutex guards sample, which is the result of the last call of MeasureStall.
 	mutex  sync.Mutex
@@ -63,14 +64,25 @@ func (c *conn) MeasureStall() time.Duration {
 func (c *conn) measureReceiver(writtenBytes int64) {
 	if !c.progress.isMeasuringReceiver.Swap(true) {
 		c.queue.speed.CompareAndSwap(speedUnknown, speedSlow)
-		time.AfterFunc(outputCheckInterval, func() {
-			speed := speedSlow
-			if c.sampleOutput().acknowledgedBytes >= writtenBytes {
-				speed = speedFast
-			}
-			c.queue.speed.Store(speed)
-			c.progress.isMeasuringReceiver.Store(false)
-		})
+		time.AfterFunc(outputCheckInterval, func() { c.checkAcknowledgment(writtenBytes, speedFast) })
+	}
+}
+
+// checkAcknowledgment sets speed once the first writtenBytes have arrived. One late write may be due to a brief fault,
+// so only the second in a row leaves the receiver slow: it could then be refused the write that would show its speed.
+func (c *conn) checkAcknowledgment(writtenBytes int64, speed receiverSpeed) {
+	meter := &c.progress
+	if c.sampleOutput().acknowledgedBytes >= writtenBytes {
+		meter.wasReceiverLate = speed != speedFast
+		c.queue.speed.Store(speed)
+		meter.isMeasuringReceiver.Store(false)
+	} else if c.lifetime.Err() == nil {
+		c.queue.speed.Store(speedSlow)
+		speed = speedUnknown
+		if meter.wasReceiverLate {
+			speed = speedSlow
+		}
+		time.AfterFunc(outputCheckInterval, func() { c.checkAcknowledgment(writtenBytes, speed) })
 	}
 }
 

@@ -138,7 +138,7 @@ func TestF95LoadThatFitsRecoversFromAStall(t *testing.T) {
 
 func TestF95OverloadCompletesWorkAndEndsWithItsCause(t *testing.T) {
 	const duration = 8 * time.Second
-	runLimitedLoads(t, 200, []int{1, 8}, func(s *schedule, running *openLoad) {
+	runLimitedLoads(t, 200, []int{1, 8, 32}, func(s *schedule, running *openLoad) {
 		s.RunFor(2 * duration)
 		successCount, _ := s.measureLoad(running, duration)
 		if capacity := int(duration / callTransmissionTime); successCount < capacity/5 {
