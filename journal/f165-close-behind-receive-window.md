@@ -23,6 +23,9 @@ replaced one that was made during the wait, while a slow link hid the close, and
 deferred all writes of the period, for the choice of their clock, which did the same to their successors, Creates and `DEL`s.
 
 **Limit.** A write in the middle of a pipeline that runs before the close has crossed the link can replace one that is in flight.
+A third tester showed that a deferred write, or its successor, can also replace an acknowledged one, if a slow link still hides the
+close when the wait ends (24 of 24 trials, and none before the fix). The fix stays, because the old bug needed no slow link. Refusing
+the write if its name has changed again while the sender still transmits has not been tried. `test/knownissues` has the script.
 
 | Option, rejected by reasoning | Flaw |
 |---|---|
