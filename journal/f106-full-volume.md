@@ -42,6 +42,11 @@ rule needs.
 Files are not enlarged for a record above 1/24 of `--max-disk-bytes`, because they would exceed that limit. If the volume is then
 filled at once, such a record waits for free space (`knownissues.TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume`).
 
+In 1,000 random cases on the final code, two with requests of 2 MiB blocked on the creation of a segment after the volume had been
+filled at once: 1 MiB of 4,000-byte values on a large volume, and 4 MiB of 200-byte values on 128 MiB. They do not block in every run,
+and the cause is unknown. Two more refused growth at about 35% of 8 MiB, which is the cost of F178. See also
+[F181](f181-large-value-discards-files.md).
+
 ## Review
 
 Rereading the fix found two faults. A spare file could get the number of an obsolete one and be removed in its place, which failed
