@@ -141,12 +141,22 @@ func TestF102FailedReplacementsHaveNoLaterEffect(t *testing.T) {
 	}
 }
 
-func TestF102RestartVoidsPendingReplacement(t *testing.T) {
+func TestF102RestartVoidsPendingReplacement(t *testing.T) { checkRestartVoidsReplacement(t, false) }
+
+// Without a forwarded answer of the old node, only its higher incarnation can void the replacement.
+func TestF102RestartVoidsPendingReplacementWithoutForwarding(t *testing.T) {
+	checkRestartVoidsReplacement(t, true)
+}
+
+func checkRestartVoidsReplacement(t *testing.T, holdsForwards bool) {
 	runSchedule(t, 1, func(s *schedule) {
 		old := s.groups[0][0]
 		old.crash()
 		replacement, replace := s.newReplace(old)
 		s.holdPackets(isFrom(replacement.address), isTo(old))
+		if holdsForwards {
+			s.holdPackets(isFrom(replacement.address), hasKind(wire.Forward.Kind))
+		}
 		firewall := s.holdPackets(isFrom(replacement.address), isTo(s.groups[0][1:]...))
 		_ = s.runFailingCommand(replace)
 		old.start()
