@@ -56,20 +56,23 @@ var promiseScenarios = map[string]func(*testing.T) fleetOptions{
 	},
 }
 
-// buildWithClockOffset returns a binary that adds offset to the wall clocks of the protocol. Certificates and logs
-// keep the clock of the machine.
+// buildWithClockOffset returns a binary that adds offset to the wall clocks of the protocol, including the kernel's
+// arrival times. Certificates and logs keep the clock of the machine.
 func buildWithClockOffset(t *testing.T, offset time.Duration) string {
-	const clockCall = "time.Now().Unix"
 	directory, replacements := t.TempDir(), map[string]string{}
-	for _, path := range []string{"../../internal/platform/system.go", "../../internal/gateway/arrival.go"} {
+	for path, edit := range map[string]struct{ expression, suffix string }{
+		"../../internal/platform/system.go":           {"uint64(time.Now()", fmt.Sprintf(".Add(%d)", offset)},
+		"../../internal/gateway/arrival.go":           {"uint64(time.Now()", fmt.Sprintf(".Add(%d)", offset)},
+		"../../internal/network/rawsocket/arrival.go": {"return s.socket.arrivalTime", fmt.Sprintf("%+d", offset.Microseconds())},
+	} {
 		source, err := os.ReadFile(path)
 		testkit.RequireNoError(t, err)
-		before, after, isFound := strings.Cut(string(source), clockCall)
+		before, after, isFound := strings.Cut(string(source), edit.expression)
 		if !isFound {
-			t.Fatalf("%s does not contain %q", path, clockCall)
+			t.Fatalf("%s does not contain %q", path, edit.expression)
 		}
-		replacements[path] = filepath.Join(directory, filepath.Base(path))
-		source = fmt.Appendf(nil, "%stime.Now().Add(%d).Unix%s", before, offset, after)
+		replacements[path] = filepath.Join(t.TempDir(), filepath.Base(path))
+		source = []byte(before + edit.expression + edit.suffix + after)
 		testkit.RequireNoError(t, os.WriteFile(replacements[path], source, 0o600))
 	}
 	overlay, err := json.Marshal(struct{ Replace map[string]string }{replacements})
