@@ -1,10 +1,6 @@
 package gateway
 
-import (
-	"time"
-
-	"github.com/korimo/quoreg/internal/client/coordinator"
-)
+import "time"
 
 // The times in this file are in Unix microseconds, because R2 and R24 compare them with the counters of tags.
 
@@ -49,28 +45,18 @@ func (a *arrivalInterval) extendTo(next arrivalInterval) {
 // it, and the batchBuilder applies it to the commands.
 type inputTiming struct {
 	readTime       time.Duration // readTime is the start of the last turn that took input, on the monotonic clock.
+	inputTime      time.Duration // inputTime is the turn that took that input from the socket.
 	arrival        arrivalInterval
 	origin         inputOrigin
 	invocationTime uint64 // invocationTime is that of the latest batch.
 	delayed        delayedInput
-	// isAbandoned is true if the client has closed, and the input was queued for over maxWriteDelay.
-	isAbandoned bool
 }
 
 // stampBatch sets the times of opened. Unless the wall clock was set back, invocationTime increases with each batch.
 func (t *inputTiming) stampBatch(opened *batch) {
 	t.invocationTime = min(
 		max(t.arrival.latestTime, t.invocationTime+1), t.arrival.latestTime+toMicroseconds(maxWriteDelay))
-	opened.readTime, opened.invocationTime, opened.origin = t.readTime, t.invocationTime, t.origin
+	opened.readTime, opened.inputTime = t.readTime, t.inputTime
+	opened.invocationTime, opened.origin = t.invocationTime, t.origin
 	opened.arrival = arrivalBound{earliestTime: t.arrival.earliestTime, pauseCount: t.delayed.pauseCount}
-}
-
-// refuseAbandonedDeletes fails the accesses of the command that was just parsed, if it is an abandoned DEL. That could
-// undo a later Create, which has no counter of its own for the query to find.
-func (t *inputTiming) refuseAbandonedDeletes(accesses []access) {
-	for index := 0; t.isAbandoned && index < len(accesses); index++ {
-		if current := &accesses[index]; current.kind == coordinator.KindDelete {
-			current.isDone, current.err = true, errAbandoned
-		}
-	}
 }

@@ -43,6 +43,7 @@ type batch struct {
 	arena          []byte // arena holds names, small values and encoded replies. Growth leaves earlier slices valid.
 	results        []byte // results holds the buffers for small results.
 	readTime       time.Duration
+	inputTime      time.Duration // inputTime precedes readTime if the socketReader has queued the input.
 	deadline       time.Duration
 	arrival        arrivalBound
 	origin         inputOrigin

@@ -92,7 +92,6 @@ func (b *batchBuilder) openNewBatch(class sizeClass) {
 func (b *batchBuilder) addCommand(added command) {
 	open := b.openBatch
 	accesses := open.accesses[len(open.accesses)-added.accessCount:]
-	b.timing.refuseAbandonedDeletes(accesses)
 	b.timing.delayed.refuseDelayedWrites(accesses)
 	open.commands = append(reserveCapacity(open.commands, 1), added)
 	if max(len(open.commands), len(open.accesses)) >= maxBatchLength {

@@ -24,16 +24,17 @@ type callSet struct {
 
 // getOpenCall keeps reads and writes in separate calls, so that the successor of a read does not wait for a sync.
 func (s *callSet) getOpenCall(first *access, deadline time.Duration) *call {
-	isWrite, arrival := isWriteKind(first.kind), first.batch.arrival
+	isWrite, source := isWriteKind(first.kind), first.batch
 	for _, open := range s.openCalls {
-		hasMatchingAge := !isWrite || (open.readTime == first.batch.readTime && open.arrival == arrival)
+		hasMatchingAge := !isWrite ||
+			(open.readTime == source.readTime && open.inputTime == source.inputTime && open.arrival == source.arrival)
 		if open.isWrite == isWrite && open.fullDeadline == deadline && hasMatchingAge {
 			return open
 		}
 	}
 	open := newCall(callOptions{
 		owner: s, isWrite: isWrite, fullDeadline: deadline,
-		readTime: first.batch.readTime, arrival: arrival,
+		readTime: source.readTime, inputTime: source.inputTime, arrival: source.arrival,
 	}, s.expectedRunCount)
 	s.openCalls = append(s.openCalls, open)
 	return open

@@ -9,26 +9,30 @@ import (
 
 // deferredWrite is a run of plain writes that has had its query, and waits until a close could have arrived (R24). It
 // keeps the counter of that query, so waiting does not move it after a newer write.
+//
+// Invariant: a wait that makes a write late ends only with a close, with an empty send buffer at the client, or with a
+// backlog. It therefore lets neither this write nor one that is queued behind it pass a close.
 type deferredWrite struct {
 	run                   run
 	kind                  coordinator.Kind
 	value                 []byte
 	timestamp, minCounter uint64
 	deadline              time.Duration
+	awaitsClose           bool // awaitsClose is that of the call.
 	// startTime is 0 until the end of the turn that has added the write, because that turn may yet read the socket.
 	startTime, maxStartTime time.Duration
 }
 
-func (s *scheduler) deferWrite(ended run, operation *coordinator.Operation, deadline time.Duration) {
+func (s *scheduler) deferWrite(ended run, operation *coordinator.Operation, options callOptions) {
 	s.deferredWrites = append(s.deferredWrites, deferredWrite{
 		run: ended, kind: operation.Kind, value: operation.Value, timestamp: operation.Timestamp,
 		minCounter: cmp.Or(operation.MinCounter, operation.HighestCounter()+1),
-		deadline:   deadline, maxStartTime: s.clock.now + s.clock.getMaxDeferralTime(),
+		deadline:   options.fullDeadline, awaitsClose: options.awaitsClose,
+		maxStartTime: s.clock.now + s.clock.getMaxDeferralTime(),
 	})
 }
 
-// startDeferredWrites follows the reads of a turn. It starts the writes that have waited for the input that the socket
-// had held back when they were deferred. Only a further stall prolongs that wait, because late reads may never end.
+// startDeferredWrites follows the reads of a turn. It starts the writes whose wait has ended.
 func (s *scheduler) startDeferredWrites() {
 	socket := s.calls.socket
 	for index := len(s.deferredWrites) - 1; index >= 0 && s.deferredWrites[index].startTime == 0; index-- {
@@ -36,18 +40,37 @@ func (s *scheduler) startDeferredWrites() {
 	}
 	for len(s.deferredWrites) > 0 {
 		next := &s.deferredWrites[0]
-		startTime := min(max(next.startTime, socket.stallDeferralEndTime), next.maxStartTime)
-		if startTime > s.clock.now && !socket.isPeerClosed.Load() {
-			s.clock.scheduleTurn(startTime)
+		if !socket.isPeerClosed.Load() && s.continueDeferral(next) {
 			break
 		}
 		open := s.calls.getOpenCall(next.run.first, next.deadline)
 		open.addOperation(next.run, next.kind, next.value, next.timestamp)
 		open.isRetry, open.Operations[len(open.runs)-1].MinCounter = true, next.minCounter
+		open.awaitsClose = open.awaitsClose || next.awaitsClose
 		s.deferredWrites = s.deferredWrites[1:]
 	}
 	if len(s.deferredWrites) == 0 {
 		s.deferredWrites = nil
 	}
 	s.calls.submitCalls()
+}
+
+// continueDeferral reports whether write has to wait for a later turn. It waits for the input that the socket had held
+// back when it was deferred. Only a further stall prolongs that, because late reads may never end. A late write then
+// waits for a saturated link, and a backlog refuses it if the link stays saturated.
+func (s *scheduler) continueDeferral(write *deferredWrite) bool {
+	socket, now := s.calls.socket, s.clock.now
+	startTime := max(write.startTime, time.Duration(socket.stallDeferralEndTime.Load()))
+	isCloseHidden := socket.mayHideCloseFromLateWrite(write.run.first.batch.inputTime, now)
+	if isCloseHidden && startTime <= now {
+		startTime = max(socket.saturation.getEndTime(), now+maxPollDelay)
+	}
+	if startTime = min(startTime, write.maxStartTime); startTime > now {
+		s.clock.scheduleTurn(startTime)
+		return true
+	}
+	if isCloseHidden {
+		s.reader.startBacklog()
+	}
+	return false
 }

@@ -119,8 +119,9 @@ func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 		c.wasAbandoned = true
 	case isClosed: // The write needs the clock for a closed client.
 		c.wasDeferred = true
-	case hasLaterWrite && !c.isRetry && socket.mayHideClose(now):
-		c.wasDeferred = true
+	case hasLaterWrite && !c.isRetry &&
+		(socket.mayHideClose(now) || socket.mayHideCloseFromLateWrite(c.inputTime, now)):
+		c.wasDeferred, c.awaitsClose = true, true
 	default:
 		return false
 	}

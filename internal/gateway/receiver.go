@@ -95,7 +95,7 @@ func (r *receiver) consumeSegment() {
 	r.readAhead()
 	if len(segment.data) > 0 {
 		r.timing.readTime, r.timing.arrival, r.timing.origin = r.clock.now, segment.arrival, segment.origin
-		r.timing.isAbandoned = r.clock.now-segment.readTime > maxWriteDelay && r.socket.isPeerClosed.Load()
+		r.timing.inputTime = segment.readTime
 		r.consumeInput(segment.data)
 	}
 	if delayed := &r.timing.delayed; delayed.isActive {

@@ -15,6 +15,7 @@ type scheduler struct {
 	throttle *throttle
 	batches  *batchQueue
 	results  *resultMeter
+	reader   *socketReader
 
 	calls callSet
 	names *nameTable // names is nil unless accesses of several batches have overlapped.
@@ -131,7 +132,7 @@ func (s *scheduler) finishCall(ended *call) {
 			s.finishRun(endedRun, operation)
 		case ended.wasDeferred && errors.Is(operation.Err, coordinator.ErrAbandoned) &&
 			s.clock.now < ended.fullDeadline:
-			s.deferWrite(endedRun, operation, ended.fullDeadline)
+			s.deferWrite(endedRun, operation, ended.callOptions)
 		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
 			s.clock.now < ended.fullDeadline:
 			s.finishAbandonedRun(endedRun)

@@ -20,13 +20,22 @@ type clientSocket struct {
 	lastPollTime atomic.Int64 // lastPollTime is the time at which checkDisconnected last asked the kernel.
 	// deferralEndTime is the time until which a FIN may follow input that the gateway has read late.
 	deferralEndTime atomic.Int64
-	// stallDeferralEndTime is deferralEndTime for the reads that were over minStallTime late. Only turns use it.
-	stallDeferralEndTime time.Duration
+	// stallDeferralEndTime is deferralEndTime for the reads that were over minStallTime late.
+	stallDeferralEndTime atomic.Int64
+	saturation           saturationDetector
 }
 
 // mayHideClose reports whether flow control may be holding back a FIN. Any goroutine may call it.
 func (s *clientSocket) mayHideClose(now time.Duration) bool {
 	return countUnreadBytes(s.descriptor) >= minReceiveWindowBytes || now < time.Duration(s.deferralEndTime.Load())
+}
+
+// mayHideCloseFromLateWrite reports whether the gateway has delayed the input that it read at inputTime by over
+// minStallTime, and the client's link may be holding back a FIN. Any goroutine may call it.
+func (s *clientSocket) mayHideCloseFromLateWrite(inputTime, now time.Duration) bool {
+	isLate := now-inputTime > minStallTime || inputTime < time.Duration(s.stallDeferralEndTime.Load())
+	endTime := s.saturation.getEndTime()
+	return isLate && endTime != 0 && (now < endTime || countUnreadBytes(s.descriptor) > 0)
 }
 
 // checkDisconnected reports whether the connection shows a FIN or a reset. It asks the kernel, because the dispatcher

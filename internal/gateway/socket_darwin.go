@@ -20,3 +20,12 @@ func countUnreadBytes(descriptor int) int {
 	byteCount, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NREAD)
 	return byteCount
 }
+
+// readSegmentCounters returns zeros if the TCP socket is closed.
+func readSegmentCounters(descriptor int) segmentCounters {
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return segmentCounters{}
+	}
+	return segmentCounters{receivedBytes: info.Rxbytes, sendMSS: uint64(info.Maxseg)}
+}

@@ -21,3 +21,14 @@ func countUnreadBytes(descriptor int) int {
 	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
 	return byteCount
 }
+
+// readSegmentCounters returns zeros if the TCP socket is closed.
+func readSegmentCounters(descriptor int) segmentCounters {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return segmentCounters{}
+	}
+	return segmentCounters{
+		receivedBytes: info.Bytes_received, sendMSS: uint64(info.Snd_mss), advertisedMSS: uint64(info.Advmss),
+	}
+}

@@ -163,6 +163,9 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	if byteCount > 0 {
 		segment.arrival, segment.origin = r.recordArrival(byteCount, isDrained)
 	}
+	if r.socket.saturation.needsSample(byteCount) {
+		r.socket.saturation.recordSample(readSegmentCounters(r.socket.descriptor), r.clock.now)
+	}
 	if r.socket.hasBacklog.Load() {
 		r.backlogMeter.recordRead(byteCount, isDrained, r.clock.now)
 		r.socket.hasBacklog.Store(!r.backlogMeter.hasCaughtUp(getRoundTrip(r.socket.descriptor)))
@@ -194,7 +197,7 @@ func (r *socketReader) recordFullWindow() {
 	endTime := platform.System{}.Now() + min(delay, r.clock.getMaxDeferralTime())
 	r.socket.deferralEndTime.Store(max(r.socket.deferralEndTime.Load(), int64(endTime)))
 	if delay > minStallTime {
-		r.socket.stallDeferralEndTime = max(r.socket.stallDeferralEndTime, endTime)
+		r.socket.stallDeferralEndTime.Store(max(r.socket.stallDeferralEndTime.Load(), int64(endTime)))
 	}
 	if delay > r.clock.getMaxReadDelay() {
 		r.startBacklog() // The sender may need longer to catch up than its writes can wait.

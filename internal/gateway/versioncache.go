@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -71,10 +72,12 @@ func (c *call) checkEarlierVersion(nameHash uint64, tag register.Tag) bool {
 	return false
 }
 
-// checkLaterCreate is the coordinator.Call.MayBeLaterCreate of c. It runs on a goroutine of the coordinator. Without a
-// backlog a close is visible, and the age of a DEL decides.
+// checkLaterCreate is the coordinator.Call.MayBeLaterCreate of c. It runs on a goroutine of the coordinator. A Create
+// has no time, so it counts as later only if the DEL is late and its client may have closed.
 func (c *call) checkLaterCreate(nameHash uint64, tag register.Tag) bool {
-	if !c.owner.socket.hasBacklog.Load() {
+	socket, now := c.owner.socket, platform.System{}.Now()
+	isAbandoned := (c.awaitsClose || now-c.inputTime > maxWriteDelay) && socket.checkDisconnected(now)
+	if !isAbandoned && !socket.hasBacklog.Load() && !socket.mayHideCloseFromLateWrite(c.inputTime, now) {
 		return false
 	}
 	versions := &c.owner.server.versions

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/bench/localcluster"
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// slowLinkPadding fits into a send buffer, and takes about 1.2 s on the link of dialSlowLink.
+var slowLinkPadding = resptest.EncodeCommand("SELECT", strings.Repeat("x", 250<<10))
+
+// dialSlowLink connects with the segment size of Ethernet, and lets the kernel send 200 KB per second.
+func dialSlowLink(t *testing.T, address string) *resptest.Client {
+	t.Helper()
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460),
+				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 1<<20),
+				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 200_000))
+		})
+		return errors.Join(controlErr, err)
+	}}
+	conn, err := dialer.Dial("tcp", address)
+	testkit.RequireNoError(t, err)
+	client := resptest.NewClient(t, conn)
+	client.RunCommand("PING")
+	return client
+}
+
+// abandonedWriteCase has inline commands for one name. The newer one begins after the client has closed.
+type abandonedWriteCase struct{ name, abandoned, intermediate, newer, expected string }
+
+var abandonedWriteCases = []abandonedWriteCase{
+	{"a", "SET a 1\nQUOREG.LOOKUP a\nSET a 2\n", "SET a 3\n", "SET a new\n", resptest.EncodeBulk("new")},
+	{"b", "QUOREG.CREATE b\n", "DEL b\n", "DEL b\n", "$-1\r\n"},
+	{"c", "DEL c\n", "DEL c\n", "QUOREG.CREATE c\n", resptest.EncodeBulk("")},
+}
+
+func dialSlowLinks(t *testing.T, address string) (clients []*resptest.Client) {
+	t.Helper()
+	for range abandonedWriteCases {
+		clients = append(clients, dialSlowLink(t, address))
+	}
+	return clients
+}
+
+// expectNewerWritesToWin closes the client of each case, makes the newer write, and waits for the abandoned ones.
+func expectNewerWritesToWin(t *testing.T, clients []*resptest.Client, other *resptest.Client) {
+	t.Helper()
+	for index, testCase := range abandonedWriteCases {
+		closeOutput(t, clients[index])
+		other.SendBytes(testCase.newer)
+	}
+	other.ExpectReplies(resp.OK, ":", resp.OK)
+	for index, testCase := range abandonedWriteCases {
+		for err := error(nil); err == nil; {
+			_, err = clients[index].TryReadReply()
+		}
+		if actual := other.RunCommand("GET", testCase.name); actual != testCase.expected {
+			t.Errorf("GET after the abandoned %q = %q, expected %q of the newer write",
+				testCase.abandoned, actual, testCase.expected)
+		}
+	}
+}
+
+func TestF165DeferredWritesReplaceNoNewerWriteWhileSlowLinkHidesClose(t *testing.T) {
+	// With the first timeout, the close arrives during the wait. With the second, the wait ends first.
+	for _, timeout := range []string{"30s", "3s"} {
+		t.Run(timeout, func(t *testing.T) {
+			cluster := localcluster.StartForTest(t,
+				localcluster.Options{GatewayCount: 2, GatewayFlags: []string{"--timeout", timeout}})
+			stalled, other := cluster.Gateways[0], connectToGateway(t, cluster, cluster.Gateways[1])
+			other.RunCommand("GET", "a")
+			clients := dialSlowLinks(t, stalled.Address)
+			testkit.RequireNoError(t, stalled.Pause())
+			for index, testCase := range abandonedWriteCases {
+				clients[index].SendBytes(testCase.abandoned + slowLinkPadding)
+				other.SendBytes(testCase.intermediate)
+			}
+			time.Sleep(120 * time.Millisecond)
+			other.ExpectReplies(resp.OK, ":", ":")
+			testkit.RequireNoError(t, stalled.Resume())
+			time.Sleep(30 * time.Millisecond)
+			expectNewerWritesToWin(t, clients, other)
+		})
+	}
+}
+
+func TestF77QueuedWritesReplaceNoNewerWriteWhileSlowLinkHidesClose(t *testing.T) {
+	gateway := startGateway(t)
+	clients, other := dialSlowLinks(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	for index, testCase := range abandonedWriteCases {
+		delayCommands(clients[index], 700*time.Millisecond)
+		clients[index].SendBytes(testCase.abandoned + slowLinkPadding)
+	}
+	expectNewerWritesToWin(t, clients, other)
+}
+
+func TestF165ConnectedClientOnSlowLinkOverwritesConcurrentWrite(t *testing.T) {
+	gateway := startGateway(t)
+	loader, other := dialSlowLink(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	replyCount := delayCommands(loader, 300*time.Millisecond)
+	loader.SendBytes("SET a 1\nSET b 1\n" + slowLinkPadding)
+	other.RunCommand("SET", "a", "2")
+	discardReplies(loader, replyCount)
+	loader.ExpectReplies(resp.OK, resp.OK)
+}
