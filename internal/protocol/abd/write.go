@@ -54,6 +54,9 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 		o.raiseMarkToFloor()
 	case KindPutAt, KindDeleteAt:
 		o.selection.Tag, o.selection.Mark = o.getTimestampedTag(), o.Timestamp
+		if o.IsRestored { // Only a restored tombstone can be below the floor (R5).
+			o.raiseMarkToFloor()
+		}
 	default:
 		writer.lastSequence = max(writer.lastSequence+1, o.Timestamp, minWriteSequence)
 		minCounter := cmp.Or(o.MinCounter, o.selection.HighestCounter+1)
@@ -65,7 +68,7 @@ func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 	return o.startStore()
 }
 
-// raiseMarkToFloor gives a value the floor of its query (R25).
+// raiseMarkToFloor gives a record the floor of its query (R25).
 func (o *Operation) raiseMarkToFloor() { o.selection.Mark = max(o.selection.Mark, o.placement.Floor) }
 
 func (o *Operation) startStore() Action {
