@@ -65,9 +65,8 @@ func (c *Client) PutMany(ctx context.Context, entries []Entry) []error {
 	}
 	call := putCall{client: c, entries: entries, failures: failures, deadline: deadline}
 	request := plan.buildRequest(entries, putWindowBytes)
-	if len(plan.pending) == 0 {
+	if len(plan.pending) == 0 && !plan.hasShorterEntry(entries, request) {
 		call.runRequest(ctx, plan, request)
-		call.runPlan(ctx, plan, putWindowBytes)
 		return failures
 	}
 	request.release()
@@ -125,17 +124,45 @@ func (c putCall) runRequest(ctx context.Context, plan *putPlan, request *request
 	request.Deadline = c.deadline
 	c.client.run(ctx, request)
 	for _, covered := range plan.covered {
-		operation := &request.Operations[covered.operationIndex]
-		c.failures[covered.entryIndex] = operation.Err
-		// A full group that refuses a Put may accept a smaller one that was combined with it.
-		if errors.Is(operation.Err, ErrNoSpace) && len(c.entries[covered.entryIndex].Value) < len(operation.Value) {
-			plan.pending = append(plan.pending, covered.entryIndex)
-		}
+		c.failures[covered.entryIndex] = request.Operations[covered.operationIndex].Err
 	}
-	slices.Sort(plan.pending)
+	if repeated := plan.selectRepeatedEntries(c.entries, request); len(repeated) > 0 {
+		c.runPlan(ctx, &putPlan{pending: repeated, seed: plan.seed}, putWindowBytes)
+	}
 	if len(plan.pending) > 0 && (ctx.Err() != nil || platform.System{}.Now() >= request.Deadline) {
 		plan.failPendingEntries(c.failures, attachContextError(ctx, errEntryNotSent))
 	}
+}
+
+// hasShorterEntry reports whether a refusal of the current request could leave entries for selectRepeatedEntries.
+func (p *putPlan) hasShorterEntry(entries []Entry, current *request) bool {
+	return len(p.covered) > len(current.Operations) && slices.ContainsFunc(p.covered, func(covered coveredEntry) bool {
+		return len(entries[covered.entryIndex].Value) < len(current.Operations[covered.operationIndex].Value)
+	})
+}
+
+// selectRepeatedEntries returns the entries that a full group may accept although it has refused the longer one that
+// they were combined with. For each name they end at its last shortest entry, whose result is final: the others are at
+// least as long if it is refused, and the later ones would add data if it is stored.
+func (p *putPlan) selectRepeatedEntries(entries []Entry, ended *request) (repeated []int) {
+	getLength := func(entryIndex int) int { return len(entries[entryIndex].Value) }
+	shortestByOperation := make(map[int]int)
+	for _, covered := range p.covered {
+		operation := &ended.Operations[covered.operationIndex]
+		if !errors.Is(operation.Err, ErrNoSpace) || getLength(covered.entryIndex) >= len(operation.Value) {
+			continue
+		}
+		shortest, exists := shortestByOperation[covered.operationIndex]
+		if !exists || getLength(covered.entryIndex) <= getLength(shortest) {
+			shortestByOperation[covered.operationIndex] = covered.entryIndex
+		}
+	}
+	for _, covered := range p.covered {
+		if shortest, exists := shortestByOperation[covered.operationIndex]; exists && covered.entryIndex <= shortest {
+			repeated = append(repeated, covered.entryIndex)
+		}
+	}
+	return repeated
 }
 
 // failPendingEntries makes err the element of failures for each entry that no request has covered.

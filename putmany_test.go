@@ -3,6 +3,7 @@ package quoreg_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,4 +69,74 @@ func TestF110FullGroupAcceptsAnOverwriteThatALargerEntryFollows(t *testing.T) {
 	checkError(t, "the overwrite of equal size", failures[0], nil)
 	checkError(t, "the larger overwrite", failures[1], quoreg.ErrNoSpace)
 	checkValue(t, client, "name", "new")
+}
+
+// startFullCluster returns a client of groupCount full groups, and for each of them a name with the value "old".
+func startFullCluster(t *testing.T, groupCount int) (*quoreg.Client, *localcluster.Cluster, []string) {
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{GroupCount: groupCount, NodeFlags: []string{"--max-memory-bytes", "512KiB"}})
+	client, err := quoreg.Dial(t.Context(), quoreg.Config{Seeds: cluster.Seeds(), Timeout: 10 * time.Second})
+	checkError(t, "Dial", err, nil)
+	t.Cleanup(func() { checkError(t, "Close", client.Close(), nil) })
+	var names, groups []string
+	for index := 0; len(names) < groupCount; index++ {
+		name := fmt.Sprint("driver/", index)
+		checkError(t, "Put", client.Put(t.Context(), name, []byte("old")), nil)
+		location, err := client.Lookup(t.Context(), name)
+		checkError(t, "Lookup", err, nil)
+		if !slices.Contains(groups, location.Group) {
+			names, groups = append(names, name), append(groups, location.Group)
+		}
+	}
+	for index, refusalCount := 0, 0; refusalCount < 40; index++ { // Successive refusals show that every group is full.
+		refusalCount++
+		if err := client.Put(t.Context(), fmt.Sprint("filler/", index), make([]byte, 4000)); err == nil {
+			refusalCount = 0
+		} else {
+			checkError(t, "Put into a full group", err, quoreg.ErrNoSpace)
+		}
+	}
+	return client, cluster, names
+}
+
+func TestF174FullGroupAcceptsAnOverwriteThatThousandsOfLargerEntriesFollow(t *testing.T) {
+	client, _, names := startFullCluster(t, 1)
+	entries, value := make([]quoreg.Entry, 10_000), append([]byte("new"), make([]byte, 10_000)...)
+	for index := range entries {
+		entries[index] = quoreg.Entry{Name: names[0], Value: value[:len("new")+index]}
+	}
+	failures := client.PutMany(t.Context(), entries)
+	checkError(t, "the overwrite of equal size", failures[0], nil)
+	for _, err := range failures[1:] {
+		checkError(t, "a larger overwrite", err, quoreg.ErrNoSpace)
+	}
+	checkValue(t, client, names[0], "new")
+}
+
+func TestF174FullGroupAcceptsAnOverwriteWhileAnotherGroupIsDown(t *testing.T) {
+	client, cluster, names := startFullCluster(t, 2)
+	down, err := client.Lookup(t.Context(), names[1])
+	checkError(t, "Lookup", err, nil)
+	for _, address := range down.Replicas[:3] {
+		checkError(t, "Kill", cluster.FindNode(address).Kill(), nil)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	results := make(chan []error, 1)
+	go func() {
+		results <- client.PutMany(ctx, []quoreg.Entry{
+			{Name: names[0], Value: []byte("new")}, {Name: names[0], Value: make([]byte, 30000)}, {Name: names[1]},
+		})
+	}()
+	testkit.WaitUntil(t, "the overwrite of equal size is written", func() bool {
+		value, _ := client.Get(t.Context(), names[0])
+		return string(value) == "new"
+	})
+	cancel()
+	failures := <-results
+	if failures[0] != nil { // The cancellation may precede the acknowledgement.
+		checkError(t, "the overwrite of equal size", failures[0], quoreg.ErrUnknownOutcome)
+	}
+	checkError(t, "the larger overwrite", failures[1], quoreg.ErrNoSpace)
+	checkError(t, "the entry of the unavailable group", failures[2], quoreg.ErrUnavailable)
 }
