@@ -12,7 +12,10 @@ their shards. The runs that one cycle added were bounded, but their sum over man
 
 **Cost.** Such a cycle marks every value of the group, about once per 32 shards that cycles have swept singly.
 
-**Test.** `reclamation.TestF138SuccessiveCyclesDoNotFragmentThePlacements`.
+**Remainder.** A model that read the fix noticed that it counted only the shards whose floor is below the new threshold. With a
+backfill of ever older DeleteAts, that left out all earlier boundaries, so their number had no bound. It now counts all shards.
+
+**Tests.** `reclamation.TestF138*`.
 
 ## Stalled reads
 

@@ -159,7 +159,7 @@ func (c *cycle) selectShards(scanned []int) []int {
 		return current.GetPlacement(shard).Floor >= c.threshold
 	})
 	needed := slices.DeleteFunc(slices.Clone(eligible), func(shard int) bool { return c.counts[c.getBlock(shard)] == 0 })
-	if c.isRepetition || c.countBoundaries(current, eligible) > maxBoundaryCount {
+	if c.isRepetition || c.countBoundaries(current, scanned) > maxBoundaryCount {
 		return eligible
 	}
 	return needed
@@ -169,10 +169,11 @@ func (c *cycle) selectShards(scanned []int) []int {
 // shards with tombstones.
 func (c *cycle) countBoundaries(current *directory.Directory, shards []int) (boundaryCount int) {
 	getFloor := func(shard int) uint64 {
+		floor := current.GetPlacement(shard).Floor
 		if c.counts[c.getBlock(shard)] > 0 {
-			return c.threshold
+			return max(floor, c.threshold)
 		}
-		return current.GetPlacement(shard).Floor
+		return floor
 	}
 	for index := 1; index < len(shards); index++ {
 		if shard := shards[index]; shards[index-1] == shard-1 && getFloor(shard-1) != getFloor(shard) {

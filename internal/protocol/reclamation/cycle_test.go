@@ -141,10 +141,23 @@ func TestPlacementDoesNotDependOnTheOrderOfMerges(t *testing.T) {
 }
 
 func TestF138SuccessiveCyclesDoNotFragmentThePlacements(t *testing.T) {
+	requireBoundedRunCount(t, func(shard int) uint64 { return uint64(10 * (shard + 1)) })
+}
+
+// A backfill of ever older DeleteAts gives each cycle a threshold below the floors of the earlier ones.
+func TestF138FallingThresholdsDoNotFragmentThePlacements(t *testing.T) {
+	requireBoundedRunCount(t, func(shard int) uint64 { return uint64(10 * (testShardCount - shard)) })
+}
+
+// requireBoundedRunCount runs one cycle for a tombstone in each shard, unless its counter has expired.
+func requireBoundedRunCount(t *testing.T, getCounter func(shard int) uint64) {
 	c := newQuietCluster()
 	shards := c.directory.ListOwnedShards(c.directory.GetPlacement(0).Owner.Group)
 	for shard := range testShardCount {
-		counter := uint64(10 * (shard + 1))
+		counter := getCounter(shard)
+		if counter < c.directory.GetPlacement(shard).Floor {
+			continue
+		}
 		c.table = table.New()
 		c.table.Merge(c.encodeTombstone(shard, counter), 0)
 		if result, err := reclamation.Run(c, shards, counter+1); result.ReclaimedCount != 1 || err != nil {
