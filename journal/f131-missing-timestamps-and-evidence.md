@@ -14,9 +14,15 @@ A model that reviewed the journal and the manual listed these cases.
 
 A tester broke the first version twice. It saved the sweep, which a restored cluster does not have, so a second backup lost the
 threshold. And after a restore with `--prefix`, the next one omitted the tombstones below the new fence, so an import brought their
-names back. In a shard without a sweep, an expired tombstone is now stored at the floor, the lowest timestamp that is still
-accepted (`admin.TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor`). Deciding that from the cached directory missed a floor
-that a concurrent restore had raised, so it now follows the refusal.
+names back (`admin.TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor`).
+
+The second version stored such a tombstone with the floor as its timestamp. A model that followed a lead showed on real processes that it
+then superseded a later PutAt at exactly the floor. In a shard without a sweep, a restored tombstone now does not expire. It keeps
+its tag, and takes the floor as its mark. That is unsafe for a DeleteAt in general (the mutation `delete-at-raises-mark`), because a
+repetition could outlast the sweep of its first attempt. A restored one stores only if its query finds the name unwritten, so no
+cycle under that floor has remembered a tombstone of the name. If the fence passes it while it is being stored, it is repeated.
+The tests are `admin.TestF131RestoredTombstoneBelowTheFloorSupersedesNoLaterWrite`, `reclamation.TestF131*` and the mutation
+`restored-tombstone-expires`.
 
 The floor is encoded as a tombstone with an invalid timestamp, which 0.3.0 omits, so the format stays 2
 (`fixtures.TestPreviousReleaseRestoresABackupWithAFloor`). Raising a fence needs the role `admin`, and takes 2.5 s. Like a cycle,

@@ -72,3 +72,17 @@ func TestF131RestoreInPartsKeepsDeletesAndPassesOnTheFloor(t *testing.T) {
 	next.requireExit(0, "", "restore", path)
 	next.requireExit(expiredExitCode, "", "put", "deleted", "resent", "--at", older)
 }
+
+func TestF131RestoredTombstoneBelowTheFloorSupersedesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	source, c := startCluster(t, localcluster.Options{}), startCluster(t, localcluster.Options{})
+	path, sweep := filepath.Join(t.TempDir(), "backup"), time.Now().Add(-time.Hour)
+	source.requireExit(0, "", "delete", "b", "--at", fmt.Sprint(sweep.UnixMicro()-10))
+	source.sweepEmptyShard("deleted", sweep)
+	source.requireExit(0, "", "backup", path)
+	for _, prefix := range []string{"a", "b"} {
+		c.requireExit(0, "", "restore", path, "--prefix", prefix)
+	}
+	c.requireExit(0, "", "put", "b", "later", "--at", fmt.Sprint(sweep.UnixMicro()))
+	c.requireRecords("", map[string]string{"b": "later"})
+}

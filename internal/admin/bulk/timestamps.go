@@ -37,22 +37,21 @@ func (l *loader) omitTimestamp(write *coordinator.Operation) coordinator.Operati
 	return l.newRestore(write.Name, write.Value)
 }
 
-// getSubstitute is omitTimestamp for a write that was refused. An expired tombstone is repeated at the floor if its
-// shard has no sweep, because nothing else would stop a later Restore of the name.
+// getSubstitute is omitTimestamp for a write that was refused. A tombstone that the fence has passed while it was being
+// stored is repeated, because it may be at no member (R26).
 func (l *loader) getSubstitute(write *coordinator.Operation) coordinator.Operation {
-	floor, sweep := write.GetExpiryThreshold(), l.destination.Cluster().Directory().GetSweep(write.Hash())
-	if write.Kind == coordinator.KindDeleteAt && write.Timestamp < floor && sweep == 0 {
-		return coordinator.Operation{Kind: write.Kind, Name: write.Name, Timestamp: floor, IsRestored: true}
+	if errors.Is(write.Err, abd.ErrStaleWrite) {
+		return coordinator.Operation{Kind: write.Kind, Name: write.Name, Timestamp: write.Timestamp, IsRestored: true}
 	}
 	return l.omitTimestamp(write)
 }
 
 // isTimestampRefused reports whether a PutAt or DeleteAt has failed because its name has been written, or because its
-// timestamp has expired or is in the future.
+// timestamp has expired or is in the future, or whether a DeleteAt needs a repetition.
 func isTimestampRefused(operation *coordinator.Operation) bool {
 	err := operation.Err
 	if operation.Kind == coordinator.KindDeleteAt && errors.Is(err, abd.ErrStaleWrite) {
-		return true // The fence refuses every write that the tombstone would supersede.
+		return true
 	}
 	return operation.Kind.IsTimestamped() && (errors.Is(err, register.ErrSuperseded) ||
 		errors.Is(err, register.ErrExpired) || errors.Is(err, register.ErrInvalidArgument))
@@ -77,8 +76,7 @@ func (l *loader) resolveRefusals(operations []coordinator.Operation) {
 	l.resolveRefusals(batch.call.Operations)
 	for index, write := range refused {
 		result := &batch.call.Operations[index]
-		isOutdated := errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion() &&
-			write.Timestamp > write.GetExpiryThreshold()
+		isOutdated := errors.Is(write.Err, register.ErrSuperseded) && write.HasReadLowerVersion()
 		write.Found, write.Err = result.Found || isOutdated, result.Err
 	}
 }

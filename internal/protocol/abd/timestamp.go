@@ -28,8 +28,11 @@ func (o *Operation) HasReadLowerVersion() bool { return o.selection.Tag.Less(o.g
 // GetExpiryThreshold returns the timestamp below which writes have expired under the operation's last placement (R23).
 // It is the floor, because the fence can reach the floor at any time, and a write that it passes while it is being
 // stored has an unknown outcome (R26).
+//
+// A restored tombstone does not expire before the first sweep, because nothing else would stop a later Restore of its
+// name. It stores only for an unwritten name, so it can take the floor as its mark, as a Restore does (R5, R25).
 func (o *Operation) GetExpiryThreshold() uint64 {
-	if o.placement == nil {
+	if o.placement == nil || (o.Kind == KindDeleteAt && o.IsRestored && o.placement.Sweep == 0) {
 		return 0
 	}
 	return o.placement.Floor

@@ -67,7 +67,8 @@ type cluster struct {
 // cycle. An odd move goes to group 1 and an even one to group 0. repairXY sends the records of X to Y, and restartX
 // replays the log of X, in both groups. restore1- refuses a swept shard, as the commands do by default.
 // cycle1~ begins with the directories of all members, and so repeats an unfinished cycle. The number of putat50 or
-// deleteat50 is its timestamp, on a clock that starts at 100, and deleteat50= is a repetition.
+// deleteat50 is its timestamp, on a clock that starts at 100, and deleteat50= is a repetition. deleteat50- is
+// restored from a backup.
 func runSchedule(schedule string) (lastResult string, err error) {
 	c := newCluster()
 	for statement := range strings.SplitSeq(schedule, ";") {
@@ -185,7 +186,8 @@ func (t *task) run(name string) error {
 	operation, index := &abd.Operation{Kind: operationKinds[verb], Name: testName, Value: []byte(name)}, len(t.history)
 	operation.AllowsReclaimed = !strings.HasSuffix(name, "-")
 	if operation.Kind.IsTimestamped() {
-		offset, err := strconv.ParseUint(strings.TrimSuffix(name[len(verb):], "="), 10, 64)
+		operation.IsRestored = strings.HasSuffix(name, "-")
+		offset, err := strconv.ParseUint(strings.TrimRight(name[len(verb):], "=-"), 10, 64)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,8 @@
 package reclamation_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -41,6 +43,34 @@ func TestF133TimestampBelowTheFloorHasExpired(t *testing.T) {
 		actual, err := runSchedule("cycle1 ABC ABC; " + write + " ABC; cycle1 ABC*; " + write + " ABC*")
 		if expected := register.ErrExpired.Error(); !strings.HasPrefix(actual, expected) || err != nil {
 			t.Errorf("%s: result = %q, %v, expected %q", write, actual, err, expected)
+		}
+	}
+}
+
+func TestF131RestoredTombstoneBelowTheFence(t *testing.T) {
+	const fence, sweep = "cycle1 ABC ABC ABC; ", "cycle1 ABC*; "
+	for name, testCase := range map[string]struct{ schedule, expected string }{
+		"stops a Restore":      {fence + "deleteat50- CDE*; restore1- ABC*; get1 ABC*", absent},
+		"keeps its timestamp":  {fence + "deleteat50- CDE*; putat110 ABC*; get1 ABC*", "putat110"},
+		"outlasts the sweep":   {fence + "deleteat50- CDE*; " + sweep + "restore1 ABC*; get1 ABC*", absent},
+		"is stored at a sweep": {fence + "deleteat50- CDE; " + sweep + "deleteat50- CDE*", "<nil>"},
+		"expires after one":    {sweep + "deleteat50- CDE*", register.ErrExpired.Error()},
+	} {
+		actual, err := runSchedule(testCase.schedule)
+		if actual != testCase.expected && !strings.HasPrefix(actual, testCase.expected+":") || err != nil {
+			t.Errorf("safety violation: %s: result = %q, %v, expected %q", name, actual, err, testCase.expected)
+		}
+	}
+}
+
+// The name starts unwritten or with a value at a minority, because a restored tombstone stores only then.
+func TestF131RandomSchedulesWithRestoredTombstones(t *testing.T) {
+	replacer := strings.NewReplacer("delete1 ", "deleteat50- ", "delete2 ", "deleteat50=- ")
+	for seed := range *scheduleCount / 3 {
+		statements := strings.Split(replacer.Replace(drawSchedule(rand.New(rand.NewPCG(seed, 1)))), "; ")
+		schedule := fmt.Sprint([]string{"", "putat40 ABC E; "}[seed%2], strings.Join(statements[1:], "; "))
+		if _, err := runSchedule(schedule); err != nil {
+			t.Fatalf("%v, in the schedule: %s", err, schedule)
 		}
 	}
 }
