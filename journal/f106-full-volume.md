@@ -37,15 +37,16 @@ Where space is scarce, the files take at least 1.5 times the records. An extensi
 can wait for a pass over all segments, and the user records of one request no longer become durable atomically, which no protocol
 rule needs.
 
-## Left open
+## Later causes
 
-Files are not enlarged for a record above 1/24 of `--max-disk-bytes`, because they would exceed that limit. If the volume is then
-filled at once, such a record waits for free space (`knownissues.TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume`).
+Two of 1,000 random cases, with requests of 2 MiB, still blocked now and then.
 
-In 1,000 random cases on the final code, two with requests of 2 MiB blocked on the creation of a segment after the volume had been
-filled at once: 1 MiB of 4,000-byte values on a large volume, and 4 MiB of 200-byte values on 128 MiB. They do not block in every run,
-and the cause is unknown. Two more refused growth at about 35% of 8 MiB, which is the cost of F178. See also
-[F181](f181-large-value-discards-files.md).
+| Cause | Fix |
+|---|---|
+| The compaction reserve applied only once space was known to be scarce. Requests used both prepared files before the maintainer had measured the volume again. | The reserve always applies. A request therefore waits sooner for a maintainer that is behind. |
+| The size of a part followed the largest file, so a part could exceed the next one. | A part fits in the smallest file. |
+
+Records above 1/24 of `--max-disk-bytes` used to get no larger files: see [F181](f181-large-value-discards-files.md).
 
 ## Review
 

@@ -1,13 +1,23 @@
-# F181: a large value makes a node give up its files
+# F181: a large value made a node give up its files
 
 **Found.** By a model acting as an independent tester. After one accepted value of 500 KB, another program took each
 free block at once, and two to four members stopped committing.
 
-**Cause.** By the code, the value raises the minimum size of a file. The maintainer removes the smaller files before it
-has their replacements. The fixes of F106 and F177 miss this case.
+**Cause.** The value raised the minimum size of a file after it had been acknowledged. The maintainer then removed each
+smaller file, and relied on the free space for its replacement. The fixes of F106 and F177 missed this case.
 
-**Fix.** Open, and not attempted. A needed file could be extended in place, or kept until its replacement is allocated.
+**Fix.** The files are enlarged before the record is written (`storage/enlargement.go`). They are extended in place if
+that fits the disk limit and at most doubles them. Otherwise the oldest are compacted, and removed only while the others
+still hold the compaction reserve. Until then the small files stay usable, so a node that loses the space meanwhile
+refuses this record alone. A directory of 0.3.0 with such files is converted at its first commit with room for three. The exception for
+records above 1/24 of `--max-disk-bytes` is gone.
 
-**Cost.** None yet.
+**Rejected.** Keeping files of both sizes: the log is compacted in order, so no large file need be free when the large
+record's turn comes. Extending every file: 30 files of 384 KiB would take 31 MiB of a volume of 24 MiB.
 
-**Test.** The script of F181 in `test/knownissues`, an expected failure.
+**Cost.** Under a disk limit or volume below 65 MiB, the first value above the file size delays all commits by one sync
+for each file, or by at most one copy of the live records. Values above 1/12 of `--max-disk-bytes` keep the files above
+that limit: at 1/6 of it they stayed at 120 to 135%, where they used to peak at 108 to 147% and return below it.
+
+**Tests.** `storage.TestF181*`. Of 60 random cases with a program that takes each block at once, 25 blocked before the
+fix. None of 260 did after it.

@@ -67,7 +67,4 @@ const (
 	headroomFileCount = 4
 	// minRetainedFileCount is the number of files that a store keeps if it may be unable to replace them.
 	minRetainedFileCount = 1 + preparedSegmentCount + minRecyclableCount
-	// Files are enlarged for the largest record only if minEnlargedFileCount of them fit in Options.MaxDiskBytes, or if
-	// the volume has less free space than that limit.
-	minEnlargedFileCount = 24
 )

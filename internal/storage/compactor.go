@@ -35,6 +35,17 @@ func (c *compactor) addSegment(full *segment) {
 	c.isOldestLive = false
 }
 
+// measureSegments updates the sums after files have been extended.
+func (c *compactor) measureSegments() {
+	c.fullBytes, c.passBytes = 0, 0
+	for index, full := range c.full {
+		c.fullBytes += full.fileBytes
+		if index < c.passSegmentCount {
+			c.passBytes += full.fileBytes
+		}
+	}
+}
+
 // isOldestNearlyDead reports whether compacting the oldest segment is so cheap that it need not wait for the threshold.
 // Records that are rewritten in a cycle thus take little more space than their size. After a negative result it checks
 // again only when another segment is full. Such a segment is then usually dead, so that its pass scans nothing.

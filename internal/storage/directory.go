@@ -77,6 +77,17 @@ func (d *dataDirectory) createZeroFile(name string, byteCount int64) error {
 	return errors.Join(err, file.Close())
 }
 
+// extendFile allocates the blocks of a segment file from fileBytes to newFileBytes.
+func (d *dataDirectory) extendFile(name string, file vfs.File, fileBytes, newFileBytes int64) error {
+	hasSpace, err := d.hasFreeSpace(newFileBytes - fileBytes)
+	if err != nil {
+		return err
+	} else if !hasSpace {
+		return vfs.WrapPathError("extend", d.joinPath(name), syscall.ENOSPC)
+	}
+	return allocateDurably(file, fileBytes&^(vfs.BlockBytes-1), newFileBytes)
+}
+
 // allocateDurably extends file from startOffset to endOffset and syncs it. It writes zeros only if the file system
 // cannot allocate blocks otherwise.
 func allocateDurably(file vfs.File, startOffset, endOffset int64) error {

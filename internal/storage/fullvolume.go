@@ -19,6 +19,10 @@ func (c *committer) persistRequests(current *commitBatch) (writtenBatch, error) 
 		return c.persistBatch(current)
 	}
 	c.restartStallTimer()
+	defer c.clearPendingRecord()
+	if err := c.prepareFiles(current.records()); err != nil {
+		return writtenBatch{commitBatch: current}, err
+	}
 	if c.waitForSpareFiles(len(current.buffer)) && c.admitsGrowth(current.records()) {
 		if hasRoom, err := c.findRoom(len(current.buffer)); err != nil {
 			return writtenBatch{commitBatch: current}, err
@@ -40,7 +44,7 @@ func (c *committer) computeWrittenBytes() int64 {
 // lacksCompactionSpace reports whether a batch of batchBytes would take a part of the compaction reserve.
 func (c *committer) lacksCompactionSpace(batchBytes int) bool {
 	unusedBytes := c.usage.diskBytes - c.computeWrittenBytes() - int64(vfs.RoundUpToBlock(batchBytes))
-	return c.usage.isSpaceScarce() && unusedBytes < c.usage.computeCompactionReserveBytes()
+	return unusedBytes < c.usage.computeCompactionReserveBytes()
 }
 
 // waitForSpareFiles waits while the maintainer allocates the space that a batch of batchBytes lacks. It reports false
@@ -64,18 +68,10 @@ func (c *committer) admitsGrowth(records []byte) bool {
 	if c.active == nil {
 		return true
 	}
-	current := c.usage
-	if current.isVolumeFull && !current.canCopyRecords(len(records)) {
+	if c.usage.isVolumeFull && !c.usage.canCopyRecords(len(records)) {
 		return false
 	}
-	current.volumeFreeBytes = 0
-	if current.canHoldRecord(int64(len(records))) || current.canHoldRecord(measureLargestRecord(records)) {
-		return true
-	}
-	// The last measurement may be a second old. After an error, the extension of the file reports it.
-	freeBytes, err := c.store.options.FileSystem.FreeBytes(c.store.directory.path)
-	current.volumeFreeBytes = freeBytes
-	return err != nil || current.canHoldRecord(measureLargestRecord(records))
+	return c.usage.hasFilesFor(int64(len(records))) || c.usage.hasFilesFor(measureLargestRecord(records))
 }
 
 // compactForSpace compacts until a batch of batchBytes leaves the compaction reserve unused. It reports false if that
@@ -104,9 +100,10 @@ func (c *committer) compactForSpace(batchBytes int) (hasSpace bool, err error) {
 	return false, nil
 }
 
-// computePartBytes returns the size of a part of a batch, unless one record is larger.
+// computePartBytes returns the size of a part of a batch, unless one record is larger. It fits in every file.
 func (c *committer) computePartBytes() int64 {
-	return vfs.RoundUpToBlock(c.usage.computePassBytes() / maxUnusedFraction)
+	partBytes := vfs.RoundUpToBlock(c.usage.computePassBytes() / maxUnusedFraction)
+	return min(partBytes, max(c.usage.smallestFileBytes-segmentHeaderBytes, vfs.BlockBytes))
 }
 
 // commitInParts persists and merges the records of current in several batches, which fit in the existing files.
@@ -128,6 +125,9 @@ func (c *committer) commitInParts(current *commitBatch) error {
 			admitted, refusedEnds = c.removeGrowth(part)
 			if len(refusedEnds) > 0 && c.store.runtime.Now() < c.usage.firstFullTime+fullVolumeDelay {
 				platform.Sleep(c.store.runtime, shortageRetryDelay)
+				if err := c.prepareFiles(part); err != nil {
+					return err
+				}
 				continue
 			}
 			for _, end := range refusedEnds {
@@ -157,21 +157,20 @@ func cutPart(records []byte, maxBytes int) []byte {
 	return records[:length]
 }
 
-// removeGrowth returns part without the user records that add data, and the offsets at which those end.
+// removeGrowth returns part without the user records that add data, and the offsets at which those end. It also omits
+// the records that change nothing, which may not fit in a file either.
 func (c *committer) removeGrowth(part []byte) (admitted []byte, removedEnds []int) {
 	offset := 0
 	for candidate := range register.Records(part) {
 		offset += len(candidate)
-		addsData := false
 		c.store.table.VisitChanges(candidate, func(stored, record register.Record) bool {
-			addsData = !record.IsSystem() && measureWithoutMark(record) > measureWithoutMark(stored)
+			if !record.IsSystem() && measureWithoutMark(record) > measureWithoutMark(stored) {
+				removedEnds = append(removedEnds, offset)
+			} else {
+				admitted = append(admitted, candidate...)
+			}
 			return false
 		})
-		if addsData {
-			removedEnds = append(removedEnds, offset)
-		} else {
-			admitted = append(admitted, candidate...)
-		}
 	}
 	return admitted, removedEnds
 }

@@ -106,6 +106,70 @@ func TestF106OverwritesContinueWhileAnotherProgramTakesAllFreeSpace(t *testing.T
 	})
 }
 
+// makeRequest returns a value of valueBytes for each of nameCount names.
+func (h *harness) makeRequest(nameCount, valueBytes int) (records []byte) {
+	for number := range nameCount {
+		records = append(records, h.makeRecord(formatName(number), 0, valueBytes)...)
+	}
+	return records
+}
+
+// The store has no spare files, because its volume was large when it last measured it.
+func TestF106RequestsDoNotOutrunTheMeasurementOfAFullVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nameCount, valueBytes = 260, 4000
+		h := newVirtualClockHarness(t, 1)
+		h.options.MaxSegmentBytes = 0
+		h.restartStore()
+		h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount, valueBytes)))
+		h.takeFreeSpace()
+		h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
+			if kind == vfstest.OperationStat && path == manifestPath { // This delays only the maintainer.
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		})
+		for range 8 {
+			h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount/2, valueBytes)))
+		}
+	})
+}
+
+// The first request extends a file to over 8 times the size of the others.
+func TestF106PartOfARequestFitsInTheSmallestFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nameCount, valueBytes = 1000, 1000
+		h := newVirtualClockHarness(t, 1)
+		h.options.MaxSegmentBytes = 64 << 10
+		h.disk.SetCapacity(16 << 20)
+		h.restartStore()
+		h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount, valueBytes)))
+		synctest.Wait()
+		h.disk.SetCapacity(h.disk.UsedBytes() + 1<<20)
+		time.Sleep(2 * volumePollInterval)
+		h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount, valueBytes)))
+		h.takeFreeSpace()
+		for range 3 {
+			h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount, valueBytes)))
+		}
+	})
+}
+
+func TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, 1)
+		h.options.MaxSegmentBytes, h.options.MaxDiskBytes = 0, 16<<20
+		h.restartStore()
+		for counter := range 20 {
+			if counter == 3 {
+				h.takeFreeSpace()
+			}
+			h.requireSuccess(h.commitWithTimeout(h.makeRecord("name", 0, register.MaxValueBytes)))
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
 func TestF106ReplayKeepsTheProgressOfCompaction(t *testing.T) {
 	replayed, record := table.New(), newHarness(t, 1).makeRecord("name", 0, 100)
 	replayed.Replay(record, 1)

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // Other programs and nodes can take the free space of the volume at any time, so a store relies only on the files that
@@ -22,15 +21,11 @@ func (u *usage) isVolumeNearlyFull() bool {
 }
 
 // computeMinFileBytes returns the size of a file that holds the largest record without being extended.
-func (u *usage) computeMinFileBytes() int64 {
-	fileBytes := segmentHeaderBytes + vfs.RoundUpToBlock(batchHeaderBytes+u.largestRecordBytes)
-	if minEnlargedFileCount*fileBytes > u.maxDiskBytes && u.volumeFreeBytes >= u.maxDiskBytes {
-		return segmentHeaderBytes + vfs.BlockBytes
-	}
-	return fileBytes
-}
+func (u *usage) computeMinFileBytes() int64 { return computeFileBytes(u.largestRecordBytes) }
 
-func (u *usage) computeNewFileBytes() int64 { return max(u.segmentBytes, u.computeMinFileBytes()) }
+func (u *usage) computeNewFileBytes() int64 {
+	return max(u.segmentBytes, u.computeMinFileBytes(), computeFileBytes(u.pendingRecordBytes))
+}
 
 // computePassBytes returns an upper bound on the live records of one segment.
 func (u *usage) computePassBytes() int64 {
@@ -63,18 +58,26 @@ func (u *usage) computeCopyableBytes() int64 {
 	return usableBytes*100/(100+u.computeWastePercent()) - u.table.RecordBytes
 }
 
-// canHoldRecord reports whether the files suit a record of recordBytes, or the active and the prepared ones can be
-// extended for it. Otherwise neither the committer nor compaction could write it.
-func (u *usage) canHoldRecord(recordBytes int64) bool {
-	fileBytes := segmentHeaderBytes + vfs.RoundUpToBlock(batchHeaderBytes+recordBytes)
-	return recordBytes <= u.largestRecordBytes || fileBytes <= u.smallestFileBytes ||
-		u.volumeFreeBytes >= (1+preparedSegmentCount)*fileBytes+reserveFileBytes
+// hasFilesFor reports whether a record of recordBytes needs no enlargement of the files.
+func (u *usage) hasFilesFor(recordBytes int64) bool {
+	return recordBytes <= u.largestRecordBytes || computeFileBytes(recordBytes) <= u.smallestFileBytes
 }
 
-// computeTargetDiskBytes returns the size that the files should have at least.
+// canStartEnlargement reports whether the volume can extend the active and the prepared files for recordBytes.
+func (u *usage) canStartEnlargement(recordBytes int64) bool {
+	return u.volumeFreeBytes >= (1+preparedSegmentCount)*computeFileBytes(recordBytes)+reserveFileBytes
+}
+
+// canHoldRecord reports whether the files suit a record of recordBytes, or can be enlarged for it.
+func (u *usage) canHoldRecord(recordBytes int64) bool {
+	return u.hasFilesFor(recordBytes) || u.canStartEnlargement(recordBytes)
+}
+
+// computeTargetDiskBytes returns the size that the files should have at least. Even a large volume can be filled at
+// once, so it always includes the compaction reserve.
 func (u *usage) computeTargetDiskBytes() int64 {
 	if !u.isSpaceScarce() {
-		return 0
+		return u.writtenBytes + u.computeCompactionReserveBytes()
 	}
 	liveBytes, newFileBytes := u.table.RecordBytes, u.computeNewFileBytes()
 	percent := headroomPercent + u.computeWastePercent()

@@ -39,7 +39,7 @@ func (m *maintainer) run() {
 	for store.Err() == nil {
 		store.mutex.Lock()
 		hasWork := len(store.compacted) > 0 || len(store.prepared) < preparedSegmentCount
-		needsSpareFile := store.usage.needsSpareFile()
+		needsSpareFile, needsEnlargement := store.usage.needsSpareFile(), store.enlargement != nil
 		isLastTask := store.runningTaskCount == 1
 		store.mutex.Unlock()
 
@@ -53,6 +53,8 @@ func (m *maintainer) run() {
 			return
 		case hasWork:
 			store.recordFailure(store.retryDuringShortage(m.updateSegments))
+		case needsEnlargement:
+			store.recordFailure(store.retryDuringShortage(m.cleanDirectory))
 		case now >= m.nextPollTime:
 			m.nextPollTime = now + volumePollInterval
 			if err := m.pollDirectory(); !isShortage(err) {
@@ -138,7 +140,10 @@ func (m *maintainer) cleanDirectory() error {
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	return m.measureDisk()
+	if err := m.measureDisk(); err != nil {
+		return err
+	}
+	return m.serveEnlargement() // The committer also waits for it while the creation of a file is being repeated.
 }
 
 // updateSegments writes a manifest without the compacted segments and, if one is missing, with a new segment. After a
@@ -365,7 +370,9 @@ func (m *maintainer) measureDisk() error {
 		u.diskBytes, u.smallestFileBytes, u.largestFileBytes, u.largestRecordBytes = 0, unlimitedBytes, 0, 0
 		for _, counted := range slices.Concat(m.listed, m.released, m.recyclable) {
 			u.diskBytes += counted.fileBytes
-			u.smallestFileBytes = min(u.smallestFileBytes, counted.fileBytes)
+			if !counted.isUntrusted { // Those are never written.
+				u.smallestFileBytes = min(u.smallestFileBytes, counted.fileBytes)
+			}
 			u.largestFileBytes = max(u.largestFileBytes, counted.fileBytes)
 		}
 		for _, listed := range m.listed {

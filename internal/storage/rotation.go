@@ -2,7 +2,6 @@ package storage
 
 import (
 	"slices"
-	"syscall"
 
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
@@ -82,13 +81,7 @@ func (c *committer) extendFile(extended *segment, batchBytes int64) error {
 	}
 	// In its next use, the file then holds the same records also if they are divided among several padded batches.
 	fileBytes += min(fileBytes/maxUnusedFraction, extensionSlackBytes) &^ (vfs.BlockBytes - 1)
-	hasSpace, err := store.directory.hasFreeSpace(fileBytes - extended.fileBytes)
-	if err == nil && !hasSpace {
-		err = vfs.WrapPathError("extend", store.directory.joinPath(extended.fileName()), syscall.ENOSPC)
-	}
-	if err == nil {
-		err = allocateDurably(extended.file, extended.fileBytes&^(vfs.BlockBytes-1), fileBytes)
-	}
+	err := store.directory.extendFile(extended.fileName(), extended.file, extended.fileBytes, fileBytes)
 	if err == nil {
 		store.updateState(func() {
 			u, addedBytes := &store.usage, fileBytes-extended.fileBytes

@@ -23,6 +23,8 @@ type usage struct {
 	// firstFullTime is the time of the first such failure since a file was last created, or 0.
 	firstFullTime                                           time.Duration
 	smallestFileBytes, largestFileBytes, largestRecordBytes int64
+	// pendingRecordBytes is the size of the record for which the files are being enlarged, or 0.
+	pendingRecordBytes int64
 	// writtenBytes is the part of diskBytes that is in use once the current batch has been written.
 	writtenBytes int64
 	// droppedBytes is the result of table.CountDroppedBytes.
@@ -85,6 +87,12 @@ func (u *usage) compactionThresholdBytes() int64 {
 // Coordinators and moves then refuse growth. The store does not, because a member has to accept whatever a quorum of
 // its group may hold: otherwise write-backs, overwrites and recovery would fail.
 func (s *Store) IsNearLimit() bool { return s.isNearLimit.Load() }
+
+func (s *Store) getUsage() usage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.usage
+}
 
 // refreshUsage recomputes usage and IsNearLimit from the table. The caller holds mutex.
 func (s *Store) refreshUsage() {

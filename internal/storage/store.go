@@ -104,6 +104,8 @@ type Store struct {
 	prepared []*segment
 	// compacted holds the segments whose live records are durable in later segments, oldest first.
 	compacted []*segment
+	// enlargement is set while the committer waits for the maintainer to serve it.
+	enlargement *enlargementRequest
 
 	usage   usage
 	metrics commitMetrics

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
-	"time"
 
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -36,26 +34,6 @@ func TestF99ManySeparateNodesReserveAtMostTheVolume(t *testing.T) {
 		}
 		if reservedBytes > volumeBytes {
 			t.Errorf("the nodes reserved %d bytes, expected at most %d", reservedBytes, volumeBytes)
-		}
-	})
-}
-
-func TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfstest.NewMemoryDisk(1)
-		store := startStore(t, storage.Options{FileSystem: disk.Mount(), Directory: "/data", MaxDiskBytes: 16 << 20})
-		for counter := range uint64(20) {
-			if counter == 3 {
-				disk.SetCapacity(disk.UsedBytes())
-			}
-			tag, result := register.Tag{Counter: 1 + counter}, make(chan error, 1)
-			record := register.AppendRecord(nil, "name", tag, 0, make([]byte, register.MaxValueBytes))
-			testkit.RequireNoError(t, store.Commit(record, func(err error) { result <- err }))
-			time.Sleep(10 * time.Second)
-			if len(result) == 0 {
-				t.Fatalf("write %d is blocked: %v", counter, store.Shortage())
-			}
-			testkit.RequireNoError(t, <-result)
 		}
 	})
 }

@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+)
+
+// runAfterOperations calls action before every file operation but the first operationCount.
+func (h *harness) runAfterOperations(operationCount int, action func()) {
+	var mutex sync.Mutex
+	h.disk.SetHook(func(vfstest.OperationKind, string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if operationCount--; operationCount < 0 {
+			action()
+		}
+		return nil
+	})
+}
+
+// keepVolumeFull lets another program take each free block before the store can, after operationCount operations.
+func (h *harness) keepVolumeFull(operationCount int) {
+	h.runAfterOperations(operationCount, func() { h.disk.SetCapacity(h.disk.UsedBytes()) })
+}
+
+// enlargementCase describes a store with small values that receives one above the size of its files.
+type enlargementCase struct {
+	volumeBytes, maxDiskBytes  int64
+	nameCount, largeValueBytes int
+}
+
+const smallValueBytes = 10_000
+
+// run passes a store with the small values to test.
+func (c enlargementCase) run(t *testing.T, test func(*harness)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, 1)
+		h.options.MaxSegmentBytes, h.options.MaxDiskBytes = 0, c.maxDiskBytes
+		h.disk.SetCapacity(c.volumeBytes)
+		h.restartStore()
+		h.requireSuccess(h.store.SetMetadata([]byte("first")))
+		h.requireSuccess(h.store.SetMetadata([]byte("second")))
+		c.overwriteSmallValues(h, 1)
+		time.Sleep(2 * volumePollInterval)
+		test(h)
+	})
+}
+
+func (c enlargementCase) overwriteSmallValues(h *harness, roundCount int) {
+	for number := range roundCount * c.nameCount {
+		h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(number%c.nameCount), 0, smallValueBytes)))
+	}
+}
+
+func (c enlargementCase) commitLargeValue(h *harness) error {
+	return h.commitWithTimeout(h.makeRecord("large", 0, c.largeValueBytes))
+}
+
+// checkProgress overwrites more than the files hold, restarts and deletes.
+func (c enlargementCase) checkProgress(h *harness) {
+	c.overwriteSmallValues(h, 1+int(h.disk.UsedBytes())/(c.nameCount*smallValueBytes))
+	h.disk.LosePower()
+	h.restartStore()
+	h.requireSuccess(h.store.SetMetadata([]byte("restarted")))
+	h.requireSuccess(h.commitWithTimeout(h.makeRecord("large", register.FlagTombstone, 0)))
+}
+
+func TestF181StoreContinuesOnAFullVolumeAfterALargeValue(t *testing.T) {
+	for name, testCase := range map[string]enlargementCase{
+		"files are extended":    {16 << 20, 0, 200, 300_000},
+		"files are replaced":    {8 << 20, 0, 200, 500_000},
+		"small disk limit F106": {1 << 40, 8 << 20, 200, 500_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testCase.run(t, func(h *harness) {
+				h.requireSuccess(testCase.commitLargeValue(h))
+				h.keepVolumeFull(0)
+				testCase.checkProgress(h)
+			})
+		})
+	}
+}
+
+var interruptedCase = enlargementCase{2 << 20, 0, 50, 120_000}
+
+func TestF181VolumeThatFillsDuringTheEnlargementRefusesOnlyTheLargeValue(t *testing.T) {
+	var results []error
+	for operationCount := 1; operationCount < 5000; operationCount *= 2 {
+		interruptedCase.run(t, func(h *harness) {
+			h.keepVolumeFull(operationCount)
+			err := interruptedCase.commitLargeValue(h)
+			if results = append(results, err); !errors.Is(err, register.ErrNoSpace) {
+				h.requireSuccess(err)
+			}
+			h.keepVolumeFull(0)
+			interruptedCase.checkProgress(h)
+		})
+	}
+	if results[0] == nil || results[len(results)-1] != nil {
+		t.Errorf("results = %v, expected ErrNoSpace first and nil last", results)
+	}
+}
+
+func TestF181PowerLossDuringTheEnlargementLosesNothing(t *testing.T) {
+	for operationCount, isComplete := 0, false; !isComplete; operationCount += 1 + operationCount/8 {
+		interruptedCase.run(t, func(h *harness) {
+			h.runAfterOperations(operationCount, sync.OnceFunc(h.disk.LosePower))
+			isComplete = interruptedCase.commitLargeValue(h) == nil
+			h.disk.SetHook(nil)
+			h.restartStore()
+			h.requireSuccess(interruptedCase.commitLargeValue(h))
+		})
+	}
+}
