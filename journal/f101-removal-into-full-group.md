@@ -32,9 +32,26 @@ refuses the chunk. Without a quorum of G, the same holds for the command's read 
 **Open.** A command is interrupted after it has added a target, the destination then grows, and the rest of the step exceeds the
 space between its limit and its physical capacity. Reads then fail until a repeated command returns the shards. Nodes do not run
 moves, and a step that is small enough to exclude this would make large hash tags immovable.
+With default limits, that step must exceed about 60% of the destination's limit, unless another program fills its volume.
+
+**Failed attempt at the open part.** Stores visited the target before the owner, so that a version at a quorum of the owner
+should be at the target or in every later chunk, and reads returned such a version without a write-back. The expected failure
+then passed, but this schedule was not linearizable:
+
+1. A Put reaches one member of the owner before the target exists, and is abandoned.
+2. The move copies the older value from three other members, and pauses before it sets the owner.
+3. Repair spreads the Put to a quorum of the owner, and a Get returns it.
+4. The move sets the owner, and a Get returns the older value.
+
+**Why no read alone can fix it.** Setting the owner is an unconditional write, after which only the target and higher targets keep
+their records. A reader cannot tell an ended command from a paused one, or when a version reached the owner. It must therefore
+leave its version at the target, which has no space, or add a higher target, which needs the cluster secret (R14) and a copy. Two
+designs remain, neither built: nodes that cancel moves themselves, or chunks with a token that a refused write-back invalidates,
+which commands of 0.3.0 would not send. Reserving the step's size would not cover a volume that another program fills.
 
 **Cost.** A removal reads the sizes of its shards once more, and each step the status of its source. The memory of a shard is an
 estimate. A draining group of 0.3.0 still refuses to take shards back, and the command then exits with 3.
 
 **Test.** `admin.TestF101*`, `simulation.TestF101DelayedReturnOfAShardLeavesNoRemovedOwner`, and the mutation
-`draining-group-receives-any-shard`. For the open part, `admin.TestF101ShardOfAnInterruptedMoveStaysReadableWhenItsTargetFills`.
+`draining-group-receives-any-shard`. For the open part, `admin.TestF101ShardOfAnInterruptedMoveStaysReadableWhenItsTargetFills`,
+and for the schedule above, `reclamation.TestF101ReadWritesBackToATargetAlthoughTheOwnerConfirms`.
