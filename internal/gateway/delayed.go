@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,8 +12,8 @@ var errDelayed = fmt.Errorf("%w: the write was not applied, because a pause of t
 	register.ErrUnavailable, maxWriteDelay)
 
 // errAbandoned does not wrap register.ErrUnavailable, because the group has answered.
-const errAbandoned = codedError("UNAVAILABLE the write was not applied, because it was delayed, its client may have " +
-	"given up, and it could replace a newer write of another connection")
+var errAbandoned = errors.New("the write was not applied, because it was delayed, its client may have given up, and " +
+	"it could replace a newer write of another connection")
 
 // delayedInput tracks which input of a connection a pause of the gateway may have delayed (R24). That is all input
 // until the socket is empty. If the socket had filled, it also includes what waited in the client's send buffer.

@@ -81,7 +81,7 @@ func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []
 		code = ""
 	case isOutcomeUnknown:
 		code = "UNKNOWNOUTCOME "
-	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed),
+	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed), errors.Is(err, errAbandoned),
 		errors.Is(err, register.ErrUnknownOutcome): // The last is a read in the run of a failed write.
 		code = "UNAVAILABLE "
 	case errors.Is(err, register.ErrOverloaded):
