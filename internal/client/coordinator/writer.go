@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // Writer is the source of the tags of one caller, which can therefore recognize its own writes (R24).
@@ -33,7 +34,7 @@ func (t *task) hasLaterWrite() bool {
 	switch tag := operation.GetWriteTag(); {
 	case !operation.Kind.IsPlainWrite():
 		return false
-	case operation.MayMissLaterDelete():
+	case operation.MayMissLaterDelete() && !t.followsSweep():
 		return true
 	case operation.IsDeletingCreate() && call.MayBeLaterCreate != nil && call.MayBeLaterCreate(operation.Hash(), tag):
 		return true
@@ -46,4 +47,11 @@ func (t *task) hasLaterWrite() bool {
 	default:
 		return call.IsEarlierVersion == nil || !call.IsEarlierVersion(operation.Hash(), tag)
 	}
+}
+
+// followsSweep reports whether the sweep of the operation's shard is known to precede the call, as one that is ahead of
+// the caller's clock may (R24). It counts as one version for all names, so it is its own key.
+func (t *task) followsSweep() bool {
+	sweep := t.operation.GetSweep()
+	return t.call.IsEarlierVersion != nil && t.call.IsEarlierVersion(sweep, register.Tag{Counter: sweep})
 }

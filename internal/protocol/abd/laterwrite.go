@@ -23,3 +23,6 @@ func (o *Operation) IsDeletingCreate() bool {
 
 // HasIssued reports whether tag is that of a Put or Delete of w (R24).
 func (w *Writer) HasIssued(tag register.Tag) bool { return tag.WriterID == w.id }
+
+// GetSweep returns the sweep under which the query was answered (R24).
+func (o *Operation) GetSweep() uint64 { return o.placement.Sweep }
