@@ -57,15 +57,16 @@ func (s *scheduler) startDeferredWrites() {
 
 // continueDeferral reports whether write has to wait for a later turn. It waits for the input that the socket had held
 // back when it was deferred. Only a further stall prolongs that, because late reads may never end. A late write then
-// waits for a saturated link, and a backlog refuses it if the link stays saturated.
+// waits for a saturated link, for up to half of its timeout in all, after which a backlog refuses it.
 func (s *scheduler) continueDeferral(write *deferredWrite) bool {
 	socket, now := s.calls.socket, s.clock.now
-	startTime := max(write.startTime, time.Duration(socket.stallDeferralEndTime.Load()))
+	startTime := min(max(write.startTime, time.Duration(socket.stallDeferralEndTime.Load())), write.maxStartTime)
 	isCloseHidden := socket.mayHideCloseFromLateWrite(write.run.first.batch.inputTime, now)
 	if isCloseHidden && startTime <= now {
-		startTime = max(socket.saturation.getEndTime(), now+maxPollDelay)
+		startTime = min(max(socket.saturation.getEndTime(), now+maxPollDelay),
+			write.maxStartTime+s.clock.getMaxDeferralTime())
 	}
-	if startTime = min(startTime, write.maxStartTime); startTime > now {
+	if startTime > now {
 		s.clock.scheduleTurn(startTime)
 		return true
 	}

@@ -150,8 +150,8 @@ const (
 	// maxSlowLinkWaitTime, a link of 3.4 Mbit/s carries 4 MiB.
 	minFullSegmentBytes = 512
 	maxSlowLinkWaitTime = 10 * time.Second
-	// maxSegmentInterval is the time in which a link of 10 Mbit/s carries 64 KiB, which a sender may pass on at once.
-	maxSegmentInterval = 50 * time.Millisecond
+	// maxShortSampleCount is the longest run of reads with a short segment that a growing receive window causes.
+	maxShortSampleCount = 4
 	// maxBusyWaitTime is what a wait counts for if much input follows it, because the gateway may have been late.
 	maxBusyWaitTime = catchUpTime / catchUpRoundTripCount
 )

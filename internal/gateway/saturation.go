@@ -13,13 +13,13 @@ type segmentCounters struct {
 }
 
 // saturationDetector tells whether the client's send buffer may hold data, behind which a FIN would wait (R24). TCP
-// sends full segments while that buffer has more, so a sender that its link limits delivers multiples of the MSS. The
-// edge of the receive window causes single short segments. Two in a row, or silence, show that the buffer was empty.
+// sends full segments while that buffer has more, so a sender that its link limits delivers multiples of the MSS, apart
+// from a few segments at the edge of the receive window. Silence, or a run of other sizes, shows an empty buffer.
 type saturationDetector struct {
-	// These fields describe the last sample with new input. Only turns use them.
-	receivedBytes uint64
-	wasShort      bool
-	// endTime is the time from which silence shows an empty buffer, or 0 if the last segments have shown it.
+	// Only turns use these fields.
+	receivedBytes    uint64 // receivedBytes is that of the last sample.
+	shortSampleCount int    // shortSampleCount counts the last samples that each had a short segment.
+	// endTime is the time from which silence shows an empty buffer, or 0 if the last samples have shown it.
 	endTime atomic.Int64
 }
 
@@ -30,20 +30,23 @@ func (d *saturationDetector) needsSample(byteCount int) bool {
 	return byteCount >= minFullSegmentBytes || byteCount == 0 || d.getEndTime() != 0
 }
 
-func (d *saturationDetector) recordSample(sample segmentCounters, now time.Duration) {
+// recordSample follows a read. A large sample that covers a stall of the gateway is short if any of its segments was,
+// so it does not describe the last ones.
+func (d *saturationDetector) recordSample(sample segmentCounters, coversStall bool, clock *turnClock) {
 	addedBytes := sample.receivedBytes - d.receivedBytes
-	if addedBytes == 0 {
-		return
-	}
+	d.receivedBytes = sample.receivedBytes
 	isMultipleOf := func(mss uint64) bool { return mss != 0 && addedBytes%mss == 0 }
-	isShort := !isMultipleOf(sample.sendMSS) && !isMultipleOf(sample.advertisedMSS)
 	switch {
-	case !isShort:
-		d.endTime.Store(int64(now + catchUpTime))
-	case d.wasShort:
+	case addedBytes == 0:
+		return
+	case isMultipleOf(sample.sendMSS), isMultipleOf(sample.advertisedMSS),
+		coversStall && addedBytes >= minReceiveWindowBytes:
+		d.shortSampleCount = 0
+	case d.getEndTime() == 0 || d.shortSampleCount == maxShortSampleCount:
 		d.endTime.Store(0)
-	case d.getEndTime() != 0:
-		d.endTime.Store(int64(now + maxSegmentInterval))
+		return
+	default:
+		d.shortSampleCount++
 	}
-	d.receivedBytes, d.wasShort = sample.receivedBytes, isShort
+	d.endTime.Store(int64(clock.now + min(catchUpTime, clock.getMaxDeferralTime()/2)))
 }

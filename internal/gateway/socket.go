@@ -25,6 +25,11 @@ type clientSocket struct {
 	saturation           saturationDetector
 }
 
+// extendStallDeferral may be called only by turns.
+func (s *clientSocket) extendStallDeferral(endTime time.Duration) {
+	s.stallDeferralEndTime.Store(max(s.stallDeferralEndTime.Load(), int64(endTime)))
+}
+
 // mayHideClose reports whether flow control may be holding back a FIN. Any goroutine may call it.
 func (s *clientSocket) mayHideClose(now time.Duration) bool {
 	return countUnreadBytes(s.descriptor) >= minReceiveWindowBytes || now < time.Duration(s.deferralEndTime.Load())

@@ -160,11 +160,11 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 		r.socket.isPeerClosed.Store(true)
 	}
 	segment := inputSegment{data: buffer[:byteCount], readTime: r.clock.now}
+	if r.socket.saturation.needsSample(byteCount) {
+		r.sampleSaturation(byteCount)
+	}
 	if byteCount > 0 {
 		segment.arrival, segment.origin = r.recordArrival(byteCount, isDrained)
-	}
-	if r.socket.saturation.needsSample(byteCount) {
-		r.socket.saturation.recordSample(readSegmentCounters(r.socket.descriptor), r.clock.now)
 	}
 	if r.socket.hasBacklog.Load() {
 		r.backlogMeter.recordRead(byteCount, isDrained, r.clock.now)
@@ -185,6 +185,16 @@ func (r *socketReader) readRemainder(buffer []byte, byteCount int) (totalBytes i
 	return byteCount + addedBytes, err
 }
 
+// sampleSaturation follows a read of byteCount bytes. If input kept arriving during a stall, its timestamp is recent,
+// so only emptyTime shows that stall. An idle dispatcher leaves that up to heartbeatInterval behind.
+func (r *socketReader) sampleSaturation(byteCount int) {
+	coversStall := byteCount > 0 && readWallClock() > r.emptyTime+toMicroseconds(heartbeatInterval+minStallTime)
+	r.socket.saturation.recordSample(readSegmentCounters(r.socket.descriptor), coversStall, r.clock)
+	if coversStall {
+		r.socket.extendStallDeferral(r.clock.now + 1) // The input of this turn is late.
+	}
+}
+
 // recordFullWindow follows a read of minReceiveWindowBytes, behind which the sender may have been blocked.
 func (r *socketReader) recordFullWindow() {
 	readTime, arrivalTime := readWallClock(), r.socket.stream.GetArrivalTime()
@@ -197,7 +207,7 @@ func (r *socketReader) recordFullWindow() {
 	endTime := platform.System{}.Now() + min(delay, r.clock.getMaxDeferralTime())
 	r.socket.deferralEndTime.Store(max(r.socket.deferralEndTime.Load(), int64(endTime)))
 	if delay > minStallTime {
-		r.socket.stallDeferralEndTime.Store(max(r.socket.stallDeferralEndTime.Load(), int64(endTime)))
+		r.socket.extendStallDeferral(endTime)
 	}
 	if delay > r.clock.getMaxReadDelay() {
 		r.startBacklog() // The sender may need longer to catch up than its writes can wait.

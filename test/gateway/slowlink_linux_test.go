@@ -16,17 +16,17 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-// slowLinkPadding fits into a send buffer, and takes about 1.2 s on the link of dialSlowLink.
+// slowLinkPadding fits into a send buffer, and takes about 1.8 s on the link of dialSlowLink.
 var slowLinkPadding = resptest.EncodeCommand("SELECT", strings.Repeat("x", 250<<10))
 
-// dialSlowLink connects with the segment size of Ethernet, and lets the kernel send 200 KB per second.
+// dialSlowLink connects with the segment size of Ethernet, and lets the kernel send 140 KB per second.
 func dialSlowLink(t *testing.T, address string) *resptest.Client {
 	t.Helper()
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 		controlErr := raw.Control(func(descriptor uintptr) {
 			err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460),
 				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 1<<20),
-				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 200_000))
+				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 140_000))
 		})
 		return errors.Join(controlErr, err)
 	}}
