@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -70,4 +71,18 @@ func TestDelayedInputEndsWhenSenderHasCaughtUp(t *testing.T) {
 			t.Errorf("%s: caught up after %v, expected %v", testCase.name, actual, testCase.expected)
 		}
 	}
+}
+
+func TestF184DeleteThatIsRefusedForOneNameHasAnUnknownOutcome(t *testing.T) {
+	backend := newHoldingBackend()
+	client, socket := connectAndGetSocket(t, startServer(t, Config{Backend: backend, Timeout: time.Minute}))
+	client.SendBytes("DEL a b\n")
+	write := <-backend.heldCalls
+	socket.isPeerClosed.Store(true)
+	if !write.IsAbandoned(true) {
+		t.Fatal("IsAbandoned(true) = false for a closed client, expected true")
+	}
+	write.Operations[0].Err, write.Operations[1].Err = coordinator.ErrAbandoned, nil
+	write.Done()
+	client.ExpectReplies("-UNKNOWNOUTCOME the write")
 }

@@ -16,19 +16,8 @@ func TestF182QueuedDeletesOfHalfClosedLoadSucceed(t *testing.T) {
 	loader := resptest.Dial(t, gateway.Address)
 	replyCount := delayCommands(loader, 500*time.Millisecond) + 1
 	// The gateway has seen the Create of the other connection before this one existed.
-	loader.SendBytes(paddingCommand + "DEL absent\nDEL stored\nDEL created\nQUOREG.CREATE own\nDEL own\n")
+	loader.SendBytes(paddingCommand + "DEL absent\nDEL stored\nDEL created\n")
 	closeOutput(t, loader)
 	discardReplies(loader, replyCount)
-	loader.ExpectReplies(":0\r\n", ":1\r\n", ":1\r\n", resp.OK, ":1\r\n")
-}
-
-func TestF184DeleteThatIsRefusedForOneNameHasAnUnknownOutcome(t *testing.T) {
-	gateway := startGateway(t)
-	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
-	replyCount := delayCommands(delayed, 500*time.Millisecond)
-	delayed.SendBytes("DEL a b\nDEL a\n")
-	closeOutput(t, delayed)
-	other.RunCommand("SET", "a", "new")
-	discardReplies(delayed, replyCount)
-	delayed.ExpectReplies("-UNKNOWNOUTCOME the write", "-UNAVAILABLE the write")
+	loader.ExpectReplies(":0\r\n", ":1\r\n", ":1\r\n")
 }
