@@ -9,4 +9,6 @@ Found by a model acting as an independent tester.
   capacity for it (`FlagHasCapacity`), and repeats its query until then. It still asks all members before it exceeds a limit.
 - **Cost.** While members are down, the others can exceed their limits, up to their physical capacity. With two members down and
   one at its physical capacity, such a write is unavailable at its deadline, instead of getting `ErrNoSpace` at once.
+- **Deletes.** The fix of [F170](f170-delete-in-a-full-mixed-group.md) refused a Delete as soon as the member with the third reservation was
+  2 ms late. It now awaits that member until it is down, or has been silent for 100 ms.
 - **Tests.** `simulation.TestF100*`, and the mutation `two-members-refuse-growth`.

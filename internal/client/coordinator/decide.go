@@ -16,7 +16,7 @@ var ErrAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline 
 // further replies or, if isFinal, repeats its phase.
 func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 	q.prefetchForDecision(b)
-	if isFinal && q.getResponsiveMembers()&^b.round.Counted() == 0 {
+	if isFinal && q.getAwaitedMembers(b)&^b.round.Counted() == 0 {
 		b.round.MarkExhaustive()
 	}
 	undecided := b.tasks[:0]
