@@ -19,19 +19,24 @@ contact only about once a minute per node.
 - It refuses unless one member of every other known group answers, in any state.
 - A recovered group that later learns of an earlier move makes itself a target of those shards, and so keeps its writes.
   Operations read both groups until `rebalance` has merged them.
-- While both groups serve a shard, a reclamation cycle of either marks only its own values. Its sweep then voided those of the other
-  group, including every old value of the healthy owner. The members now mark a value that is void at three of them, instead of
-  freeing it. They look for such values only in shards that moved before the forced recovery of another group.
 
-A cycle that includes a group leaves each name marked, overwritten or deleted at a quorum, so at most two members keep a deleted
-value. A value that is void at three was therefore outside the cycle, or is a write with an unknown outcome, which may take effect
-at any time.
+The first version of that merge still lost writes. The simulator showed each of these cases:
+
+| Loss | Fix |
+|---|---|
+| The move's clock was ahead of the recovery's, so the group dropped the shard. | A move's tag has a logical time, just after the latest forced recovery that it knows of. |
+| The recovered group moved the shard to a third one, and the owner dropped it. | The tag also names the move's source. An owner that was not the source becomes a target. |
+| A cycle of one group voided the values of the other. They were marked a second later, and a read or move in between missed them. | A sweep names the group that its cycle scanned. A member that receives another group's sweep of such a shard stops serving in the same instant, and recovers. |
+| A void value was kept only if three members held it, which a stopped member or a lost disk prevented. Void tombstones were not kept, so deleted names returned. | That recovery marks the newest record of each name on any three trusted disks. Each disk reports the sweep that it has freed, which separates reclaimed names from unmarked ones without counting holders. No other path frees those records, even for space. |
+| A cycle that had scanned one group swept after `rebalance` had merged both. | That move first reads the shard by R27, which marks every value. |
 
 | Rejected | Reason |
 |---|---|
 | Requiring a quorum of each other group | Three lost hosts take three disks of many groups at once. |
 | Letting `group add` wait for all five members | It must work with two members down, and the remaining disks can be copies from before it. |
 | No cycles after a forced recovery | A cluster of one group could never reclaim again. |
+| Refusing the names of undecided void values, and counting holders as before | With two members down, one holder in three stays undecided, also after an ordinary delete. |
+| Marking its own records when a member receives the sweep | A member that has missed a cycle of its own group would bring deleted names back. |
 | Ignoring a sweep from an earlier owner | After an ordinary move, that sweep must still void the records of stale disks. |
 
 ## What stays open
@@ -43,23 +48,26 @@ Compare two runs in which D and E stop, A, B and C later lose their disks, and t
 2. A `group add` happens in between, and the added nodes are silent from the loss on.
 
 The command, D, E and the empty nodes have the same state and receive the same messages, so they serve in run 2 too. Both groups can
-then answer wrongly. When they meet, each name gets the newest version that either still holds. A name that one group has deleted and
-reclaimed returns if the other holds a value, because the first cannot tell it from a name that it never had.
+then answer wrongly. When they meet, each name gets the newest version that either still holds.
 
-These losses remain, and have not been shown to be unavoidable:
+A name that one group has deleted and reclaimed meanwhile returns if the other holds a value. That has no fix either. The recovered
+group must reclaim, because it must in run 1. Let it write and delete the name x in one run and the name y in another, where the
+owner holds values of both. After the sweep, both groups have the same state in both runs, but x must be absent in only the first.
+The owner could refrain from cycles while any other group is silent. That was rejected: it covers one direction, and one failed group
+would fill all others.
 
-- The target and the marks depend on the clocks of the move and the recovery being in that order.
-- Voided values read as absent until they are marked, one or two seconds later for a small table. A move in that time omits them.
-- A value is still freed if fewer than three serving members hold it, or if members that are near a space limit cannot ask all
-  others or are recovering. A node of release 0.3.0 frees it at once.
+Release 0.3.0 has none of these rules. Its moves carry its clock, and a group with fewer than three upgraded members frees the void
+values.
 
 ## Cost
 
 `group recover` takes 5 s longer if no other group serves, and can exit with 3. After the first move, each node has two more
-connections, and sends one more request of about 600 bytes every 2 s. In a shard that moved before a forced recovery, a member
-that has missed a deletion reads that shard from its peers before it frees the value.
+connections, and sends one more request of about 600 bytes every 2 s. A group that receives the other's sweep recovers once more,
+in which each member reads those shards from its peers. That took 0.3 s with 3,000 names. A member that misses two moves of a shard, or
+one by release 0.3.0, after a forced recovery can add a needless target, which `rebalance` removes.
 
 ## Tests
 
-`TestF80*` in the simulator and in `test/knownissues`, and the mutations `missed-move-drops-shard`, `contested-values-freed` and
-`recovery-frees-contested-values`.
+`TestF80*` in the simulator, and the mutations `missed-move-drops-shard`, `concurrent-owner-drops-shard`, `contested-values-freed`,
+`recovery-frees-contested-values` and `retained-values-not-marked`. The expected failures are
+`TestF80RecoveredGroupServesNoShardOfSilentUnknownGroup` and `TestF80NameThatOneOwnerHasReclaimedStaysDeleted`.

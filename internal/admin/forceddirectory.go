@@ -133,11 +133,11 @@ func newFenceRegisters(
 // newReturnTargets returns each unfinished move to group to its owner. A command that has copied the records to the
 // lost disks can still make group the owner, but the former owner then remains a target, and keeps its records.
 func newReturnTargets(current *directory.Directory, group directory.GroupID) (registers []directory.Register) {
+	logicalTime := current.GetLogicalTime()
 	for shard := range current.Manifest.ShardCount {
 		if placement := current.GetPlacement(shard); placement.Contains(group) && placement.Owner.Group != group {
-			target := directory.Assignment{
-				Group: placement.Owner.Group, Tag: register.Tag{Counter: placement.HighestTag.Counter + 1},
-			}
+			owner := placement.Owner.Group
+			target := directory.NewMoveTarget(placement.HighestTag.Counter+1, logicalTime, owner, owner)
 			registers = append(registers, directory.NewTargetRegister(shard, target))
 		}
 	}

@@ -86,12 +86,12 @@ func (m *mover) addTarget(
 	if placement := snapshot.GetPlacement(run.FirstShard); placement.GetFinalAssignment().Group == run.Destination {
 		return placement, nil
 	}
-	runtime := m.config.Runtime
-	target := directory.Assignment{Group: run.Destination}
-	target.Tag = register.Tag{Sequence: runtime.WallClock(), WriterID: runtime.Random() &^ 1}
+	var counter uint64
 	for shard := run.FirstShard; shard <= run.LastShard; shard++ {
-		target.Tag.Counter = max(target.Tag.Counter, snapshot.GetPlacement(shard).HighestTag.Counter+1)
+		counter = max(counter, snapshot.GetPlacement(shard).HighestTag.Counter+1)
 	}
+	source := snapshot.GetPlacement(run.FirstShard).Owner.Group
+	target := directory.NewMoveTarget(counter, snapshot.GetLogicalTime(), source, run.Destination)
 	registers := newShardRegisters(run, directory.NewTargetRegister, target)
 	return snapshot.Merge(registers).GetPlacement(run.FirstShard), m.storeRegisters(ctx, registers, run.Destination)
 }
@@ -109,6 +109,9 @@ func (m *mover) finishMove(
 	}
 	if !m.connection.Directory().CanReceive(owner.Group, run.FirstShard) {
 		return cluster.ErrObsolete
+	}
+	if err := m.markRetainedValues(ctx, placement, run); err != nil {
+		return err
 	}
 	if err := m.copyRecords(ctx, placement, run, usesReserve); err != nil {
 		return err

@@ -3,10 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -28,15 +26,9 @@ func (n *Node) freeVoidRecords() error {
 			continue
 		}
 		merged |= quorum.SetOf(memberIndex)
-		if !merged.IsQuorum() {
-			continue
+		if merged.IsQuorum() {
+			return n.replica.FreeVoidRecords(current.Directory)
 		}
-		config := n.newRecoveryConfig()
-		config.ReceivedBytes = new(atomic.Uint64) // The status counts only the bytes of recoveries.
-		if err := recovery.MarkContestedValues(config, current.Directory); err != nil {
-			return err
-		}
-		return n.replica.FreeVoidRecords(current.Directory)
 	}
 	return failures
 }

@@ -75,6 +75,9 @@ func (r *reclaimer) StoreThresholds(registers []directory.Register, groups []dir
 	if r.Bound == 0 {
 		return ErrNoBound
 	}
+	for index := range registers {
+		registers[index].SetSweepOrigin(r.Group)
+	}
 	if err := r.MergeDirectory(registers); err != nil {
 		return err
 	}

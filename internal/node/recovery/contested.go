@@ -1,103 +1,95 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // A group whose forced recovery has missed a move serves a shard at the same time as its owner (R19). A cycle of either
-// group marks only its own values, and its sweep later voids those of the other. A cycle that does include a group
-// leaves every acknowledged value marked, replaced or deleted at a quorum. So a value that is void at three members has
-// not been deleted, and they mark it instead of freeing it (R28).
+// group marks only its own values, and its sweep later voids the records of the other. Each member of that group then
+// recovers, and marks them in place of the cycle (R28).
 
-var errSweepChanged = errors.New("sweep rose while void values were being marked")
+// resolveContestedShards gives each name of the contested shards its newest version on a quorum of trusted disks, void
+// or not, with the sweep as its mark. It omits the versions below a sweep that one of those disks has freed: that
+// disk may have dropped a later tombstone, and every version that was current has its mark there or at a quorum.
+func (r *round) resolveContestedShards() error {
+	swept, shards := r.Replica.ListContestedShards()
+	if len(shards) == 0 {
+		return nil
+	}
+	if !r.isForced {
+		if err := r.markContestedRecords(swept, shards); err != nil {
+			return err
+		}
+	}
+	current := r.Replica.Directory()
+	if slices.ContainsFunc(shards, func(shard int) bool {
+		return current.GetPlacement(shard).Sweep != swept.GetPlacement(shard).Sweep
+	}) {
+		return ErrInterrupted // The table may have ignored marked records as void.
+	}
+	return r.Replica.FreeContestedRecords(swept, shards)
+}
 
-// MarkContestedValues marks such values in the shards of swept that two groups may have served. A serving node calls it
-// before it frees the records that are void under swept, and must keep them after an error.
-func MarkContestedValues(config Config, swept *directory.Directory) error {
-	r := newAttempt(config).newRound(nil)
-	for _, shard := range r.Replica.ListContestedShards(swept) {
-		hashes, sweep := swept.GetHashRange(shard, shard), swept.GetPlacement(shard).Sweep
-		if !r.Replica.Store.Table().HasVoidValue(hashes, func() {}) {
-			continue
-		}
-		for isComplete := false; !isComplete; {
-			lastHash, err := r.markContestedChunk(hashes, sweep)
-			if err != nil {
-				return err
-			}
-			hashes.First, isComplete = lastHash+1, lastHash == hashes.Last
-		}
-		if r.Replica.Directory().GetPlacement(shard).Sweep != sweep {
-			return errSweepChanged
+func (r *round) markContestedRecords(swept *directory.Directory, shards []int) error {
+	peers, err := r.selectTrustedDisks()
+	if err != nil || peers == nil {
+		return err
+	}
+	r.Replica.Logger.Warn("marking the records that a reclamation cycle of another group has left out",
+		"shard_count", len(shards))
+	var runs []directory.Move
+	for _, shard := range shards {
+		runs = directory.AppendMove(runs, directory.Move{FirstShard: shard, LastShard: shard})
+	}
+	for _, run := range runs {
+		hashes := swept.GetHashRange(run.FirstShard, run.LastShard)
+		if err := r.markRange(hashes, peers, selectContestedMark); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// markContestedChunk handles the void values from hashes.First to lastHash. It drops the sources that do not answer.
-func (r *round) markContestedChunk(hashes register.HashRange, sweep uint64) (lastHash uint64, _ error) {
-	own, reply := AppendDiskChunk(nil, r.Replica, hashes)
-	hashes.Last = reply.LastHash
-	var tables []map[string]register.Record
-	var answering []*source
-	for _, peer := range r.sources {
-		if chunk, isServing := r.fetchServingChunk(peer.getEndpoint(), hashes); isServing {
-			hashes.Last = min(hashes.Last, chunk.LastHash)
-			tables, answering = append(tables, indexRecords(chunk.records)), append(answering, peer)
-		}
+func selectContestedMark(chunks []diskChunk, _ int, placement *directory.Placement) (minMark, newMark uint64) {
+	for _, chunk := range chunks {
+		minMark = max(minMark, min(chunk.FreedSweep, placement.Sweep))
 	}
-	r.sources = answering
-	var marked []byte
-	for record := range register.Records(own) {
-		if record.IsTombstone() || record.Mark() >= sweep ||
-			r.start.Directory.Manifest.Hasher.HashName(record.Name()) > hashes.Last {
+	return minMark, placement.Sweep
+}
+
+// selectTrustedDisks returns the peers that form a quorum of trusted disks with this node. It returns nil if that needs
+// a node of release 0.3.0, which has freed its void records and does not report it.
+func (r *round) selectTrustedDisks() (peers []diskSource, _ error) {
+	r.mutex.Lock()
+	_, trusted := r.countAnswers(r.Replica.Snapshot())
+	r.mutex.Unlock()
+	if !trusted.IsQuorum() {
+		return nil, ErrInterrupted
+	}
+	for _, peer := range r.sources {
+		if peer.index >= quorum.MemberCount || !trusted.Contains(peer.index) {
 			continue
 		}
-		switch holderCount := 1 + countHolders(tables, record); {
-		case holderCount >= quorum.Size:
-			marked = append(marked, record.WithMark(sweep)...)
-		case 1+len(tables)-holderCount < quorum.Size && !r.Replica.Store.IsNearLimit():
-			return 0, fmt.Errorf("%d of the %d members that answer hold a void value, expected 3 with it or 3 without",
-				holderCount, 1+len(tables))
+		reply, err := rpc.Call(peer.getRoutedEndpoint(), wire.GetStatus, wire.Empty{}, nil)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("read the status of member %d: %w", peer.index, err)
+		case !reply.Message.IsTrusted:
+			return nil, errPeerChanged
+		case reply.Message.RecoveryProgress == 0:
+			trusted &^= quorum.SetOf(peer.index)
+		default:
+			peers = append(peers, diskSource{source: peer, startID: reply.Message.StartID})
 		}
 	}
-	if len(marked) == 0 {
-		return hashes.Last, nil
+	if !trusted.IsQuorum() {
+		return nil, nil
 	}
-	return hashes.Last, r.commitInSlices(marked)
-}
-
-// fetchServingChunk ignores a peer that does not serve, because the replay of a damaged disk can restore freed values.
-func (r *round) fetchServingChunk(endpoint rpc.Endpoint, hashes register.HashRange) (chunk diskChunk, isServing bool) {
-	status, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
-	if err != nil || status.Message.State != wire.StateServing {
-		return chunk, false
-	}
-	chunk, err = r.fetchDiskChunk(endpoint, hashes)
-	return chunk, err == nil
-}
-
-func indexRecords(records []byte) map[string]register.Record {
-	byName := make(map[string]register.Record)
-	for record := range register.Records(records) {
-		byName[string(record.Name())] = record
-	}
-	return byName
-}
-
-// countHolders counts the tables that hold value, whether it is void there or has been marked.
-func countHolders(tables []map[string]register.Record, value register.Record) (holderCount int) {
-	for _, byName := range tables {
-		if held, exists := byName[string(value.Name())]; exists && held.Tag() == value.Tag() {
-			holderCount++
-		}
-	}
-	return holderCount
+	return peers, nil
 }

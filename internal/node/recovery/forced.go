@@ -12,6 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -44,23 +45,51 @@ func AppendDiskReply(
 	return records, reply
 }
 
+// diskSource is a peer whose void records are read too.
+type diskSource struct {
+	*source
+	// startID, unless zero, is the process that must answer. Another one may have lost data.
+	startID uint64
+}
+
+// markSelector returns the lowest mark that the newest version of a name in shard needs to be kept, and the mark that
+// it then gets. chunks has one element for each source index, which is empty unless that disk was read.
+type markSelector func(chunks []diskChunk, shard int, placement *directory.Placement) (minMark, newMark uint64)
+
 // markRecords gives each name its newest version on any source, void or not, with the floor of the command as its mark
 // (R19). No sweep from before the command can then void it. Every member computes the same records, also from a source
 // that has already stored them and freed its void ones.
 func (r *round) markRecords() error {
-	for hashes := (register.HashRange{Last: math.MaxUint64}); ; {
+	var peers []diskSource
+	for _, peer := range r.sources {
+		peers = append(peers, diskSource{source: peer})
+	}
+	return r.markRange(register.HashRange{Last: math.MaxUint64}, peers, r.selectForcedMark)
+}
+
+// selectForcedMark raises no mark in a shard that is moving to the group. Its owner holds every value, so a record that
+// a sweep voids there has been deleted.
+func (r *round) selectForcedMark(
+	chunks []diskChunk, shard int, placement *directory.Placement,
+) (minMark, newMark uint64) {
+	if placement.Owner.Group != r.start.Target.Group &&
+		!slices.ContainsFunc(placement.Targets, directory.Assignment.IsRetaining) {
+		return placement.Sweep, 0
+	}
+	return computeQuorumSweep(chunks, placement.Sweep), r.ForcedDirectory.GetPlacement(shard).Floor
+}
+
+// markRange stores the newest version that this node and peers hold of each name within hashes, as selectMark decides.
+func (r *round) markRange(hashes register.HashRange, peers []diskSource, selectMark markSelector) error {
+	for {
 		if r.IsInterrupted() {
 			return ErrInterrupted
 		}
-		chunks, err := r.fetchDiskChunks(hashes)
+		chunks, covered, err := r.fetchDiskChunks(hashes, peers)
 		if err != nil {
 			return err
 		}
-		covered := hashes
-		for _, chunk := range chunks {
-			covered.Last = min(covered.Last, chunk.LastHash)
-		}
-		if err := r.commitInSlices(r.mergeDiskChunks(chunks, covered)); err != nil || covered == hashes {
+		if err := r.commitInSlices(r.mergeDiskChunks(chunks, covered, selectMark)); err != nil || covered == hashes {
 			return err
 		}
 		hashes.First = covered.Last + 1
@@ -82,29 +111,36 @@ func (r *round) commitInSlices(records []byte) error {
 	return r.Replica.CommitFromPeer(records)
 }
 
-// fetchDiskChunks returns the first chunk of hashes on each disk, in the order of ForcedSources.
-func (r *round) fetchDiskChunks(hashes register.HashRange) (chunks []diskChunk, failures error) {
-	chunks = make([]diskChunk, len(r.ForcedSources))
+// fetchDiskChunks returns the first chunk of hashes on each disk by source index, and the hashes that all cover.
+func (r *round) fetchDiskChunks(
+	hashes register.HashRange, peers []diskSource,
+) (chunks []diskChunk, covered register.HashRange, failures error) {
+	chunks = make([]diskChunk, len(r.contacts))
 	results := platform.NewInbox[error](r.Pool.Runtime)
 	own := &chunks[r.start.Target.MemberIndex]
 	own.records, own.TransferReply = AppendDiskChunk(nil, r.Replica, hashes)
 	hashes.Last = own.LastHash
-	for _, peer := range r.sources {
+	for _, peer := range peers {
 		r.Pool.Runtime.Go(func() {
 			var err error
-			chunks[peer.index], err = r.fetchDiskChunk(peer.getEndpoint(), hashes)
+			chunks[peer.index], err = r.fetchDiskChunk(peer, hashes)
 			results.Put(err)
 		})
 	}
-	for pendingCount := len(r.sources); pendingCount > 0; {
+	for pendingCount := len(peers); pendingCount > 0; {
 		for _, err := range results.Take(platform.NoTimeout) {
 			pendingCount, failures = pendingCount-1, errors.Join(failures, err)
 		}
 	}
-	return chunks, failures
+	covered = hashes
+	for _, peer := range peers {
+		covered.Last = min(covered.Last, chunks[peer.index].LastHash)
+	}
+	return chunks, covered, failures
 }
 
-func (r *round) fetchDiskChunk(endpoint rpc.Endpoint, hashes register.HashRange) (diskChunk, error) {
+func (r *round) fetchDiskChunk(peer diskSource, hashes register.HashRange) (diskChunk, error) {
+	endpoint := peer.getRoutedEndpoint()
 	request := wire.TransferRequest{Hashes: hashes, IsInspection: true, IncludesVoid: true}
 	reply, err := transfer.FetchRecords(endpoint, request)
 	if err != nil {
@@ -112,12 +148,17 @@ func (r *round) fetchDiskChunk(endpoint rpc.Endpoint, hashes register.HashRange)
 	}
 	r.ReceivedBytes.Add(uint64(len(reply.Payload)))
 	// The directory is read after the records, so it has every sweep that they depend on (R28).
-	_, err = rpc.SyncDirectory(endpoint, r.Replica)
+	exchange, err := rpc.SyncDirectory(endpoint, r.Replica)
+	if err == nil && peer.startID != 0 && exchange.Message.StartID != peer.startID {
+		err = errPeerChanged
+	}
 	return diskChunk{records: reply.Payload, TransferReply: reply.Message}, err
 }
 
 // mergeDiskChunks returns the marked record of each name within hashes that the group keeps.
-func (r *round) mergeDiskChunks(chunks []diskChunk, hashes register.HashRange) (records []byte) {
+func (r *round) mergeDiskChunks(
+	chunks []diskChunk, hashes register.HashRange, selectMark markSelector,
+) (records []byte) {
 	current, versions := r.Replica.Directory(), make(map[string][]register.Record)
 	for _, chunk := range chunks {
 		for record := range register.Records(chunk.records) {
@@ -132,8 +173,8 @@ func (r *round) mergeDiskChunks(chunks []diskChunk, hashes register.HashRange) (
 			continue
 		}
 		newest := mergeVersions(versions[name], placement.Sweep)
-		if newest.Mark() >= computeQuorumSweep(chunks, placement.Sweep) {
-			records = append(records, newest.WithMark(r.ForcedDirectory.GetPlacement(shard).Floor)...)
+		if minMark, newMark := selectMark(chunks, shard, placement); newest.Mark() >= minMark {
+			records = append(records, newest.WithMark(newMark)...)
 		}
 	}
 	return records

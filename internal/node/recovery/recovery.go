@@ -45,10 +45,8 @@ type Config struct {
 // attempt is one call of Run.
 type attempt struct {
 	Config
-	start *replica.Snapshot
-	// startProgress is the pair that the disk held when the attempt began.
-	startProgress wire.Progress
-	changed       platform.Signal
+	start   *replica.Snapshot
+	changed platform.Signal
 	// incarnationClock is the time in Unix microseconds before the latest step 1.
 	incarnationClock uint64
 	// roundEndTime is the end of the latest round, or else startTime.
@@ -65,7 +63,7 @@ type attempt struct {
 func newAttempt(config Config) *attempt {
 	runtime := config.Pool.Runtime
 	a := &attempt{
-		Config: config, start: config.Replica.Snapshot(), startProgress: config.Replica.GetProgress(),
+		Config: config, start: config.Replica.Snapshot(),
 		changed: runtime.NewSignal(), contacts: make([]contact, max(quorum.MemberCount, len(config.ForcedSources))),
 		startTime: runtime.Now(),
 	}
@@ -142,13 +140,13 @@ func (a *attempt) mergeRecords() error {
 	if err == nil && transfer.isForced {
 		err = transfer.markRecords()
 	}
+	if err == nil {
+		err = a.Replica.FreeVoidRecords(initial)
+	}
 	if err != nil {
 		return err
 	}
-	if a.start.IsTrusted && !transfer.isForced && len(a.Replica.ListContestedShards(initial)) > 0 {
-		return nil // The node frees them after MarkContestedValues, once it serves.
-	}
-	return a.Replica.FreeVoidRecords(initial)
+	return transfer.resolveContestedShards()
 }
 
 // persistIncarnation is step 2 of R16.
@@ -185,7 +183,9 @@ func (a *attempt) newIncarnation(knownCounter uint64) register.Tag {
 		WriterID: runtime.Random() >> 2 << 1, // The top bit is clear, so that restarts cannot overflow it.
 	}
 	if a.ForcedSources != nil {
-		incarnation.Sequence = replica.ForcedSequence
+		// The moves that the directory knows of precede this recovery, whatever the clocks of earlier ones were.
+		incarnation.Counter = max(incarnation.Counter, a.Replica.Directory().GetLogicalTime()+1)
+		incarnation.Sequence = directory.ForcedSequence
 	}
 	return incarnation
 }
@@ -202,11 +202,14 @@ func (a *attempt) markTrusted() error {
 // checkRollback marks the disk untrusted if a peer has recorded a higher progress than it holds (R18). A higher
 // incarnation needs no mark, because the member register that shows it is durable.
 func (a *attempt) checkRollback(observed wire.Progress) error {
-	if !a.startProgress.Less(observed) || !a.Replica.Snapshot().Metadata.IsTrusted {
+	// A node that has just stopped serving may still have acknowledged the stores that it had admitted.
+	held := a.Replica.GetProgress()
+	held.Incarnation = a.start.Metadata.Incarnation
+	if !held.Less(observed) || !a.Replica.Snapshot().Metadata.IsTrusted {
 		return nil
 	}
 	a.Replica.Logger.Warn("disk is untrusted", "evidence", "a peer has seen a later commit",
-		"disk", a.startProgress, "peer", observed)
+		"disk", held, "peer", observed)
 	if err := a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted = false }); err != nil {
 		return err
 	}

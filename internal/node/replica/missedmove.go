@@ -1,74 +1,83 @@
 package replica
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// ForcedSequence is the sequence of an incarnation from a forced recovery, whose counter is at least its time (R19).
-const ForcedSequence = math.MaxUint64
-
-// getForcedRecoveryTime returns the time of the latest forced recovery of group in Unix microseconds, or 0.
-func getForcedRecoveryTime(group directory.Group) (recoveryTime uint64) {
-	for _, incarnation := range group.View {
-		if incarnation.Sequence == ForcedSequence {
-			recoveryTime = max(recoveryTime, incarnation.Counter)
-		}
-	}
-	return recoveryTime
+// ListContestedShards returns the current directory, and the shards whose sweep the node has not freed and may be from
+// a cycle that left out its group, while two groups served them (R19). The node does not serve while there is one.
+func (r *Replica) ListContestedShards() (current *directory.Directory, shards []int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.Directory(), r.listContestedShards(r.Snapshot())
 }
 
-// isMoveBefore reports whether the tag of an owner, which is that of its target, is from a move before recoveryTime.
-func isMoveBefore(owner register.Tag, recoveryTime uint64) bool {
-	moveTime := owner.Sequence / uint64(time.Microsecond)
-	return moveTime != 0 && moveTime < recoveryTime
-}
-
-// ListContestedShards returns the swept shards of the node's group that moved before a forced recovery of a group other
-// than their owner. That group may have served them too (R19).
-func (r *Replica) ListContestedShards(current *directory.Directory) (shards []int) {
-	if current.GetHighestSweep() == 0 {
+// listContestedShards is ListContestedShards for a caller that holds the mutex.
+func (r *Replica) listContestedShards(current *Snapshot) (shards []int) {
+	if r.local.FreedSweeps == nil {
 		return nil
 	}
-	forced := slices.DeleteFunc(current.ListLiveGroups(), func(id directory.GroupID) bool {
-		return getForcedRecoveryTime(current.GetGroup(id)) == 0
-	})
-	for shard := range current.Manifest.ShardCount {
-		placement := current.GetPlacement(shard)
-		isRival := func(id directory.GroupID) bool {
-			return id != placement.Owner.Group &&
-				isMoveBefore(placement.Owner.Tag, getForcedRecoveryTime(current.GetGroup(id)))
+	forced := current.Directory.ListForcedGroups()
+	if len(forced) == 0 {
+		return nil
+	}
+	for shard := range current.Directory.Manifest.ShardCount {
+		placement := current.Directory.GetPlacement(shard)
+		if placement.Sweep <= r.local.FreedSweeps.findRun(shard).Sweep || !placement.Contains(current.Target.Group) {
+			continue
 		}
-		if placement.Sweep > 0 && placement.Contains(r.Snapshot().Target.Group) && slices.ContainsFunc(forced, isRival) {
+		origin := current.Directory.GetSweepOrigin(shard)
+		if origin != current.Target.Group && mayHaveTwoOwners(placement, origin, forced) {
 			shards = append(shards, shard)
 		}
 	}
 	return shards
 }
 
+// mayHaveTwoOwners reports whether origin may have run a cycle without another group of placement. Its sweep can
+// arrive before the retaining target does.
+func mayHaveTwoOwners(placement *directory.Placement, origin directory.GroupID, forced []directory.Group) bool {
+	owner := placement.Owner
+	if slices.ContainsFunc(placement.Targets, directory.Assignment.IsRetaining) {
+		return true
+	}
+	return origin != owner.Group && slices.ContainsFunc(forced, func(group directory.Group) bool {
+		if owner.IsMoveBefore(group) { // The recovered group may have missed the move to the owner.
+			return group.ID != owner.Group && (origin == group.ID || origin == 0)
+		}
+		return owner.IsMoveFrom(group.ID) && origin != group.ID // It may have missed a move to origin.
+	})
+}
+
 // newRetainingTargets returns a target for each shard that an owner among received takes from the node's group, in a
-// move that preceded a forced recovery and that the recovery could not learn of (R19). The group may have acknowledged
-// writes for that shard since. As a target it keeps them, and every operation reads both groups (R10).
-//
-// A wrong clock can only omit such a target, or add a needless one, which R11 allows.
+// move that may not have copied it from that group (R19). The group may have acknowledged writes that the new owner
+// lacks. As a target it keeps them, and every operation reads both groups (R10). R11 allows a needless target.
 func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Register) (targets []directory.Register) {
-	if !current.IsTrusted || current.Group.State != directory.GroupActive {
+	own := current.Group
+	if !current.IsTrusted || own.State != directory.GroupActive {
 		return nil
 	}
-	recoveryTime := getForcedRecoveryTime(current.Group)
+	var next *directory.Directory
+	var forced []directory.Group
 	for _, entry := range received {
-		if entry.Key.Kind != directory.KindOwner || !isMoveBefore(entry.Tag, recoveryTime) {
+		if entry.Key.Kind != directory.KindOwner {
 			continue
 		}
-		shard, own := entry.Key.Index, directory.Assignment{Group: current.Target.Group, Tag: entry.Tag}
-		placement := current.Directory.GetPlacement(shard)
-		if placement.Owner.Group == own.Group && !placement.Contains(entry.GetOwner()) {
-			own.Tag.Counter++
-			targets = append(targets, directory.NewTargetRegister(shard, own))
+		shard := entry.Key.Index
+		previous := current.Directory.GetPlacement(shard)
+		if previous.Owner.Group != own.ID || previous.Contains(entry.GetOwner()) {
+			continue
+		}
+		if next == nil {
+			next = current.Directory.Merge(received)
+			forced = next.ListForcedGroups()
+		}
+		placement := next.GetPlacement(shard)
+		if !placement.Contains(own.ID) &&
+			(placement.Owner.IsMoveBefore(own) || areConcurrentOwners(previous.Owner, placement.Owner, forced)) {
+			targets = append(targets, directory.NewTargetRegister(shard, placement.NewRetainingTarget(own.ID)))
 		}
 	}
 	if len(targets) > 0 {
@@ -76,4 +85,13 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 			"shard_count", len(targets))
 	}
 	return targets
+}
+
+// areConcurrentOwners reports whether a recovered group may have missed the move to one of previous and next, and have
+// been the source of the move to the other.
+func areConcurrentOwners(previous, next directory.Assignment, forced []directory.Group) bool {
+	return previous.Tag != directory.InitialTag && !next.IsMoveFrom(previous.Group) &&
+		slices.ContainsFunc(forced, func(group directory.Group) bool {
+			return previous.IsMoveBefore(group) != next.IsMoveBefore(group)
+		})
 }

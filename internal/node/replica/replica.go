@@ -141,6 +141,11 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 	next = new(*previous)
 	update(next)
 	next.derive(r.Member.Address)
+	// A node whose contested records read as absent recovers again (R28).
+	if next.isRecovered && len(r.listContestedShards(next)) > 0 {
+		next.isRecovered = false
+		next.derive(r.Member.Address)
+	}
 	if previous.Directory == nil && next.Directory != nil {
 		r.Store.Table().SetHasher(next.Directory.Manifest.Hasher)
 	}
@@ -229,7 +234,7 @@ func (r *Replica) BeginTransfer() error {
 	})
 }
 
-// StartServing ends recovery, unless the disk is no longer trusted.
+// StartServing ends recovery, unless the disk is no longer trusted or a shard is contested.
 func (r *Replica) StartServing() error {
 	return r.Commit(nil, func() {
 		r.publish(func(next *Snapshot) { next.isRecovered = true })

@@ -312,9 +312,15 @@ func TestF80CycleOfOneGroupErasesNoValueOfTheOther(t *testing.T) {
 // reclaimInIsolation deletes name, and sweeps its shard with processes that reach only members.
 func (s *schedule) reclaimInIsolation(members []*machine, name string) {
 	s.t.Helper()
+	s.scanInIsolation(members, name)()
+}
+
+// scanInIsolation is reclaimInIsolation up to step 4 of R29.
+func (s *schedule) scanInIsolation(members []*machine, name string) (finishCycle func()) {
+	s.t.Helper()
 	s.seeds = listAddresses(members)
 	isFromMachine := func(packet *network.Packet) bool { return s.byAddress[packet.Source] != nil }
-	defer s.holdPackets(negate(isFromMachine), negate(isTo(members...))).Discard()
+	isolation := s.holdPackets(negate(isFromMachine), negate(isTo(members...)))
 	s.runOperation(s.connectClient(), coordinator.KindDelete, name)
 	s.RunFor(2 * testTombstoneAge)
 	options := reclaimer.Options{
@@ -322,14 +328,49 @@ func (s *schedule) reclaimInIsolation(members []*machine, name string) {
 		Timeout: livenessTimeout,
 	}
 	host := s.newHost(platform.RoleAdmin)
+	s.holdPackets(isFrom(host.Address), negate(isTo(members...)))
+	scanCount, maySweep := 0, false
+	options.OnScan = func(int) {
+		for scanCount++; scanCount == 2 && !maySweep; {
+			platform.Sleep(host, settleDuration)
+		}
+	}
 	host.Go(func() {
 		client, err := coordinator.Connect(context.Background(), coordinator.Config{Runtime: host, Network: host, Seeds: s.seeds})
 		if err == nil {
 			_, err = reclaimer.Run(context.Background(), client, options)
 		}
 		s.Fail(err)
+		host.Crash()
 	})
-	s.waitUntil("the sweep", func() bool { return members[0].snapshot.Directory.GetHighestSweep() > 0 })
-	s.RunFor(settleDuration)
-	host.Crash()
+	s.waitUntil("the second scan", func() bool { return scanCount == 2 })
+	isolation.Discard()
+	return func() {
+		maySweep = true
+		s.waitUntil("the last cycle to end", host.IsTerminated)
+		s.RunFor(settleDuration)
+	}
+}
+
+// D and E hold a copy of the value, and miss its deletion and the cycle.
+func TestF183RecoveryOfDestinationBringsNoDeletedNameBack(t *testing.T) {
+	runOneSeed(t, 2, func(s *schedule) {
+		a, b, c, d, e := unpackMembers(s.groups[1])
+		name, caller := s.listNamesOfShard(0, 1)[0], s.connectClient()
+		s.runOperation(caller, coordinator.KindPut, name)
+		acknowledgements := s.holdPackets(hasKind(wire.Move.Kind), isReply)
+		move := s.startCommand(newMove(0, a.target.Group))
+		s.waitForPacket(acknowledgements)
+		s.RunFor(settleDuration)
+		move.Crash()
+		acknowledgements.Discard()
+		applyToAll((*machine).crash, d, e)
+		s.runOperation(caller, coordinator.KindDelete, name)
+		s.reclaimTombstones()
+		restartWithDamage((*disk).Wipe, a, b, c)
+		applyToAll((*machine).start, d, e)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(a.target.Group))
+		s.readAndRebalance()
+	})
 }

@@ -64,3 +64,14 @@ func TestF81ClonesOfUnreachableMembersReceiveNoWrite(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+// The added group holds the value, and cannot tell the reclaimed name from one that the recovered group never had.
+func TestF80NameThatOneOwnerHasReclaimedStaysDeleted(t *testing.T) {
+	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
+		s.runOperation(s.connectClient(), coordinator.KindPut, s.names[0])
+		s.reclaimInIsolation(s.recovered, s.names[0])
+		s.reconnect(s.added[0])
+		s.RunFor(10 * time.Second)
+		s.readAllNames()
+	})
+}

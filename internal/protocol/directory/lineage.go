@@ -1,0 +1,97 @@
+package directory
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// A group whose forced recovery has missed a move serves a shard at the same time as its owner (R19). The tags of
+// moves and sweeps say what their authors knew, so that both groups detect this without comparing clocks.
+
+// ForcedSequence is the sequence of an incarnation from a forced recovery, whose counter is at least its time (R19).
+const ForcedSequence = math.MaxUint64
+
+// GetForcedRecoveryTime returns the time of the latest forced recovery of g in Unix microseconds, or 0.
+func (g Group) GetForcedRecoveryTime() (recoveryTime uint64) {
+	for _, incarnation := range g.View {
+		if incarnation.Sequence == ForcedSequence {
+			recoveryTime = max(recoveryTime, incarnation.Counter)
+		}
+	}
+	return recoveryTime
+}
+
+// ListForcedGroups returns the groups, removed ones included, that have had a forced recovery.
+func (d *Directory) ListForcedGroups() (groups []Group) {
+	for _, id := range d.ListGroups(GroupActive, GroupDraining, GroupRemoved) {
+		if group := d.GetGroup(id); group.GetForcedRecoveryTime() != 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// GetLogicalTime returns the time in Unix microseconds just after the latest forced recovery that d knows of.
+func (d *Directory) GetLogicalTime() (logicalTime uint64) {
+	for _, group := range d.ListForcedGroups() {
+		logicalTime = max(logicalTime, group.GetForcedRecoveryTime())
+	}
+	return logicalTime + 1
+}
+
+// NewMoveTarget returns the target of a move from source to destination that begins at logicalTime. Its sequence is
+// that time in nanoseconds, where release 0.3.0 puts its clock.
+func NewMoveTarget(counter, logicalTime uint64, source, destination GroupID) Assignment {
+	return Assignment{Group: destination, Tag: register.Tag{
+		Counter: counter, Sequence: logicalTime * uint64(time.Microsecond),
+		WriterID: computeMoveID(source, destination),
+	}}
+}
+
+// computeMoveID returns an even writer ID. Concurrent moves to different groups thus have different tags.
+func computeMoveID(source, destination GroupID) uint64 {
+	return (bits.RotateLeft64(uint64(source), 1) ^ uint64(destination)) << 1
+}
+
+// IsMoveFrom reports whether a is known to be from a move away from source.
+func (a Assignment) IsMoveFrom(source GroupID) bool {
+	return a.Tag.WriterID == computeMoveID(source, a.Group)
+}
+
+// IsMoveBefore reports whether a is from a move that did not know of the latest forced recovery of group.
+func (a Assignment) IsMoveBefore(group Group) bool {
+	return a.Tag != InitialTag && a.Tag.Sequence/uint64(time.Microsecond) < group.GetForcedRecoveryTime()
+}
+
+// NewRetainingTarget returns the target by which group keeps the records that the owner of p may lack. Its writer ID
+// is odd.
+func (p *Placement) NewRetainingTarget(group GroupID) Assignment {
+	return Assignment{Group: group, Tag: register.Tag{
+		Counter: p.HighestTag.Counter + 1, Sequence: p.Owner.Tag.Sequence, WriterID: uint64(group)<<1 | 1,
+	}}
+}
+
+// IsRetaining reports whether a is from NewRetainingTarget.
+func (a Assignment) IsRetaining() bool { return a.Tag.WriterID&1 != 0 }
+
+// SetSweepOrigin records in a sweep register that its cycle has scanned origin. It leaves other registers unchanged.
+func (r *Register) SetSweepOrigin(origin GroupID) {
+	if r.Key.Kind == KindSweep {
+		r.Tag.WriterID = uint64(origin)
+	}
+}
+
+// GetSweepOrigin returns the origin of the sweep of shard. It is 0 without a sweep, and for one of release 0.3.0.
+func (d *Directory) GetSweepOrigin(shard int) GroupID {
+	var highest register.Tag
+	for shardCount := 1; shardCount <= d.Manifest.ShardCount; shardCount *= 2 {
+		key := Key{Kind: KindSweep, Index: shard &^ (shardCount - 1), Group: GroupID(shardCount)}
+		if tag := d.GetRegister(key).Tag; highest.Less(tag) {
+			highest = tag
+		}
+	}
+	return GroupID(highest.WriterID)
+}
