@@ -152,6 +152,9 @@ const (
 	maxSlowLinkWaitTime = 10 * time.Second
 	// maxShortSampleCount is the longest run of reads with a short segment that a growing receive window causes.
 	maxShortSampleCount = 4
+	// fullSegmentIdleFactor prolongs catchUpTime after a full segment, with which a sender rarely ends. The product
+	// covers two retransmission timeouts, and the interval between bursts of 64 KiB at 1 Mbit/s.
+	fullSegmentIdleFactor = 3
 	// maxBusyWaitTime is what a wait counts for if much input follows it, because the gateway may have been late.
 	maxBusyWaitTime = catchUpTime / catchUpRoundTripCount
 )

@@ -36,11 +36,13 @@ func (d *saturationDetector) recordSample(sample segmentCounters, coversStall bo
 	addedBytes := sample.receivedBytes - d.receivedBytes
 	d.receivedBytes = sample.receivedBytes
 	isMultipleOf := func(mss uint64) bool { return mss != 0 && addedBytes%mss == 0 }
+	idleTime := min(catchUpTime, clock.getMaxDeferralTime()/2)
 	switch {
 	case addedBytes == 0:
 		return
-	case isMultipleOf(sample.sendMSS), isMultipleOf(sample.advertisedMSS),
-		coversStall && addedBytes >= minReceiveWindowBytes:
+	case isMultipleOf(sample.sendMSS), isMultipleOf(sample.advertisedMSS):
+		d.shortSampleCount, idleTime = 0, fullSegmentIdleFactor*idleTime
+	case coversStall && addedBytes >= minReceiveWindowBytes:
 		d.shortSampleCount = 0
 	case d.getEndTime() == 0 || d.shortSampleCount == maxShortSampleCount:
 		d.endTime.Store(0)
@@ -48,5 +50,5 @@ func (d *saturationDetector) recordSample(sample segmentCounters, coversStall bo
 	default:
 		d.shortSampleCount++
 	}
-	d.endTime.Store(int64(clock.now + min(catchUpTime, clock.getMaxDeferralTime()/2)))
+	d.endTime.Store(int64(clock.now + idleTime))
 }

@@ -14,7 +14,7 @@ func TestF165OnlyFullSegmentsShowASaturatedLink(t *testing.T) {
 		expected    time.Duration
 	}{
 		{"separate commands", []uint64{short, short, short}, false, 0},
-		{"full segments", []uint64{short, 45 * mss}, false, now + catchUpTime},
+		{"full segments", []uint64{short, 45 * mss}, false, now + fullSegmentIdleFactor*catchUpTime},
 		{"edges of the window", []uint64{mss, short, short, mss, short, short, short}, false, now + catchUpTime},
 		{"reads without new input", []uint64{mss, short, 0, 0, 0, 0, 0}, false, now + catchUpTime},
 		{"sender that has caught up", []uint64{mss, short, short, short, short, short}, false, 0},
