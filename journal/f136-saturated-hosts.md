@@ -16,7 +16,10 @@ within 10 s, once the restarted nodes had finished.
 
 **Cause.** The load exceeds the CPU. The first error was nearly always a write that a gateway refused because it had not run for
 200 ms (R24). Most of the others are operations that the generator dropped after 2 s in its backlog. More fail than with
-0.3.0, probably because of the second sync of F93; that was not measured.
+0.3.0: in 20 further runs each on two cores, 0.3.0 failed operations in 7, at most 1,938, and 1560ed3 in 13, at most 38,438.
+The second sync of F93 is not the cause, because these runs use tmpfs, and the steady CPU time per operation is equal. A bisection
+with 14 builds and 8 runs each found no commit: the counts vary too much, and builds that change only the gateway also reached
+28,000. In the longest outage, throughput fell to a fifth for 5 s and recovered by itself.
 
 **Fix.** None. Accepting those writes would bring F77 back, and using less CPU is speed work.
 
