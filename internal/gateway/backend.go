@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -10,7 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -60,21 +63,30 @@ func StartClusterBackend(config coordinator.Config) *ClusterBackend {
 	return backend
 }
 
-// connectToCluster tries the seeds until one answers or ctx ends. config.Timeout limits each attempt.
+// connectToCluster tries the seeds until one answers or ctx ends. config.Timeout limits each attempt. It may be too
+// short for a handshake, so the next attempt continues the pending ones.
 func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinator.Config, afterAttempt func()) {
 	defer afterAttempt()
+	newConnector := func() *cluster.Connector {
+		return cluster.NewConnector(rpc.NewPool(config.Runtime, config.Network), config.Seeds)
+	}
+	connector := newConnector()
 	for attempts := rate.NewLimiter(rate.Every(connectRetryInterval), 1); attempts.Wait(ctx) == nil; {
 		attemptCtx, cancel := context.WithTimeout(ctx, config.Timeout)
-		connected, err := coordinator.Connect(attemptCtx, config)
+		client, err := connector.Connect(attemptCtx)
 		cancel()
 		if err == nil {
-			b.connected.Store(connected)
+			b.connected.Store(coordinator.New(client, config))
 			b.logger.Info("connected to the cluster")
 			return
+		} else if !errors.Is(err, context.DeadlineExceeded) {
+			connector.Pool.Close()
+			connector = newConnector()
 		}
 		b.logger.Warn("waiting for the cluster", "error", err)
 		afterAttempt()
 	}
+	connector.Pool.Close()
 }
 
 // Submit implements Backend.
