@@ -20,6 +20,6 @@ type commandState struct {
 
 func (s *commandState) configureCommands(config *Config) {
 	s.users.Store(cmp.Or(config.Users, acl.NewOpenUsers()))
-	s.nameCounter.backend = config.Backend
+	s.nameCounter.backend, s.nameCounter.timeout = config.Backend, config.Timeout
 	s.slowLog.threshold = cmp.Or(config.SlowLogThreshold, DefaultSlowLogThreshold)
 }

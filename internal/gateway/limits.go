@@ -121,6 +121,8 @@ const (
 	maxWriteDelay = 200 * time.Millisecond
 	// heartbeatInterval is the period at which an idle gateway records that it runs, and that it has no input.
 	heartbeatInterval = 25 * time.Millisecond
+	// minHeartbeatsPerTimeout keeps that period from using up more than 5% of a short Config.Timeout.
+	minHeartbeatsPerTimeout = 20
 	// disconnectionPollInterval is how long the kernel's report of an open connection stays valid. A client needs
 	// longer to close its connection and complete a write elsewhere.
 	disconnectionPollInterval = 50 * time.Microsecond

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 const (
@@ -20,6 +22,7 @@ const (
 // nameCounter shares the calls of Backend.CountNames among connections, and runs one at a time.
 type nameCounter struct {
 	backend Backend
+	timeout time.Duration // timeout is Config.Timeout.
 
 	mutex     sync.Mutex
 	latest    *countRequest // latest is the result of the last scheduleCount, or nil.
@@ -35,11 +38,17 @@ type countRequest struct {
 	err       error
 }
 
-// countNames returns a count that starts after this call, and therefore includes the caller's own writes.
+// countNames returns a count that starts after this call, and therefore includes the caller's own writes. The wait
+// for the previous count is part of its timeout, apart from minCountInterval.
 func (n *nameCounter) countNames() (int64, error) {
 	request := n.scheduleCount()
-	<-request.done
-	return request.nameCount, request.err
+	select {
+	case <-request.done:
+		return request.nameCount, request.err
+	case <-time.After(minCountInterval + n.timeout):
+		return 0, fmt.Errorf("%w: not every group has counted its names within the timeout of %v",
+			register.ErrUnavailable, n.timeout)
+	}
 }
 
 // getRecentCount is countNames for a caller that must stay fast while a group is unavailable.

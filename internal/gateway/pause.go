@@ -39,9 +39,10 @@ func (d *pauseDetector) recordRun(now time.Duration) {
 }
 
 // runHeartbeat keeps idle time from counting as a pause until ctx ends. It calls handleHeartbeat at each
-// heartbeatInterval, and handlePause after each pause.
-func (d *pauseDetector) runHeartbeat(ctx context.Context, handleHeartbeat, handlePause func()) {
-	ticker := time.NewTicker(heartbeatInterval)
+// heartbeatInterval, and handlePause after each pause. The interval counts as part of the age of a command that
+// reaches an idle gateway, so it is shorter if timeout is short.
+func (d *pauseDetector) runHeartbeat(ctx context.Context, timeout time.Duration, handleHeartbeat, handlePause func()) {
+	ticker := time.NewTicker(min(heartbeatInterval, max(timeout/minHeartbeatsPerTimeout, maxPollDelay)))
 	defer ticker.Stop()
 	var handledCount uint64
 	for {

@@ -131,7 +131,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	server.configureCommands(&config)
 	server.backgroundTasks.Go(dispatcher.runIterations)
 	server.backgroundTasks.Go(func() {
-		server.pauses.runHeartbeat(heartbeatCtx, dispatcher.requestPoll, server.handlePause)
+		server.pauses.runHeartbeat(heartbeatCtx, config.Timeout, dispatcher.requestPoll, server.handlePause)
 	})
 	server.acceptTask.Go(server.acceptConnections)
 	return server, nil
