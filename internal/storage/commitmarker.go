@@ -10,6 +10,9 @@ import (
 // The payload of the marker is the sequence of a batch, and the generation of its segment. The latter is optional.
 const commitMarkerPayloadBytes = 16
 
+// commitMarkerFreeBytes is the free space from which the marker is created.
+const commitMarkerFreeBytes = 2 * vfs.BlockBytes
+
 // commitMarker is the file that holds the sequence of the last durable batch. It is written after that batch and before
 // its acknowledgement, so replay can tell damage to an acknowledged batch from a torn write (R18). It belongs to the
 // committer.
@@ -48,14 +51,13 @@ func (m *commitMarker) openFile(directory *dataDirectory) error {
 
 // createFile leaves the last free block of the volume to the manifest and the metadata, without which no node starts.
 func (m *commitMarker) createFile(directory *dataDirectory) (isCreated bool, err error) {
-	const minFreeBytes = 2 * vfs.BlockBytes
 	freeBytes, err := directory.fileSystem.FreeBytes(directory.path)
-	if err == nil && freeBytes < minFreeBytes {
+	if err == nil && freeBytes < commitMarkerFreeBytes {
 		if err = directory.releaseReserve(); err == nil {
 			freeBytes, err = directory.fileSystem.FreeBytes(directory.path)
 		}
 	}
-	if err != nil || freeBytes < minFreeBytes {
+	if err != nil || freeBytes < commitMarkerFreeBytes {
 		return false, err
 	}
 	err = directory.replaceFile(commitMarkerFileName, m.buffer)

@@ -180,10 +180,8 @@ func (m *maintainer) enlargeSegments(segments []*segment, fileBytes int64) error
 		err = directory.extendFile(enlarged.fileName(), file, enlarged.fileBytes, fileBytes)
 		if err == nil {
 			m.store.updateState(func() { enlarged.fileBytes = fileBytes })
-		} else if isVolumeFull(err) {
-			err = nil
 		}
-		if err := errors.Join(err, file.Close()); err != nil {
+		if err := errors.Join(ignoreFullVolume(err), file.Close()); err != nil {
 			return err
 		}
 	}

@@ -416,13 +416,13 @@ func TestF158FirstStartWithAMarkerLeavesTheLastFreeBlock(t *testing.T) {
 		h.restartStore()
 		h.requireSuccess(h.store.SetMetadata([]byte("first")))
 		h.requireSuccess(h.writeNames(20, 0, 100))
-		synctest.Wait()
-		h.closeStore()
-		for _, path := range h.disk.ListPaths() { // Release 0.3.0 leaves none of these on a full volume.
-			if path == commitMarkerPath || path == "/data/reserve" || strings.HasSuffix(path, temporarySuffix) {
-				h.requireSuccess(h.disk.RemoveFile(path))
+		h.closeAsPreviousRelease(false)
+		h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
+			if kind == vfstest.OperationDeallocate { // The store must not obtain further blocks.
+				return errors.ErrUnsupported
 			}
-		}
+			return nil
+		})
 		h.disk.SetCapacity(h.disk.UsedBytes() + vfs.BlockBytes)
 		h.restartStore()
 		for range 30 {

@@ -20,6 +20,8 @@ type replayer struct {
 	needsMigration bool
 	// unusedFiles holds the segment files that replay does not need.
 	unusedFiles []*segment
+	// hasBatchInLastSegment is set if the last replayed segment has a batch header, even of a torn batch.
+	hasBatchInLastSegment bool
 }
 
 func replayDirectory(store *Store) error {
@@ -70,7 +72,13 @@ func replayDirectory(store *Store) error {
 	if err := r.distributeSegments(); err != nil {
 		return err
 	}
-	return r.recycleUnusedFiles()
+	if err := r.recycleUnusedFiles(); err != nil {
+		return err
+	}
+	if err := r.allocateTemporaryFiles(); err != nil {
+		return err
+	}
+	return store.maintainer.measureDisk()
 }
 
 // checkDurableSequence reports damage if the segments end before the batch that a file records as durable.
@@ -91,7 +99,7 @@ func (r *replayer) recycleUnusedFiles() error {
 		file.isUntrusted = file.isUntrusted || store.damage != nil
 	}
 	store.maintainer.keepRecyclableFiles(r.unusedFiles, store.usage.computeNewFileBytes())
-	return store.maintainer.measureDisk()
+	return nil
 }
 
 // ErrCopy matches the result of Damage if the data directory is a copy and shows no other damage.
@@ -221,7 +229,9 @@ func (r *replayer) replaySegment(replayed *segment) error {
 	case !header.identity.IsSameFile(info.Identity):
 		r.reportDamage(name, fmt.Errorf("%w: identity is %+v, expected %+v", ErrCopy, info.Identity, header.identity))
 	}
+	r.hasBatchInLastSegment = false
 	for parsed := range replayed.parseBatches(content) {
+		r.hasBatchInLastSegment = true
 		// A lower sequence is no damage: after a batch was torn at the start of a segment, the next process can
 		// continue in the previous segment.
 		if parsed.sequence > r.sequence+1 {

@@ -123,7 +123,7 @@ type Store struct {
 }
 
 // Open locks the data directory and replays it into the table. Damage is not an error: the readable records are
-// loaded and Damage reports it. Open changes no file of a directory that holds data.
+// loaded and Damage reports it. Open changes no file that holds a record.
 func Open(runtime platform.Runtime, options Options) (*Store, error) {
 	s := &Store{
 		runtime:   runtime,

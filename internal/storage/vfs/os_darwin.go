@@ -26,6 +26,8 @@ func syncDirectoryFile(directory *os.File) error { return directory.Sync() }
 
 func (osFile) Allocate(int64) error { return errors.ErrUnsupported }
 
+func (osFile) Deallocate(int64, int64) error { return errors.ErrUnsupported }
+
 func (f osFile) WriteDurably(content []byte, offset int64) error {
 	return WriteAndSync(f, content, offset)
 }

@@ -57,6 +57,11 @@ func (f osFile) Allocate(byteCount int64) error {
 	return WrapPathError("fallocate", f.Name(), unix.Fallocate(int(f.Fd()), 0, 0, byteCount))
 }
 
+func (f osFile) Deallocate(offset, byteCount int64) error {
+	const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+	return WrapPathError("fallocate", f.Name(), unix.Fallocate(int(f.Fd()), mode, offset, byteCount))
+}
+
 func (f osFile) Sync() error { return syncFile(f.File, opcodeDataSync, unix.Fdatasync) }
 
 func syncDirectoryFile(directory *os.File) error { return syncFile(directory, opcodeSync, unix.Fsync) }

@@ -52,6 +52,11 @@ type File interface {
 	// Allocate reserves the blocks of the first byteCount bytes without writing them. New blocks read as zeros. The
 	// error matches errors.ErrUnsupported if the file system cannot do that.
 	Allocate(byteCount int64) error
+	// Deallocate frees the blocks of a range, which then reads as zeros, and keeps the size. The error matches
+	// errors.ErrUnsupported if the file system cannot do that.
+	Deallocate(offset, byteCount int64) error
+	// Truncate shortens the file to byteCount bytes.
+	Truncate(byteCount int64) error
 	// Sync makes the content and size of the file durable.
 	Sync() error
 	// WriteDurably writes content, which is not empty, and makes it durable. It is cheaper than WriteAndSync, but

@@ -98,6 +98,26 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 	}
 }
 
+func TestDeallocateKeepsTheSizeAndTruncateReducesIt(t *testing.T) {
+	for name, fileSystem := range map[string]vfs.FileSystem{"OS": vfs.OS{}, "memory": vfstest.NewMemoryDisk(1).Mount()} {
+		t.Run(name, func(t *testing.T) {
+			path, buffer := filepath.Join(t.TempDir(), "file"), makeBlocks(2, 2)
+			file := createDurableFile(t, fileSystem, path)
+			if err := file.Deallocate(vfs.BlockBytes, vfs.BlockBytes); !errors.Is(err, errors.ErrUnsupported) {
+				_, readErr := file.ReadAt(buffer, 0)
+				requireError(t, errors.Join(err, readErr), nil)
+				if !bytes.Equal(buffer, slices.Concat(makeBlocks(1, 1), makeBlocks(1, 0))) {
+					t.Error("the content differs from the expected block of ones and block of zeros")
+				}
+			}
+			requireError(t, file.Truncate(vfs.BlockBytes), nil)
+			if actual := statFile(t, fileSystem, path).Size; actual != vfs.BlockBytes {
+				t.Errorf("size = %d, expected %d", actual, vfs.BlockBytes)
+			}
+		})
+	}
+}
+
 func TestOnlyOwnerHasAccess(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "data")
 	requireError(t, vfs.OS{}.CreateDirectory(directory), nil)

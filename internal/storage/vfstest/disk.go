@@ -33,6 +33,7 @@ const (
 	OperationFreeBytes       OperationKind = "get free bytes"
 	OperationRead            OperationKind = "read"
 	OperationWrite           OperationKind = "write"
+	OperationDeallocate      OperationKind = "deallocate"
 	OperationSync            OperationKind = "sync"
 	OperationStat            OperationKind = "stat"
 )
@@ -222,7 +223,7 @@ func (d *MemoryDisk) UsedBytes() int64 {
 
 func (d *MemoryDisk) sumFileSizes() (totalBytes int64) {
 	for _, file := range d.state.visible {
-		totalBytes += file.size()
+		totalBytes += file.getAllocatedBytes()
 	}
 	return totalBytes
 }
@@ -254,11 +255,7 @@ func (d *MemoryDisk) FlipBit(path string, bitIndex uint64) error {
 
 // TruncateFile syncs a file and durably shortens it to at most blockCount blocks.
 func (d *MemoryDisk) TruncateFile(path string, blockCount int) error {
-	return d.accessFile(path, func(file *inode) {
-		file.sync()
-		file.durable = file.durable[:min(blockCount, len(file.durable))]
-		file.visible = slices.Clone(file.durable)
-	})
+	return d.accessFile(path, func(file *inode) { file.truncate(blockCount) })
 }
 
 // RemoveFile durably removes a file.

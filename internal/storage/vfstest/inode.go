@@ -64,13 +64,26 @@ type inode struct {
 	visible  blockList
 	durable  blockList
 	unsynced []blockWrite
+	// holeBytes is the length of the end of the file that takes no space.
+	holeBytes int64
 }
 
 func (n *inode) size() int64 { return int64(len(n.visible)) * vfs.BlockBytes }
 
+func (n *inode) getAllocatedBytes() int64 { return n.size() - n.holeBytes }
+
+func (n *inode) truncate(blockCount int) {
+	allocatedBytes := n.getAllocatedBytes()
+	n.sync()
+	n.durable = n.durable[:min(blockCount, len(n.durable))]
+	n.visible = slices.Clone(n.durable)
+	n.holeBytes = max(0, n.size()-allocatedBytes)
+}
+
 func (n *inode) getInfo() vfs.FileInfo { return vfs.FileInfo{Size: n.size(), Identity: n.identity} }
 
 func (n *inode) write(buffer []byte, firstIndex int) {
+	n.holeBytes = max(0, min(n.holeBytes, n.size()-int64(firstIndex*vfs.BlockBytes+len(buffer))))
 	for offset := 0; offset < len(buffer); offset += vfs.BlockBytes {
 		write := blockWrite{index: firstIndex + offset/vfs.BlockBytes, content: newBlock(buffer[offset:])}
 		n.visible.set(write.index, write.content)
@@ -111,5 +124,5 @@ func (n *inode) tearUnsynced(random *rand.Rand) {
 }
 
 func (n *inode) clone() *inode {
-	return &inode{n.identity, slices.Clone(n.visible), slices.Clone(n.durable), slices.Clone(n.unsynced)}
+	return &inode{n.identity, slices.Clone(n.visible), slices.Clone(n.durable), slices.Clone(n.unsynced), n.holeBytes}
 }

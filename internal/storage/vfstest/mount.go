@@ -212,7 +212,7 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (byteCount int, err er
 		if !isAligned(buffer, offset) {
 			return syscall.EINVAL
 		}
-		disk, addedBytes := f.mount.disk, offset+int64(len(buffer))-f.inode.size()
+		disk, addedBytes := f.mount.disk, offset+int64(len(buffer))-f.inode.getAllocatedBytes()
 		if addedBytes > 0 && disk.sumFileSizes()+addedBytes > disk.capacityBytes {
 			return syscall.ENOSPC
 		}
@@ -225,10 +225,31 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (byteCount int, err er
 
 func (f *memoryFile) Allocate(byteCount int64) error {
 	f.mount.disk.mutex.Lock()
-	size := f.inode.size()
+	size := f.inode.getAllocatedBytes()
 	f.mount.disk.mutex.Unlock()
 	_, err := f.WriteAt(vfs.NewAlignedBuffer(int(max(0, byteCount-size))), size)
 	return err
+}
+
+// Deallocate is durable at once, and supports only the end of a file.
+func (f *memoryFile) Deallocate(offset, byteCount int64) error {
+	return f.mount.runAtomicOperation(OperationDeallocate, f.path, func() error {
+		if offset+byteCount != f.inode.size() {
+			return syscall.EINVAL
+		}
+		f.inode.write(make([]byte, byteCount), int(offset/vfs.BlockBytes))
+		f.inode.sync()
+		f.inode.holeBytes = byteCount
+		return nil
+	})
+}
+
+// Truncate is durable at once.
+func (f *memoryFile) Truncate(byteCount int64) error {
+	return f.mount.runAtomicOperation(OperationWrite, f.path, func() error {
+		f.inode.truncate(int(byteCount / vfs.BlockBytes))
+		return nil
+	})
 }
 
 func (f *memoryFile) Sync() error {
