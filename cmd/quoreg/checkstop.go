@@ -52,7 +52,8 @@ func (c *checkStopCommand) Run(ctx context.Context) error {
 		}
 	})
 	if err == nil && !check.IsSafe {
-		err = fmt.Errorf("%w: a group would have fewer than %d serving members", register.ErrUnavailable, quorum.Size)
+		err = fmt.Errorf("%w: a group would have fewer than %d serving members that can store every name",
+			register.ErrUnavailable, quorum.Size)
 	}
 	return err
 }

@@ -155,14 +155,20 @@ func printNodeProblems(output io.Writer, nodes []admin.NodeReport) {
 	}
 }
 
-// listDegradedGroups returns the groups that are draining, or have a slow or missing member, the worst first.
+// listDegradedGroups returns the groups that are draining, or have a slow or unusable member, the worst first.
 func listDegradedGroups(groups []admin.GroupReport) []admin.GroupReport {
 	degraded := slices.DeleteFunc(slices.Clone(groups), func(group admin.GroupReport) bool {
-		return group.State == directory.GroupActive.String() && group.ServingMemberCount == quorum.MemberCount &&
-			group.SlowMemberCount == 0
+		return group.State == directory.GroupActive.String() && group.SlowMemberCount == 0 &&
+			group.ToleratedFailureCount == quorum.MemberCount-quorum.Size
 	})
 	slices.SortStableFunc(degraded, func(a, b admin.GroupReport) int {
-		return cmp.Or(a.ServingMemberCount-b.ServingMemberCount, b.SlowMemberCount-a.SlowMemberCount)
+		if a.HasQuorum && !b.HasQuorum {
+			return 1
+		} else if b.HasQuorum && !a.HasQuorum {
+			return -1
+		}
+		return cmp.Or(a.ToleratedFailureCount-b.ToleratedFailureCount, a.ServingMemberCount-b.ServingMemberCount,
+			b.SlowMemberCount-a.SlowMemberCount)
 	})
 	return degraded
 }

@@ -30,7 +30,7 @@ type StopEffect struct {
 	RemainingMemberCount int               `json:"remaining_member_count"`
 }
 
-// CheckStop reports whether every group would have a quorum of members that serve and commit without the nodes at
+// CheckStop reports whether every group would have a quorum of members that can store all names without the nodes at
 // addresses and the members in domains.
 func (c *Client) CheckStop(ctx context.Context, addresses []string, domains ...Domain) (StopCheck, error) {
 	s, err := c.probeCluster(ctx, c.config.Timeout)
@@ -103,7 +103,7 @@ func (s *probeRound) computeStopEffects(stoppedIDs []directory.NodeID) StopCheck
 		report, members := s.describeGroup(id)
 		effect := StopEffect{Group: id, ServingMemberCount: report.ServingMemberCount}
 		for _, member := range members {
-			if wire.CanCommit(member.State, member.Error) && !slices.Contains(stoppedIDs, member.NodeID) {
+			if wire.CanStoreAll(member.State, member.Error) && !slices.Contains(stoppedIDs, member.NodeID) {
 				effect.RemainingMemberCount++
 			}
 		}

@@ -67,6 +67,17 @@ type GroupReport struct {
 	ReclamationCycleCount uint64 `json:"reclamation_cycle_count"`
 }
 
+// applyFailures sets HasQuorum and ToleratedFailureCount without the members that cannot store. It is not part
+// of describeGroup, because a group whose disks are only stalled or full must not be forced to recover (R19).
+func (r *GroupReport) applyFailures(members [quorum.MemberCount]NodeReport) {
+	var tolerance wire.Tolerance
+	for _, member := range members {
+		tolerance.AddMember(member.State, member.Error)
+	}
+	toleratedCount := tolerance.CountToleratedFailures()
+	r.HasQuorum, r.ToleratedFailureCount = toleratedCount >= 0, max(toleratedCount, 0)
+}
+
 // GetStatus asks every node, and measures its round trip.
 // It fails with register.ErrUnavailable only if no seed answers.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
@@ -92,6 +103,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		for _, id := range current.ListLiveGroups() {
 			group, members := s.describeGroup(id)
 			group.ShardCount = shardCounts[id]
+			group.applyFailures(members)
 			status.Groups, status.Nodes = append(status.Groups, group), append(status.Nodes, members[:]...)
 		}
 	}
@@ -128,7 +140,6 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 		}
 	}
 	report.HasQuorum = report.ServingMemberCount >= quorum.Size
-	report.ToleratedFailureCount = max(report.ServingMemberCount-quorum.Size, 0)
 	return report, members
 }
 

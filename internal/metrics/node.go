@@ -25,8 +25,9 @@ func NewNodeSource(getStatus func() wire.NodeStatus) Source {
 		}
 		if status.Group != 0 && status.State != wire.StateRetired {
 			s.addLabeledGauge("group_tolerated_failures",
-				"Serving members that this node sees, minus a quorum. Negative without a quorum.",
-				prometheus.Labels{"group": status.Group.String()}, float64(status.ServingMemberCount-quorum.Size))
+				"Members that this node sees serving and storing, minus a quorum. Negative without a quorum.",
+				prometheus.Labels{"group": status.Group.String()},
+				float64(status.ServingMemberCount-status.UnusableMemberCount-quorum.Size))
 		}
 		s.addGauge("node_records", "Names that exist.", float64(status.RecordCount))
 		s.addGauge("node_tombstones", "Deleted names.", float64(status.TombstoneCount))

@@ -103,6 +103,7 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 		ExchangeReply:   wire.ExchangeReply{StartID: n.startID, State: call.snapshot.State},
 		IsTrusted:       call.snapshot.IsTrusted,
 		Progress:        summary.progress,
+		Failure:         n.describeFailure(),
 		DirectoryDigest: call.snapshot.Directory.Digest(),
 		TableDigest:     summary.tableDigest,
 	}
@@ -110,7 +111,7 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	if call.message.Progress == (wire.Progress{}) {
 		reply.Observed, reply.Silence = n.replica.GetObservedProgress(), n.getPeerSilence()
 	} else {
-		n.observePeer(memberIndex, call.message.Progress, call.message.TableDigest)
+		n.observePeer(memberIndex, call.message.Progress, call.message.TableDigest, call.message.Failure)
 		// A heartbeat without a clock does not replace this node's own, whose reply has one.
 		if now := n.config.Runtime.Now(); call.message.Clock != 0 {
 			n.clocks.recordReading(memberIndex, call.message.Clock, now)

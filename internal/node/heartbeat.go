@@ -28,6 +28,8 @@ type peerState struct {
 	// progress of both members.
 	lastHeartbeatTime atomic.Int64
 	lastServingTime   atomic.Int64
+	// failure is the wire.NodeStatus.Failure of the peer at lastServingTime.
+	failure atomic.Pointer[string]
 	// agreed is this node's summary at that heartbeat, or nil if it failed or showed a difference.
 	agreed atomic.Pointer[replicaSummary]
 	// silenceStartTime is the time of the first heartbeat that this node has sent since their latest contact, or zero.
@@ -52,6 +54,11 @@ func (n *Node) getPeerSilence() (silence [quorum.MemberCount]wire.Silence) {
 		}
 	}
 	return silence
+}
+
+func (p *peerState) isServing(now time.Duration) bool {
+	lastServingTime := time.Duration(p.lastServingTime.Load())
+	return lastServingTime != 0 && now-lastServingTime < servingTimeout
 }
 
 func (p *peerState) isHeartbeatDue(summary replicaSummary, now time.Duration) bool {
@@ -107,6 +114,7 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 	summary, request := n.summarizeReplica(current), wire.ProbeRequest{MemberIndex: current.Target.MemberIndex}
 	if current.State == wire.StateServing {
 		request.Progress, request.TableDigest = summary.progress, summary.tableDigest
+		request.Failure = n.describeFailure()
 		request.Clock = platform.ReadUnixMicroseconds(n.config.Runtime)
 	}
 	n.peers[memberIndex].agreed.Store(nil)
@@ -121,7 +129,7 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 	n.clocks.recordReading(memberIndex, reply.Clock, n.config.Runtime.Now())
 	isPeerServing := reply.Message.State == wire.StateServing
 	if isPeerServing {
-		n.observePeer(memberIndex, reply.Message.Progress, reply.Message.TableDigest)
+		n.observePeer(memberIndex, reply.Message.Progress, reply.Message.TableDigest, reply.Message.Failure)
 	}
 	if reply.Message.DirectoryDigest != current.Directory.Digest() || reply.Stamp.View != current.Stamp.View {
 		_, err = rpc.SyncDirectory(endpoint, n.replica)
@@ -156,7 +164,8 @@ func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
 }
 
 // observePeer processes the heartbeat of a serving peer.
-func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest uint64) {
+func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest uint64, failure string) {
+	n.peers[memberIndex].failure.Store(&failure)
 	n.peers[memberIndex].lastServingTime.Store(int64(n.config.Runtime.Now()))
 	n.replica.ObserveProgress(memberIndex, progress)
 	if n.Snapshot().State == wire.StateServing && tableDigest != n.getTableDigest() {
@@ -167,8 +176,7 @@ func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest 
 // countServingPeers counts the serving peers whose member index is below endIndex.
 func (n *Node) countServingPeers(endIndex int) (count int) {
 	for memberIndex := range endIndex {
-		lastServingTime := time.Duration(n.peers[memberIndex].lastServingTime.Load())
-		if lastServingTime != 0 && n.config.Runtime.Now()-lastServingTime < servingTimeout {
+		if n.peers[memberIndex].isServing(n.config.Runtime.Now()) {
 			count++
 		}
 	}

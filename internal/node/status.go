@@ -41,7 +41,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		Version: n.config.Version, StartID: n.startID,
 		IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
-		GroupManifest: current.Metadata.Group, ServingMemberCount: n.countServingPeers(quorum.MemberCount),
+		GroupManifest: current.Metadata.Group, Failure: n.describeFailure(),
 		ReplacedAddress: current.Metadata.ReplacedAddress, ReplacedHost: current.Metadata.ReplacedHost,
 		RelayPort: n.config.Relay.Port,
 
@@ -65,13 +65,24 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 	if current.Directory != nil {
 		status.HighestFloor = current.Directory.GetHighestFloor()
 	}
-	if status.State == wire.StateServing {
-		status.ServingMemberCount++
-	}
-	if err := n.getFailure(); err != nil {
-		status.Failure = err.Error()
-	}
+	status.ServingMemberCount, status.UnusableMemberCount = n.countMembers(status.State, status.Failure)
 	return status
+}
+
+// countMembers returns the member counts of the status of a node that has state and failure.
+func (n *Node) countMembers(state wire.State, failure string) (servingCount, unusableCount int) {
+	var tolerance wire.Tolerance
+	tolerance.AddMember(state, failure)
+	if state == wire.StateServing {
+		servingCount++
+	}
+	for memberIndex := range n.peers {
+		if peer := &n.peers[memberIndex]; peer.isServing(n.config.Runtime.Now()) {
+			tolerance.AddMember(wire.StateServing, *peer.failure.Load())
+			servingCount++
+		}
+	}
+	return servingCount, servingCount - quorum.Size - tolerance.CountToleratedFailures()
 }
 
 // CheckLive returns the storage failure after which only a restart makes the node serve again (R21), or nil.
@@ -93,3 +104,11 @@ func (n *Node) CheckReady() error {
 
 // getFailure returns the permanent failure of the storage, or else its current lack of a resource, or nil.
 func (n *Node) getFailure() error { return cmp.Or(n.replica.Store.Err(), n.replica.Store.Shortage()) }
+
+// describeFailure returns the wire.NodeStatus.Failure of the node.
+func (n *Node) describeFailure() string {
+	if err := n.getFailure(); err != nil {
+		return err.Error()
+	}
+	return ""
+}

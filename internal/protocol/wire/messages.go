@@ -54,6 +54,8 @@ type NodeStatus struct {
 	Secret []byte `json:"secret,omitempty"`
 	// ServingMemberCount is the number of members of the group, this one included, that served at their last heartbeat.
 	ServingMemberCount int `json:"serving_member_count"`
+	// UnusableMemberCount is the number of those members that add no tolerated failure, because of their Failure.
+	UnusableMemberCount int `json:"unusable_member_count,omitempty"`
 
 	IsNearLimit          bool          `json:"is_near_limit"`
 	RecordCount          int64         `json:"record_count"`
@@ -153,6 +155,8 @@ type ProbeRequest struct {
 	// Progress is zero unless the caller serves.
 	Progress    Progress `json:"progress,omitzero"`
 	TableDigest uint64   `json:"table_digest,omitzero"`
+	// Failure is the NodeStatus.Failure of a heartbeat's sender. Release 0.3 omits it, also in ProbeReply.
+	Failure string `json:"failure,omitempty"`
 }
 
 // ProbeReply is the reply of Probe.
@@ -160,6 +164,7 @@ type ProbeReply struct {
 	ExchangeReply
 	IsTrusted bool     `json:"is_trusted"`
 	Progress  Progress `json:"progress"`
+	Failure   string   `json:"failure,omitempty"`
 	// Observed is the highest Progress recorded for each member. Only a caller that does not serve gets it.
 	Observed        [quorum.MemberCount]Progress `json:"observed,omitzero"`
 	DirectoryDigest uint64                       `json:"directory_digest"`
