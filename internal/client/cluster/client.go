@@ -24,6 +24,7 @@ type Client struct {
 
 	seeds         []string
 	isTryingSeeds atomic.Bool
+	syncingPeers  sync.Map     // Its keys are the peers for which trySync is in progress.
 	refreshTime   atomic.Int64 // The last refresh that refreshAfterTimeout started.
 	directory     atomic.Pointer[directory.Directory]
 	mutex         sync.Mutex
@@ -61,13 +62,14 @@ func (c *Client) GetNodeEndpoint(address string) rpc.Endpoint {
 }
 
 // StartRefresh syncs the directory in the background with a seed, and with a random member of a group other than
-// unresponsiveGroup. The caller repeats it while its group does not answer.
-func (c *Client) StartRefresh(unresponsiveGroup directory.GroupID) {
+// unresponsiveGroup. The caller repeats it while its group does not answer. memberPeers are the caller's connections to
+// that group: a second set would double the descriptors of a process that is only slow.
+func (c *Client) StartRefresh(unresponsiveGroup directory.GroupID, memberPeers []*rpc.Peer) {
 	runtime := c.Pool.Runtime
 	firstIndex := int(runtime.Random() % uint64(len(c.seeds)))
-	runtime.Go(func() { c.syncWithSeeds(firstIndex, unresponsiveGroup) })
+	runtime.Go(func() { c.syncWithSeeds(firstIndex, memberPeers) })
 	if address, exists := c.Directory().SelectAddress(runtime.Random(), unresponsiveGroup); exists {
-		runtime.Go(func() { c.trySync(address) })
+		runtime.Go(func() { c.trySync(c.Pool.GetPeer(address)) })
 	}
 }
 
@@ -75,36 +77,53 @@ func (c *Client) StartRefresh(unresponsiveGroup directory.GroupID) {
 func (c *Client) refreshAfterTimeout(group directory.GroupID) {
 	now, previous := int64(c.Pool.Runtime.Now()), c.refreshTime.Load()
 	if time.Duration(now-previous) >= RefreshInterval && c.refreshTime.CompareAndSwap(previous, now) {
-		c.StartRefresh(group)
+		c.StartRefresh(group, c.listMemberPeers(group))
 	}
+}
+
+func (c *Client) listMemberPeers(group directory.GroupID) (peers []*rpc.Peer) {
+	for _, address := range c.Directory().GetGroup(group).Addresses() {
+		if address != "" {
+			peers = append(peers, c.Pool.GetPeer(address))
+		}
+	}
+	return peers
 }
 
 // syncWithSeeds tries the seeds in turn until one answers, and then the nodes that may have retired. Only one task at a
 // time continues past its first seed, so that an outage does not multiply the requests.
-func (c *Client) syncWithSeeds(firstIndex int, unresponsiveGroup directory.GroupID) {
-	if c.trySync(c.seeds[firstIndex]) || c.isTryingSeeds.Swap(true) {
+func (c *Client) syncWithSeeds(firstIndex int, memberPeers []*rpc.Peer) {
+	if c.trySync(c.Pool.GetPeer(c.seeds[firstIndex])) || c.isTryingSeeds.Swap(true) {
 		return
 	}
 	defer c.isTryingSeeds.Store(false)
 	for offset := 1; offset < len(c.seeds); offset++ {
-		if c.trySync(c.seeds[(firstIndex+offset)%len(c.seeds)]) {
+		if c.trySync(c.Pool.GetPeer(c.seeds[(firstIndex+offset)%len(c.seeds)])) {
 			return
 		}
 	}
-	current, groups := c.Directory(), []directory.GroupID{unresponsiveGroup}
-	if removed := current.ListGroups(directory.GroupRemoved); len(removed) > 0 {
-		groups = append(groups, removed[c.Pool.Runtime.Random()%uint64(len(removed))])
+	c.syncWithFirstPeer(memberPeers)
+	if removed := c.Directory().ListGroups(directory.GroupRemoved); len(removed) > 0 {
+		c.syncWithFirstPeer(c.listMemberPeers(removed[c.Pool.Runtime.Random()%uint64(len(removed))]))
 	}
-	for _, group := range groups {
-		for _, address := range current.GetGroup(group).Addresses() {
-			if address != "" && c.trySync(address) {
-				break
-			}
+}
+
+// syncWithFirstPeer tries peers in turn until one answers.
+func (c *Client) syncWithFirstPeer(peers []*rpc.Peer) {
+	for _, peer := range peers {
+		if c.trySync(peer) {
+			return
 		}
 	}
 }
 
-func (c *Client) trySync(address string) (isSynced bool) {
-	_, err := rpc.SyncDirectory(c.GetNodeEndpoint(address), c)
+// trySync fails at once if peer has not answered the previous sync, so that a slow node does not get more of them.
+func (c *Client) trySync(peer *rpc.Peer) (isSynced bool) {
+	if _, isPending := c.syncingPeers.LoadOrStore(peer, struct{}{}); isPending {
+		return false
+	}
+	defer c.syncingPeers.Delete(peer)
+	endpoint := rpc.Endpoint{Peer: peer, Target: wire.Target{Cluster: c.Directory().Manifest.ClusterID}}
+	_, err := rpc.SyncDirectory(endpoint, c)
 	return err == nil
 }

@@ -79,7 +79,7 @@ func Gather[Result any](ctx context.Context, client *Client, request Request[Res
 			return nil, errors.Join(summary, ctx.Err(), errors.Join(failures[:]...))
 		case now-refreshTime >= RefreshInterval:
 			refreshTime = now
-			client.StartRefresh(request.Group)
+			client.StartRefresh(request.Group, client.listMemberPeers(request.Group))
 			if request.CheckFailures != nil {
 				if err := request.CheckFailures(errors.Join(failures[:]...)); err != nil {
 					return nil, err

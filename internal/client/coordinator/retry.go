@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -66,8 +67,15 @@ func (q *groupQueue) retryBatch(b *batch) {
 	if q.now-q.table.refreshTime >= cluster.RefreshInterval &&
 		(q.now-b.sendTime >= cluster.RefreshInterval || q.hasOutage()) {
 		q.table.refreshTime = q.now
-		q.client.StartRefresh(q.group.ID)
+		q.client.StartRefresh(q.group.ID, q.listDirectPeers())
 	}
+}
+
+func (q *groupQueue) listDirectPeers() (peers []*rpc.Peer) {
+	for memberIndex := range q.links {
+		peers = append(peers, q.links[memberIndex].direct.peer)
+	}
+	return peers
 }
 
 // computeBackoffDelay returns the least delay before the next retry of b. Each retry can dial, resend and refresh, so
