@@ -18,6 +18,8 @@ const (
 	minStepCount = 4
 	// maxReportedSeeds bounds the length of the error of Connect.
 	maxReportedSeeds = 5
+	// maxAttemptTimeout keeps the arithmetic on a distant deadline from overflowing.
+	maxAttemptTimeout = 365 * 24 * time.Hour
 )
 
 // Connector finds a cluster from its seeds. It is not safe for concurrent use.
@@ -67,7 +69,7 @@ func (c *Connector) Connect(ctx context.Context) (*Client, error) {
 	// ends after the deadline, so that the error matches ctx.Err().
 	timeout, stepInterval := rpc.DefaultTimeout, computeStepInterval(ctx, rpc.DefaultTimeout, seedStepInterval)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout += max(time.Until(deadline), 0)
+		timeout += min(max(time.Until(deadline), 0), maxAttemptTimeout)
 	}
 	if c.callCount > 1 {
 		for _, outdated := range c.results.Take(0) { // A seed may have stopped since, even if it succeeded.

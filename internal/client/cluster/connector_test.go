@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -80,4 +81,14 @@ func TestF111RepeatedConnectIgnoresADirectoryFromBetweenTheCalls(t *testing.T) {
 	if _, err := connector.Connect(t.Context()); !errors.Is(err, register.ErrUnavailable) {
 		t.Errorf("Connect to a stopped seed returned %v, expected %v", err, register.ErrUnavailable)
 	}
+}
+
+func TestF185ConnectAcceptsTheMostDistantDeadline(t *testing.T) {
+	seed := localcluster.StartForTest(t, localcluster.Options{}).Nodes[0]
+	pool := rpc.NewPool(platform.System{}, transport.Dialer{})
+	defer pool.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), math.MaxInt64)
+	defer cancel()
+	_, err := cluster.Connect(ctx, pool, []string{seed.Address})
+	testkit.RequireNoError(t, err)
 }
