@@ -46,15 +46,12 @@ func (c *callTable) admitCall(call *Call) {
 		operation.SetPlacement(current.placement)
 		queue := c.queues.getQueueOfGroup(current.ownerIndex, operation.IsBulk())
 		if queue.queuedBytes >= c.routes.groupLimitBytes || !queue.admitsCall(call, operation) {
-			c.stats.OverloadCount++
-			operation.Fail(errQueueFull)
-			queue.countResult(&admitted)
-			c.releaseTask(&admitted)
+			queue.refuseTask(&admitted)
 			continue
 		}
 		operation.IsPending = true
 		queue.addQueuedBytes(operation, measureQueuedBytes(operation))
-		queue.addTask(&admitted)
+		queue.admitTask(&admitted)
 	}
 }
 

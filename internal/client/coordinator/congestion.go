@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -28,12 +26,6 @@ type congestion struct {
 	slowQueryTime, slowStoreTime time.Duration
 	// lacksSuccess reports that no limited operation has ended in time since eventTime.
 	lacksSuccess bool
-	// admissionInterval separates the calls of a queue for which one at a time is too much. The next may begin at
-	// resumeTime. A call with more than twice eventTimeout, the timeout of the last event, can wait in the queue.
-	admissionInterval, resumeTime, eventTimeout time.Duration
-	// probeSequence identifies the empty request that followed the last event. probed members have not answered it.
-	probeSequence uint64
-	probed        quorum.Set
 	// Until endTime, a call is refused if the queue holds at least limitBytes, unless that is 0.
 	endTime    time.Duration
 	limitBytes int
@@ -115,7 +107,7 @@ func (q *groupQueue) recordTimeout(call *Call, phase abd.Phase) {
 }
 
 // detectOverload reacts to a timeout once a quorum has answered slowly since the start of that call. The first event
-// limits nothing, because it may be the end of a stall. Each later one halves the queue, or the rate of its calls.
+// limits nothing, because it may be the end of a stall. Each later one halves the queue, or requires probes.
 func (q *groupQueue) detectOverload() {
 	state, expired := &q.congestion, q.congestion.lastTimeout
 	if expired.timeout == 0 || *state.getSlowReplyTime(getRequestKind(expired.phase)) <= expired.submitTime {
@@ -127,45 +119,20 @@ func (q *groupQueue) detectOverload() {
 		return
 	}
 	state.limitsReads = expired.phase != abd.PhaseStore || (state.limitsReads && q.now < state.endTime)
+	q.probe.timeout, q.probe.phase, q.probe.timelyCount, q.probe.expiryTime = expired.timeout, expired.phase, 0, 0
+	q.probe.isLowRate = len(q.calls.pending) <= maxPacedCallCount
 	if q.now >= max(state.endTime, state.memoryEndTime) && !state.lacksSuccess {
-		state.limitBytes, state.admissionInterval, state.startTime = 0, 0, q.now
+		state.limitBytes, state.startTime, q.probe.minRoundTrip = 0, q.now, expired.timeout
 	} else {
 		state.limitBytes = max(q.getLimitedBytes()/2, 1)
 		state.memoryEndTime = q.now + overloadMemoryFactor*expired.timeout
-		if state.lacksSuccess || len(q.calls.pending) <= maxPacedCallCount {
-			minInterval := min(expired.timeout, DefaultTimeout)
-			state.admissionInterval = min(max(2*state.admissionInterval, minInterval), maxIntervalFactor*minInterval)
-			state.resumeTime = q.now + platform.AddJitter(q.config.Runtime, state.admissionInterval)
+		if state.lacksSuccess || q.probe.isLowRate {
+			q.requireProbes()
 		}
 	}
-	state.lastTimeout, state.lacksSuccess, state.eventTimeout = expiredCall{}, true, expired.timeout
-	state.eventTime, state.endTime = q.now, q.now+2*(expired.timeout+state.admissionInterval)
-	q.sendCongestionProbe(answering, expired.phase)
-}
-
-// sendCongestionProbe measures the present queue. The replies that end a stall are as late as those of an overload.
-func (q *groupQueue) sendCongestionProbe(members quorum.Set, phase abd.Phase) {
-	q.lastSequence = q.lastSequence%maxSequence + 1
-	q.congestion.probeSequence, q.congestion.probed = q.lastSequence, members
-	probe := q.newRequest(&batch{delivery: delivery{sequence: q.lastSequence, phase: phase, group: q.group}}, 0)
-	probe.body = wire.GetBarrierBody(probe.kind)
-	for memberIndex := range members.All() {
-		member := &q.links[memberIndex]
-		member.send(probe, member.selectRelay(len(probe.body)))
-	}
-}
-
-// recordProbeReply ends the congestion if no probed member has a queue.
-func (q *groupQueue) recordProbeReply(memberIndex int) {
-	state := &q.congestion
-	if q.now-state.eventTime > maxRetryDelay {
-		return
-	}
-	state.probed &^= quorum.SetOf(memberIndex)
-	if state.probed == 0 {
-		state.endTime, state.memoryEndTime, state.lacksSuccess = 0, 0, false
-		state.admissionInterval, state.resumeTime = 0, 0
-	}
+	state.lastTimeout, state.lacksSuccess = expiredCall{}, true
+	state.eventTime, state.endTime = q.now, q.now+2*expired.timeout
+	q.sendProbe(answering) // The replies that end a stall are as late as those of an overload.
 }
 
 func (c *congestion) exemptsReads() bool { return !c.limitsReads || !c.isSlow(abd.PhaseQuery) }
@@ -184,17 +151,12 @@ func (q *groupQueue) getLimitedBytes() int {
 
 // raiseLimit applies the end of an operation, whatever its result. Per round trip, the limit doubles while operations
 // need at most an eighth of their timeouts, grows by a quarter up to half of them, and by a sixteenth beyond that.
-// The admission interval ends in the first case, and halves in the others.
 func (q *groupQueue) raiseLimit(t *task, queuedBytes int) {
 	state, latency, timeout := &q.congestion, q.now-t.call.submitTime, t.call.getTimeout()
 	if (t.operation.Kind.IsRead() && !state.limitsReads) || latency >= timeout {
 		return
 	}
 	state.lacksSuccess = false
-	state.admissionInterval /= 2
-	if state.admissionInterval < min(timeout, DefaultTimeout)/8 || latency <= timeout/8 {
-		state.admissionInterval, state.resumeTime = 0, 0
-	}
 	switch {
 	case state.limitBytes == 0 || state.isExempt(t.operation):
 	case latency <= timeout/8:
@@ -218,6 +180,11 @@ func (q *groupQueue) isBacklogTooLong(timeout time.Duration) bool {
 // because a part of them is often of no use to the caller.
 func (q *groupQueue) admitsCall(call *Call, operation *Operation) bool {
 	switch state, timeout := &q.congestion, call.getTimeout(); {
+	case q.needsProbe(call, operation) && q.isProbeLate():
+		if q.now < state.endTime { // The limit must outlast the probes.
+			state.endTime = max(state.endTime, q.now+q.config.Timeout)
+		}
+		return false
 	case q.now >= state.endTime:
 		state.limitBytes, state.admittedCall = 0, nil
 	case state.isExempt(operation), call == state.admittedCall && q.now == state.admissionTime:
@@ -226,13 +193,8 @@ func (q *groupQueue) admitsCall(call *Call, operation *Operation) bool {
 			state.limitBytes, state.endTime = 1, max(state.endTime, q.now+2*q.config.Timeout)
 		}
 		return false
-	case q.now < state.resumeTime && timeout <= 2*state.eventTimeout:
-		return false
 	case state.limitBytes == 0 || q.getLimitedBytes() < state.limitBytes:
 		state.admittedCall, state.admissionTime = call, q.now
-		if state.admissionInterval > 0 {
-			state.resumeTime = q.now + platform.AddJitter(q.config.Runtime, state.admissionInterval)
-		}
 	default:
 		state.endTime = max(state.endTime, q.now+q.config.Timeout)
 		return false

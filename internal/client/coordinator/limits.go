@@ -39,9 +39,13 @@ const (
 	maxReusedBufferBytes = 4 << 10
 )
 
-// maxPacedCallCount is the number of pending calls up to which an overload lowers the rate of a loop's calls, because
-// halving its queue would change little.
+// maxPacedCallCount is the number of pending calls up to which an overload makes the calls of a loop need probes,
+// because halving its queue would change little.
 const maxPacedCallCount = 4
+
+// maxTimelyProbeCount timely probes in a row show that an overload has ended. While it lasts at twice the capacity,
+// about every second one is late.
+const maxTimelyProbeCount = 8
 
 // maxWakeChainLength bounds the goroutines of one wakeChain, so that several processors share them.
 const maxWakeChainLength = 32
@@ -88,9 +92,11 @@ const (
 	baselineRiseDivisor = 40
 	// An overload that returns within overloadMemoryFactor timeouts of a limit is limited at its first event.
 	overloadMemoryFactor = 8
-	// An admission interval starts at the timeout, at most DefaultTimeout, and grows by up to maxIntervalFactor. With
-	// its jitter, refusals outlast an overload by at most three timeouts.
-	maxIntervalFactor = 2
+	// An unanswered probe is replaced after lostProbeFactor timeouts, each of at most DefaultTimeout. With the jitter,
+	// its loss refuses calls for at most three timeouts.
+	lostProbeFactor = 2
+	// A write needs probedRoundTripCount round trips with its probe and a hedge.
+	probedRoundTripCount = 4
 	// minCongestionDuration lets resumed members answer the requests of their pause before a backlog refuses calls.
 	minCongestionDuration = 500 * time.Millisecond
 	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout or was refused for overload.

@@ -94,7 +94,7 @@ func (q *groupQueue) getBroadcastMembers() quorum.Set {
 // getProbedMembers returns the members whose round trip has not been measured for probeInterval. A congested group
 // gets no probes.
 func (q *groupQueue) getProbedMembers() quorum.Set {
-	if q.now < q.congestion.endTime || q.congestion.queryDelay.Mean() > maxProbedRoundTrip {
+	if q.now < max(q.congestion.endTime, q.probe.endTime) || q.congestion.queryDelay.Mean() > maxProbedRoundTrip {
 		return 0
 	}
 	return q.filterMembers(func(member *link) bool { return !q.isBulk && member.roundTrip.needsProbe(q.now) })

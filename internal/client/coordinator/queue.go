@@ -42,6 +42,7 @@ type groupQueue struct {
 	// queryDuration and storeDuration are moving averages of the time from a request to its quorum.
 	queryDuration, storeDuration pacing.MovingAverage
 	congestion                   congestion
+	probe                        admissionProbe
 	health                       health.Group
 	links                        [quorum.MemberCount]link
 	timeout                      timeoutErrors
@@ -160,6 +161,7 @@ func (q *groupQueue) removeEndedTasks() {
 		listedCount += len(*tasks)
 	}
 	removeEndedPrefix(&q.deferred)
+	removeEndedPrefix(&q.probe.held)
 	for phase := range abd.PhaseCount {
 		removeEndedPrefix(&q.waiting[phase])
 		for _, sent := range q.batches[phase] {
@@ -180,6 +182,7 @@ func (q *groupQueue) removeTasks(isRemoved func(*task) bool) {
 		return isRemoved(&candidate)
 	}
 	q.deferred = slices.DeleteFunc(q.deferred, isDeleted)
+	q.probe.held = slices.DeleteFunc(q.probe.held, isDeleted)
 	for phase := range abd.PhaseCount {
 		q.waiting[phase] = slices.DeleteFunc(q.waiting[phase], isDeleted)
 		for _, sent := range q.batches[phase] {

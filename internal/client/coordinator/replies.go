@@ -30,8 +30,12 @@ func (t *queueTable) handleReply(frame []byte) {
 		}
 		return
 	}
-	if id.sequence == q.congestion.probeSequence && id.sequence != 0 && header.Status == wire.StatusOK {
-		q.recordProbeReply(id.memberIndex)
+	if id.sequence == q.probe.sequence && id.sequence != 0 {
+		if header.Status == wire.StatusOK {
+			q.recordProbeReply(id.memberIndex)
+		} else {
+			q.recordProbeLoss(quorum.SetOf(id.memberIndex))
+		}
 	}
 	b := q.findBatch(id.sequence)
 	if b == nil {

@@ -113,6 +113,7 @@ func (q *groupQueue) hedgeIfShort(b *batch) {
 func (q *groupQueue) handleLostRequests(memberIndex int, wereRelayed bool) {
 	member := quorum.SetOf(memberIndex)
 	q.links[memberIndex].queryBacklog.requests, q.links[memberIndex].storeBacklog.requests = nil, nil
+	q.recordProbeLoss(member)
 	for phase := range q.batches {
 		for _, b := range q.batches[phase] {
 			if b.outstanding&member == 0 || (b.relayed&member != 0) != wereRelayed {
