@@ -18,3 +18,8 @@ accompanies a pending dial every 500 ms.
 **Regression.** The second attempt of each dial doubled the descriptors of 3,000 clients on a saturated machine, and
 `faults.TestF12RestartedNodeHasOneConnectionPerClient` ran out of them. A process now has at most 256 such attempts
 (`transport.TestF109AdditionalDialAttemptsAreBounded`).
+
+**Second regression.** That test still reached the limit of 20,000 descriptors at a load average of 48, and then failed. A client whose seed
+had not answered for 2 s also synced with the members (F114), on a second connection to each, and it sent the seed another sync every 200 to
+400 ms. It now uses its existing connections, and has one sync at a time on each
+(`simulation.TestF109SlowSeedCausesNoFurtherConnectionsOrSyncs`).

@@ -56,13 +56,45 @@ whatever the timeout. It failed 47 of 10,000 simulator seeds, and a model acting
 gateway. An empty probe now ends the state if it finds no queue. Halving the interval after a prompt success, instead of
 ending it, doubled the time to recover.
 
-**Open:** With 150 simulated clients at twice the capacity, nothing succeeds for about 30 s. Even one call per loop and
-interval nearly fills the link. A longer interval would refuse calls for longer after every overload, so a fix needs
-admission at the nodes. `TestF95OverloadByHundredsOfLowRateClientsCompletesWork` is the expected failure.
-
-**Cost:** Up to five empty frames per overload event. Refusals can outlast an overload by three timeouts, at most 6 s.
-Successes come in waves: 32 clients complete between 7% and 100% of the capacity in 8 s.
+**Cost:** Up to five empty frames per overload event. The interval was replaced by the probes below.
 
 **Tests:** `simulation.TestF95OverloadByManyLowRateClientsCompletesWorkAndEnds`,
 `TestF95SevereOverloadOfASingleQueueCompletesWork`, `TestF95ExemptReadsDoNotKeepWritesRefused` and
 `TestF95RepeatedStallsRefuseNothing`.
+
+## Waves, and hundreds of clients
+
+**Symptom:** 32 simulated clients at twice the capacity completed as little as 15% of it in 8 s, so the test of a fifth passed only by
+the phase of a wave. With 150 clients, nothing succeeded for about 30 s.
+
+**Cause:** A client with one call per second learned of the queue only from a timeout, and a prompt success ended its interval. All
+clients then returned together. Each waiting client also synced its directory five times per second over the same link (see F109).
+
+**Fix:** Instead of waiting for an interval, a call waits for an empty request, and is refused if that is late. The measurement is
+thus as old as one round trip, whatever the rate of the client. `docs/internals/pacing.md` has the rules.
+
+These are successes in percent of the capacity at twice that load, from 12 s to 64 s, in two or three seeds. Both columns have the fix of the syncs.
+
+| Clients | Interval: worst 8 s | Probes: worst 8 s |
+|---|---|---|
+| 32, Get | 16 to 24 | 29 to 37 |
+| 32, Put | 45 to 48 | 52 to 54 |
+| 150, Get | 0 to 14 | 10 to 14 |
+| 150, Put | 0 to 7 | 7 to 37 |
+
+**Failed attempts:** Prolonging the probes at every late one completed about 90% of the capacity, but would refuse calls forever under a
+delay that they do not cause. A tolerance that grew with time halved the successes. Probes from the first event on shortened the initial
+gap by 4 s, but any timeout on a busy machine would start them. An interval after each slow success only shifted the waves.
+
+**Open:** The requests from before the limits must drain first, which takes 150 clients 8 to 16 s. A queue that exceeds the silence
+timeout of the connections delivers no late reply, and so looks like an outage. With 150 clients behind one unbounded queue or at four times the
+capacity, and with 400 clients, almost nothing succeeded for a minute. In the first and the last case, failures continued for the 14 s that were
+observed at half the capacity. The simulator's silence timeout is 3 to 6 s, whereas acknowledged requests get 15 s on a real network. Limiting
+calls on silence alone would refuse them in every outage. `TestF95OverloadThatSilencesConnectionsCompletesWork` is the expected failure.
+
+**Cost:** A further round trip per call for up to twelve timeouts after an overload. In that time, a delay that varies by over 100 ms or
+exceeds a quarter of the timeout refuses calls that could succeed, and so does a silent quorum.
+
+**Tests:** `simulation.TestF95OverloadByHundredsOfLowRateClientsCompletesWork` and
+`TestF95OverloadByDozensOfClientsCompletesWorkThroughout`. `TestF95ProbesDoNotWaitForPausedMembers` and
+`TestF95RefusalsEndUnderAStandingDelay` guard the probes.
