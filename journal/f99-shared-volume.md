@@ -10,11 +10,16 @@ Found by a model acting as an independent tester.
   growth that its own files cannot hold.
   For reservations it counts on the free space in proportion to its part of the used space, and on at least a fifth. Without
   that, two of five separately started nodes could not recover after a burst.
-- **Left open.** The reservations of more than five separately started nodes can together exceed the volume. Each then refuses other
-  writes of one burst. Deletes and overwrites continue, but the union of their records can fit on none of them. A lower share would
-  refuse ordinary bursts on a volume that is shared with static files.
-- **Rejected.** Allocating each reservation needs file operations in a query. Counting the nodes through locks on the mount point
-  misses containers. Dividing by the members of one host takes the space of nodes that have their own volumes.
+- **More than five nodes.** A fifth each is too much for them. The divisor now goes up to the number of members that the directory
+  records with the node's host. It still never exceeds the ratio of the used space to the node's files, so a node with its own
+  volume loses nothing. One burst on 25 separate processes left a member in recovery before, and none afterwards (one run each).
+- **Left open.** Over five nodes that belong to different clusters, or have different `--host` as containers do by default, can still
+  reserve more than the volume. The union of a group's records can then fit on none of its members. To such a node, the files of
+  29 idle neighbors and 29 times its size in static files give the same `statfs` and the same directory. Any rule that reads only
+  those either overcommits the first volume or refuses ordinary bursts on the second. With no bound on the divisor, a new node
+  with 3 MiB of files, beside 100 GiB of static files and 100 GiB of free space, could reserve about 2 MiB.
+- **Rejected.** Allocating each reservation needs file operations in a query, which must not wait for the disk. Counting the nodes
+  through locks on the mount point misses containers too.
 - **Cost.** Nodes on a volume with other files accept bursts of as little as a fifth of the earlier size, which is about 9% of its
-  free space. The nodes of `quoreg nodes` also reach their limit earlier if something else takes space.
-- **Tests.** `storage.TestF99*`, and for the open part `knownissues.TestF99ManySeparateNodesReserveAtMostTheVolume`.
+  free space, and less if their host has over five members. The nodes of `quoreg nodes` also reach their limit earlier if something else takes space.
+- **Tests.** `storage.TestF99*` and `node.TestF99*`, and for the open part `knownissues.TestF99ManySeparateNodesReserveAtMostTheVolume`.

@@ -60,6 +60,7 @@ type Node struct {
 	// isReachable is recovery.Config.IsReachable.
 	isReachable         atomic.Bool
 	pendingForwardCount atomic.Int32
+	hostNodeCount       atomic.Pointer[hostNodeCount]
 
 	peers       [quorum.MemberCount]peerState
 	repair      repairState
@@ -95,6 +96,7 @@ func Open(config Config) (*Node, error) {
 	n.openMirror()
 	n.link = n.newRelayLink()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
+	config.Storage.CountHostNodes = n.countHostNodes
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.handleStateChange,

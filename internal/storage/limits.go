@@ -64,7 +64,8 @@ const (
 	// reservablePercent is the share of the free capacity that queries may reserve. A write reserves at three to five
 	// members and is stored at five.
 	reservablePercent = 60
-	// maxAssumedSharerCount is the size of a group. It bounds the loss on a volume that is shared with static files.
+	// maxAssumedSharerCount is the size of a group. It bounds the loss on a volume that is shared with static files,
+	// unless the machine is known to have more nodes.
 	maxAssumedSharerCount = 5
 	// reservationHalfLife releases the reservations of writes that have failed.
 	reservationHalfLife = time.Second

@@ -30,6 +30,9 @@ type Options struct {
 	Pacing pacing.Parameters
 	// NodesPerDisk is the number of nodes that are known to share the disk, or 0.
 	NodesPerDisk int
+	// CountHostNodes, unless it is nil, returns the number of nodes on this machine, which may share the volume.
+	// Reservations call it with the mutex of the store held.
+	CountHostNodes func() int
 	// AfterCallbacks, unless it is nil, is called on the commit task after the callbacks of each batch.
 	AfterCallbacks func()
 	// BeforeFailure, unless it is nil, is called before Err reports a failure. Any task may call it, also repeatedly.
@@ -51,6 +54,9 @@ func (o *Options) normalize() error {
 	}
 	if o.BeforeFailure == nil {
 		o.BeforeFailure = func() {}
+	}
+	if o.CountHostNodes == nil {
+		o.CountHostNodes = func() int { return 0 }
 	}
 	switch {
 	case o.FileSystem == nil:

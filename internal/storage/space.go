@@ -204,7 +204,8 @@ func (s *Store) computeAvailableBytes() int64 {
 // to its files. The caller holds mutex.
 func (s *Store) computeReservableBytes() int64 {
 	share := s.usage
-	sharerCount := min(share.volumeUsedBytes/max(share.diskBytes, 1), maxAssumedSharerCount)
+	maxSharerCount := max(maxAssumedSharerCount, int64(s.options.CountHostNodes()))
+	sharerCount := min(share.volumeUsedBytes/max(share.diskBytes, 1), maxSharerCount)
 	share.volumeFreeBytes /= max(sharerCount/int64(max(s.options.NodesPerDisk, 1)), 1)
 	volumeBytes := share.recordCapacityBytes() - share.table.RecordBytes - s.queue.growthBytes
 	return min(s.computeAvailableBytes(), volumeBytes)

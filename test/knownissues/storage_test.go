@@ -21,6 +21,7 @@ func startStore(t *testing.T, options storage.Options) *storage.Store {
 	return store
 }
 
+// The nodes belong to different clusters or have different host names, so none can count the others.
 func TestF99ManySeparateNodesReserveAtMostTheVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const volumeBytes, nodeCount, stepBytes = 4 << 30, 30, 1 << 20

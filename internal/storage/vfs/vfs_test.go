@@ -99,7 +99,8 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 }
 
 func TestDeallocateKeepsTheSizeAndTruncateReducesIt(t *testing.T) {
-	for name, fileSystem := range map[string]vfs.FileSystem{"OS": vfs.OS{}, "memory": vfstest.NewMemoryDisk(1).Mount()} {
+	fileSystems := map[string]vfs.FileSystem{"OS": vfs.OS{}, "memory": vfstest.NewMemoryDisk(1).Mount()}
+	for name, fileSystem := range fileSystems {
 		t.Run(name, func(t *testing.T) {
 			path, buffer := filepath.Join(t.TempDir(), "file"), makeBlocks(2, 2)
 			file := createDurableFile(t, fileSystem, path)
