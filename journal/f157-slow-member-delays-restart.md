@@ -41,3 +41,4 @@ still sends its older values.
 `TestF157*` in the simulator and in `internal/node/replication`, and the mutation `stale-peer-sends-older-values`.
 `TestF45SlowPeersGetOneMoreGracePeriod` has its original schedule and limit again. On real processes, the four members served after
 1.6 s.
+`TestF157ComparisonWithSlowMemberEndsWithinTwoGracePeriods` in the simulator is the expected failure of the remaining delay.

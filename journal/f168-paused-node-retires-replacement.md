@@ -19,13 +19,22 @@ incarnation that step 1 had never seen.
 - An untrusted disk repeats step 1 if that ended 100 ms ago or more, so a clock that is ahead does not matter either.
 - The time between two rounds no longer counts as silence of the peers, which nobody asks meanwhile (R17).
 
-Waiting before step 1 was rejected: a replaced node would then never learn from its peers that it is retired.
+That left a window. A node whose clock was ahead still won if it was paused or cut off after step 1, and before a peer had its
+incarnation. No check of its own can close that, because the pause can follow the check. An untrusted disk therefore now reserves its
+incarnation at each peer before that peer answers step 1. The peers persist the highest reservation and return it, and the node
+repeats the step until its own is the highest. Two recovery quorums share a peer, so a later replacement outranks it.
+
+| Rejected | Reason |
+|---|---|
+| Waiting before step 1 | A replaced node would never learn from its peers that it is retired. |
+| The median of the peers' clocks as the counter | Two wrong clocks can decide it. |
+| Letting the superseded replacement take a new incarnation | It needs three peers for that, so a group with two members down still loses its quorum. |
 
 ## Cost
 
-One more round of probes in most recoveries of an untrusted disk. A node whose clock is ahead of its replacement's can still win if
-it is paused within the milliseconds of step 1 or 2. The replacement then retires, and no answer is wrong.
+An untrusted disk makes one more request and commit per peer and round, and usually two rounds. Peers of release 0.3.0 reserve
+nothing, so the window remains during an upgrade.
 
 ## Tests
 
-`TestF168*` in the simulator, and the mutation `step-1-not-repeated`.
+`TestF168*` in the simulator, and the mutations `incarnation-not-reserved` and `step-1-not-repeated`.

@@ -1,6 +1,7 @@
 # F179: a paused process at a member's old address keeps that member from serving
 
-Found by a model acting as an independent tester of the fix of F81, which caused it. It stays open.
+Found by a model acting as an independent tester of the fix of F81, which caused it. It is fixed unless the process is
+paused before it has recorded its address.
 
 ## Symptom
 
@@ -12,7 +13,13 @@ addresses those had taken stayed in recovery until the pause ended, so the group
 A node at a new address waits while a process at its recorded address accepts a request and does not answer. That process may be
 the original of a cloned disk.
 
-## Why no fix is possible with that of F81
+## Fix
+
+The wait ends if the directory lists another member at the recorded address, and this disk has the member's current incarnation.
+That incarnation's process listened there without interruption, so it has ended if the other member came later. To know the order,
+each incarnation notes in the metadata the members that the directory already listed at its address.
+
+## Why the rest has no fix with that of F81
 
 1. The volumes of C, D and E move to the former addresses of E, A and B. A and B move to those of C and D, and are paused at once.
 2. C and D are paused, and A, B and E are stopped. Clones of C, D and E start at the addresses of E, A and B.
@@ -21,9 +28,8 @@ The paused processes have sent nothing since the others started, so the running 
 messages. Serving in run 1 means that clones replace paused originals in run 2, and that their writes are lost with them. That is
 worse than a wait which ends when the process resumes or is stopped, so the fix of F81 stays.
 
-Ending the wait if another member has announced the address was rejected. It does not cover this run, and the announcement can be
-older than the original's use of that address.
+The fix reduces the exposure from any pause of the successor to one in its first seconds, or while its group has no quorum.
 
-## Test
+## Tests
 
-`TestF179MovedMemberServesWhileItsOldAddressHasAPausedPeer` in `test/recovery` is the expected failure.
+`TestF179*` in `test/recovery`. `TestF179MovedMemberServesWhileItsOldAddressHasAPausedPeer` is the expected failure.

@@ -24,6 +24,9 @@ was usually before the operator ran the command.
 The other state that outlives the disks is in F80 (placements), F141 (incarnations) and F142 (a running move). The new fence
 changes every placement, so delayed stores and chunks are refused by R9.
 
+The fence at the clock expired recent timestamps. The fix of F153 has replaced it: the fence rises only by 1, and a sweep that the
+command does not know of makes the members mark their records when it arrives.
+
 ## Rejected
 
 | Option | Reason |
@@ -34,8 +37,6 @@ changes every placement, so delayed stores and chunks are refused by R9.
 
 ## Cost
 
-- Timestamped writes below that fence expire, also after a move to new volumes. A later `restore` into that group omits
-  its timestamps and deletes.
 - A forced member reads every disk once more and rewrites its table, which adds 8 bytes per record.
 - A sweep takes one more pass over the table. A member that has missed a mark or a deletion merges two tables before it frees
   anything. Near a space limit, it only checks that those two serve. A retired node frees nothing.

@@ -20,12 +20,15 @@ contact only about once a minute per node.
 - A recovered group that later learns of an earlier move makes itself a target of those shards, and so keeps its writes.
   Operations read both groups until `rebalance` has merged them.
 
-The first version of that merge still lost writes. The simulator showed each of these cases:
+The first version of that merge still lost writes. The simulator showed each of these cases, and a model acting as an independent
+tester found the second and third on real processes:
 
 | Loss | Fix |
 |---|---|
 | The move's clock was ahead of the recovery's, so the group dropped the shard. | A move's tag has a logical time, just after the latest forced recovery that it knows of. |
 | The recovered group moved the shard to a third one, and the owner dropped it. | The tag also names the move's source. An owner that was not the source becomes a target. |
+| An idle client passed on the target of the missed move, after which its owner register looked like the end of an ordinary move. | Such a target retains the shard too. |
+| All five members were replaced before the groups met, and no incarnation showed the recovery any more. | Later incarnations inherit its time. |
 | A cycle of one group voided the values of the other. They were marked a second later, and a read or move in between missed them. | A sweep names the group that its cycle scanned. A member that receives another group's sweep of such a shard stops serving in the same instant, and recovers. |
 | A void value was kept only if three members held it, which a stopped member or a lost disk prevented. Void tombstones were not kept, so deleted names returned. | That recovery marks the newest record of each name on any three trusted disks. Each disk reports the sweep that it has freed, which separates reclaimed names from unmarked ones without counting holders. No other path frees those records, even for space. |
 | A cycle that had scanned one group swept after `rebalance` had merged both. | That move first reads the shard by R27, which marks every value. |

@@ -26,8 +26,8 @@ func (s *probeRound) hasServingGroup() bool {
 
 // prepareForcedRecovery completes the directory with which the members join, and adds the registers of R19. They
 // outrank what coordinators, commands and other groups may still hold from before the loss of the disks.
-func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan, minAge time.Duration) error {
-	if err := checkForcedReleases(plan.sources[:quorum.MemberCount]); err != nil {
+func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan) error {
+	if err := checkForcedReleases(plan.sources); err != nil {
 		return err
 	}
 	for _, source := range plan.sources {
@@ -41,25 +41,22 @@ func (c *Client) prepareForcedRecovery(ctx context.Context, plan recoveryPlan, m
 	if err := c.syncOtherGroups(plan); err != nil {
 		return err
 	}
-	clock, err := c.fetchQuorumClock(ctx, plan.sources[:quorum.MemberCount])
-	if err != nil {
-		return err
-	}
-	current, fence := plan.connection.Directory(), clock-min(clock, uint64(minAge.Microseconds()))
+	current := plan.connection.Directory()
 	return plan.connection.MergeDirectory(
-		slices.Concat(newFenceRegisters(current, plan.group, fence), newReturnTargets(current, plan.group)))
+		slices.Concat(newFenceRegisters(current, plan.group), newReturnTargets(current, plan.group)))
 }
 
-// checkForcedReleases fails if only some of members mark their records in a forced recovery. The others could form a
-// quorum first, and the former would then free their void values.
-func checkForcedReleases(members []wire.NodeStatus) error {
+// checkForcedReleases fails if a member marks its records in a forced recovery, and another one of sources does not.
+// Such members could form a quorum first, and the former would then free their void values. A retired node would free
+// its own when it receives the directory.
+func checkForcedReleases(sources []wire.NodeStatus) error {
 	isOld := func(node wire.NodeStatus) bool { return node.RecoveryProgress == 0 }
-	index := slices.IndexFunc(members, isOld)
+	index, members := slices.IndexFunc(sources, isOld), sources[:quorum.MemberCount]
 	if index < 0 || !slices.ContainsFunc(members, func(node wire.NodeStatus) bool { return !isOld(node) }) {
 		return nil
 	}
 	return fmt.Errorf("%s runs the older version %q, with which the group could lose its remaining records; upgrade it",
-		members[index].Address, members[index].Version)
+		sources[index].Address, sources[index].Version)
 }
 
 // syncOtherGroups fails unless a member of every other group, in any state, has sent its directory. A silent group may
@@ -98,34 +95,21 @@ func (c *Client) syncOtherGroups(plan recoveryPlan) error {
 	})
 }
 
-// fetchQuorumClock returns the time in Unix microseconds that the clocks of three of members have reached.
-func (c *Client) fetchQuorumClock(ctx context.Context, members []wire.NodeStatus) (uint64, error) {
-	clocks := make([]uint64, len(members))
-	err := c.runConcurrently(len(members), func(index int) error {
-		return c.retryCall(ctx, func() error {
-			reply, err := rpc.Call(c.getEndpoint(members[index].Address), wire.GetStatus, wire.Empty{}, nil)
-			clocks[index] = reply.Clock
-			return err
-		})
-	})
-	slices.Sort(clocks)
-	return clocks[len(clocks)-quorum.Size], err
-}
-
-// newFenceRegisters raises the floor and the fence of the shards of group to fence, which the F of no earlier cycle
-// exceeds (R29).
-func newFenceRegisters(
-	current *directory.Directory, group directory.GroupID, fence uint64,
-) (registers []directory.Register) {
-	var runs []directory.Move
-	for shard := range current.Manifest.ShardCount {
-		if current.GetPlacement(shard).Contains(group) {
-			runs = directory.AppendMove(runs, directory.Move{FirstShard: shard, LastShard: shard})
+// newFenceRegisters raises the fence of each shard of group just above its floor. That changes the placement, so R9
+// refuses the stores and chunks that were sent before the loss of the disks.
+func newFenceRegisters(current *directory.Directory, group directory.GroupID) (registers []directory.Register) {
+	for firstShard, lastShard := 0, 0; firstShard < current.Manifest.ShardCount; firstShard = lastShard + 1 {
+		first := current.GetPlacement(firstShard)
+		for lastShard = firstShard; lastShard+1 < current.Manifest.ShardCount; lastShard++ {
+			next := current.GetPlacement(lastShard + 1)
+			if next.Floor != first.Floor || next.Contains(group) != first.Contains(group) {
+				break
+			}
 		}
-	}
-	for _, run := range runs {
-		fences := directory.NewThresholdRegisters(directory.KindFence, run.FirstShard, run.LastShard, fence)
-		registers = append(registers, fences...)
+		if first.Contains(group) {
+			fences := directory.NewThresholdRegisters(directory.KindFence, firstShard, lastShard, first.Floor+1)
+			registers = append(registers, fences...)
+		}
 	}
 	return registers
 }

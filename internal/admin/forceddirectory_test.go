@@ -1,10 +1,10 @@
 package admin
 
 import (
+	"slices"
 	"testing"
-	"time"
 
-	"github.com/korimo/quoreg/internal/client/reclaimer"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -23,14 +23,21 @@ func TestF151ForcedRecoveryRefusesMixedReleases(t *testing.T) {
 	}
 }
 
-func TestF153ForcedRecoveryExpiresNoTimestampBelowTheMinimumAge(t *testing.T) {
+func TestF193ForcedRecoveryRefusesRetiredNodeOfOlderRelease(t *testing.T) {
+	sources := slices.Repeat([]wire.NodeStatus{{RecoveryProgress: 1}}, quorum.MemberCount)
+	if err := checkForcedReleases(append(sources, wire.NodeStatus{Version: "0.3.0"})); err == nil {
+		t.Error("checkForcedReleases accepts a retired node of release 0.3.0, expected a refusal")
+	}
+}
+
+func TestF153ForcedRecoveryExpiresNoTimestamp(t *testing.T) {
 	c, groups := startTestCluster(t, 2)
 	members := getAddresses(groups[0])
 	c.wipeNodes(members[:quorum.Size]...)
 	c.requireSuccess(getError(c.newClient().RecoverGroup(t.Context(), RecoverOptions{Group: groups[0].Group})))
 	node, err := c.newClient().fetchStatus(t.Context(), members[0])
 	c.requireSuccess(err)
-	if limit := uint64(time.Now().Add(-reclaimer.ShortestAge).UnixMicro()); node.HighestFloor > limit {
-		t.Errorf("HighestFloor = %d, expected at most %d", node.HighestFloor, limit)
+	if node.HighestFloor > abd.MinTimestamp {
+		t.Errorf("HighestFloor = %d, expected at most %d", node.HighestFloor, abd.MinTimestamp)
 	}
 }

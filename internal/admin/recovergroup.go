@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/korimo/quoreg/internal/client/reclaimer"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -24,8 +22,6 @@ type RecoverOptions struct {
 	// RetiredAddresses are former members whose records are merged too. Those among the seeds need not be listed.
 	RetiredAddresses []string
 	AllowColocation  bool
-	// MinAge is the lowest minimum age of any earlier cycle (R29). Zero means reclaimer.ShortestAge.
-	MinAge time.Duration
 }
 
 // RecoverResult describes a group after RecoverGroup.
@@ -45,7 +41,7 @@ func (c *Client) RecoverGroup(ctx context.Context, options RecoverOptions) (resu
 		plan, err = c.planRecovery(ctx, options)
 	}
 	if err == nil && plan.isForced {
-		err = c.prepareForcedRecovery(ctx, plan, cmp.Or(options.MinAge, reclaimer.ShortestAge))
+		err = c.prepareForcedRecovery(ctx, plan)
 	}
 	if err == nil && plan.sources != nil {
 		err = c.restartMembers(ctx, plan.probeRound, plan.group, plan.sources, plan.isForced)

@@ -82,7 +82,13 @@ func (n *Node) handleAnnounce(call controlCall[wire.Announcements, wire.Announce
 	if call.conn.Role() == platform.RoleAdmin && call.message.Group == call.snapshot.Target.Group {
 		reply.Candidates = n.discovery.mergeCandidates(call.message.Candidates)
 	}
-	return call.respond(reply, nil)
+	if call.message.Reserved == reply.Reserved || call.message.Group != call.snapshot.Target.Group {
+		return call.respond(reply, nil)
+	}
+	return n.replica.ReserveIncarnations(call.message.Reserved, call.deferReply(func() error {
+		reply.Reserved = n.replica.GetReservedIncarnations()
+		return call.respond(reply, nil)
+	}))
 }
 
 // mergeCandidates records received, and returns the latest candidate for each member.

@@ -15,7 +15,9 @@ import (
 const maxPendingForwards = 24
 
 // forwardedKinds are the requests of a recovery. None of them needs a higher role than wire.Forward.
-var forwardedKinds = []wire.Kind{wire.GetStatus.Kind, wire.ExchangeDirectory.Kind, wire.Probe.Kind, wire.Transfer.Kind}
+var forwardedKinds = []wire.Kind{
+	wire.GetStatus.Kind, wire.ExchangeDirectory.Kind, wire.Probe.Kind, wire.Transfer.Kind, wire.Announce.Kind,
+}
 
 // handleForward passes a request of a recovering peer to a member that the peer cannot reach (R17, R20).
 func (n *Node) handleForward(call controlCall[wire.ForwardRequest, wire.ForwardReply]) error {

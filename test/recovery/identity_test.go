@@ -154,3 +154,37 @@ func TestF137NodeForwardsOnlyRecoveryRequestsWithinItsGroup(t *testing.T) {
 		}
 	}
 }
+
+// moveAndPause moves member 1 to the address of the stopped member 0, and leaves a paused process there once it serves.
+func (g *testGroup) moveAndPause() {
+	g.stops[0]()
+	g.stops[1]()
+	stop := g.startNode(g.addresses[0], g.disks[1], "")
+	testkit.WaitUntil(g.t, "member 1 serves", func() bool { return g.fetchStatus(g.addresses[0]).State == wire.StateServing })
+	stop()
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.RequireNoError(g.t, err)
+	g.t.Cleanup(func() { _ = paused.Close() })
+	g.network.SetListenAddress(g.addresses[0], paused.Addr().String())
+}
+
+func TestF179MovedMemberServesWhileTheSuccessorAtItsAddressIsPaused(t *testing.T) {
+	const newAddress = "moved.test:7400"
+	g := startTestGroup(t)
+	g.moveAndPause()
+	g.startNode(newAddress, g.disks[0], "")
+	testkit.WaitUntil(t, "member 0 serves", func() bool { return g.fetchStatus(newAddress).State == wire.StateServing })
+}
+
+// The directory also lists member 0 at the address of the paused original, but member 0 has left it earlier.
+func TestF179CloneWaitsForAPausedOriginalThatHasReusedAnAddress(t *testing.T) {
+	const cloneAddress = "clone.test:7400"
+	g := startTestGroup(t)
+	g.moveAndPause()
+	g.startNode(cloneAddress, g.disks[1], "")
+	expected := g.fetchStatus(cloneAddress).Incarnation
+	time.Sleep(3 * time.Second) // It exceeds the timeouts of both checks of the recorded address.
+	if actual := g.fetchStatus(cloneAddress).Incarnation; actual != expected {
+		t.Errorf("clone has the incarnation %v, expected it to wait with %v", actual, expected)
+	}
+}

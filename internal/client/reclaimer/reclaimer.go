@@ -58,6 +58,7 @@ func Run(ctx context.Context, client *coordinator.Coordinator, options Options) 
 	if options.Bound != 0 {
 		bound = min(bound, options.Bound)
 	}
+	r.cycle = directory.Cycle{Origin: options.Group, LogicalTime: r.Directory().GetLogicalTime()}
 	return reclamation.Run(r, options.Shards, bound)
 }
 
@@ -68,6 +69,7 @@ type reclaimer struct {
 	ctx         context.Context
 	coordinator *coordinator.Coordinator
 	lastStep    scanStep
+	cycle       directory.Cycle
 }
 
 // StoreThresholds implements reclamation.Cluster.
@@ -76,7 +78,7 @@ func (r *reclaimer) StoreThresholds(registers []directory.Register, groups []dir
 		return ErrNoBound
 	}
 	for index := range registers {
-		registers[index].SetSweepOrigin(r.Group)
+		registers[index].SetCycle(r.cycle)
 	}
 	if err := r.MergeDirectory(registers); err != nil {
 		return err

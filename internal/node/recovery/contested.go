@@ -10,38 +10,45 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// A group whose forced recovery has missed a move serves a shard at the same time as its owner (R19). A cycle of either
-// group marks only its own values, and its sweep later voids the records of the other. Each member of that group then
-// recovers, and marks them in place of the cycle (R28).
+// After a forced recovery (R19), a sweep can void records that its cycle has not marked. Either the marks were on the
+// lost disks, or the recovery has missed a move, so that two groups serve a shard and the cycle has scanned only one.
+// Each member that receives such a sweep recovers, and marks the records in place of the cycle (R28).
 
 // resolveContestedShards gives each name of the contested shards its newest version on a quorum of trusted disks, void
 // or not, with the sweep as its mark. It omits the versions below a sweep that one of those disks has freed: that
 // disk may have dropped a later tombstone, and every version that was current has its mark there or at a quorum.
-func (r *round) resolveContestedShards() error {
+// initial is the directory from before the round.
+func (r *round) resolveContestedShards(initial *directory.Directory) error {
 	swept, shards := r.Replica.ListContestedShards()
 	if len(shards) == 0 {
 		return nil
 	}
-	if !r.isForced {
-		if err := r.markContestedRecords(swept, shards); err != nil {
+	hasOtherSweep := func(other *directory.Directory) bool {
+		return slices.ContainsFunc(shards, func(shard int) bool {
+			return other.GetPlacement(shard).Sweep != swept.GetPlacement(shard).Sweep
+		})
+	}
+	r.mutex.Lock()
+	serving, trusted := r.countAnswers(r.Replica.Snapshot())
+	r.mutex.Unlock()
+	// A peer that has served throughout its transfer, and had received these sweeps, has sent the marked records.
+	if !r.isForced && (!serving.IsQuorum() || hasOtherSweep(initial)) {
+		if err := r.markContestedRecords(swept, shards, trusted); err != nil {
 			return err
 		}
 	}
-	current := r.Replica.Directory()
-	if slices.ContainsFunc(shards, func(shard int) bool {
-		return current.GetPlacement(shard).Sweep != swept.GetPlacement(shard).Sweep
-	}) {
+	if hasOtherSweep(r.Replica.Directory()) {
 		return ErrInterrupted // The table may have ignored marked records as void.
 	}
 	return r.Replica.FreeContestedRecords(swept, shards)
 }
 
-func (r *round) markContestedRecords(swept *directory.Directory, shards []int) error {
-	peers, err := r.selectTrustedDisks()
+func (r *round) markContestedRecords(swept *directory.Directory, shards []int, trusted quorum.Set) error {
+	peers, err := r.selectTrustedDisks(trusted)
 	if err != nil || peers == nil {
 		return err
 	}
-	r.Replica.Logger.Warn("marking the records that a reclamation cycle of another group has left out",
+	r.Replica.Logger.Warn("marking the records that a reclamation cycle has left out because of group recover",
 		"shard_count", len(shards))
 	var runs []directory.Move
 	for _, shard := range shards {
@@ -65,10 +72,7 @@ func selectContestedMark(chunks []diskChunk, _ int, placement *directory.Placeme
 
 // selectTrustedDisks returns the peers that form a quorum of trusted disks with this node. It returns nil if that needs
 // a node of release 0.3.0, which has freed its void records and does not report it.
-func (r *round) selectTrustedDisks() (peers []diskSource, _ error) {
-	r.mutex.Lock()
-	_, trusted := r.countAnswers(r.Replica.Snapshot())
-	r.mutex.Unlock()
+func (r *round) selectTrustedDisks(trusted quorum.Set) (peers []diskSource, _ error) {
 	if !trusted.IsQuorum() {
 		return nil, ErrInterrupted
 	}

@@ -57,8 +57,8 @@ type diskSource struct {
 type markSelector func(chunks []diskChunk, shard int, placement *directory.Placement) (minMark, newMark uint64)
 
 // markRecords gives each name its newest version on any source, void or not, with the floor of the command as its mark
-// (R19). No sweep from before the command can then void it. Every member computes the same records, also from a source
-// that has already stored them and freed its void ones.
+// (R19). No sweep that the command knows of can then void it. Every member computes the same records, also from a
+// source that has already stored them and freed its void ones.
 func (r *round) markRecords() error {
 	var peers []diskSource
 	for _, peer := range r.sources {

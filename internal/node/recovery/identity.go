@@ -113,7 +113,8 @@ func (a *attempt) waitForCommand() error {
 }
 
 // checkRecordedAddress is the last check before the node moves the member to its own address. A process that is paused
-// at the recorded address may be the original of this disk, so only a command overrides it.
+// at the recorded address may be the original of this disk, so only a command overrides it, or the record of another
+// member that has moved there.
 func (a *attempt) checkRecordedAddress() error {
 	current := a.Replica.Snapshot()
 	if current.NeedsCommand || (!current.MayReplace && current.GetRecordedAddress() == a.Replica.Member.Address) {
@@ -128,7 +129,8 @@ func (a *attempt) checkRecordedAddress() error {
 		// One check can miss a paused process, when its connection reaches a timeout such as that of a TLS handshake.
 		wasPaused := check.isPaused
 		check = a.checkAddress(recorded)
-		return check.duplicate != nil || (!check.isPaused && !wasPaused) || current.HasCommand()
+		return check.duplicate != nil || (!check.isPaused && !wasPaused) || current.HasCommand() ||
+			a.Replica.Snapshot().IsRecordedAddressTaken()
 	})
 	switch {
 	case err != nil || check.duplicate == nil:

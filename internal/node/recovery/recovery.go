@@ -47,15 +47,17 @@ type attempt struct {
 	Config
 	start   *replica.Snapshot
 	changed platform.Signal
-	// incarnationClock is the time in Unix microseconds before the latest step 1.
-	incarnationClock uint64
+	// candidate is the incarnation that an untrusted disk reserves in step 1.
+	candidate register.Tag
 	// roundEndTime is the end of the latest round, or else startTime.
 	roundEndTime time.Duration
 	// transferStartTime is the end of step 2.
 	startTime, transferStartTime time.Duration
 
-	// mutex guards contacts and the state of both rounds.
+	// mutex guards the fields below and the state of both rounds.
 	mutex sync.Mutex
+	// reserved is the highest incarnation that any process has reserved for the member at a peer.
+	reserved register.Tag
 	// contacts has one element for each member, and for each further element of ForcedSources.
 	contacts []contact
 }
@@ -117,20 +119,43 @@ func (a *attempt) restoreOwnRegisters() error {
 	return a.Replica.MergeDirectory(a.start.Metadata.Group.Registers())
 }
 
-// readMemberRegister is step 1 of R16. It reads the clock first, so that no pause lets the incarnation of an untrusted
-// disk outrank a replacement that the step has missed.
+// readMemberRegister is step 1 of R16. An untrusted disk also reserves its incarnation, so that a later replacement
+// outranks it even if this node is paused before it has stored it.
 func (a *attempt) readMemberRegister() error {
-	a.incarnationClock = platform.ReadUnixMicroseconds(a.Pool.Runtime)
-	return a.newRound(nil).run()
+	r := a.newRound(nil)
+	if !a.Replica.Snapshot().IsTrusted {
+		a.candidate = a.newIncarnation()
+		r.reservation = a.candidate
+	}
+	return r.run()
 }
 
-// rereadMemberRegister repeats step 1 for an untrusted disk that has waited since, or has been paused. The member may
-// have been replaced meanwhile by a node whose clock is behind.
+// rereadMemberRegister repeats step 1 for an untrusted disk until it has reserved the highest incarnation. It also does
+// so after a wait or a pause, in which the member may have been replaced.
 func (a *attempt) rereadMemberRegister() error {
-	if a.Replica.Snapshot().IsTrusted || a.Pool.Runtime.Now()-a.roundEndTime < maxMemberRegisterAge {
-		return nil
+	for !a.Replica.Snapshot().IsTrusted &&
+		(!a.isCandidateHighest() || a.Pool.Runtime.Now()-a.roundEndTime >= maxMemberRegisterAge) {
+		if err := a.readMemberRegister(); err != nil {
+			return err
+		}
 	}
-	return a.readMemberRegister()
+	return nil
+}
+
+func (a *attempt) isCandidateHighest() bool {
+	return a.candidate.Counter > a.getStoredCounter() && !a.candidate.Less(a.getReservedIncarnation())
+}
+
+// getStoredCounter returns the highest counter of the member in the metadata and the directory.
+func (a *attempt) getStoredCounter() uint64 {
+	current := a.Replica.Snapshot()
+	return max(current.Metadata.Incarnation.Counter, current.Group.View[current.Target.MemberIndex].Counter)
+}
+
+func (a *attempt) getReservedIncarnation() register.Tag {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.reserved
 }
 
 // mergeRecords is step 3 of R16.
@@ -146,23 +171,25 @@ func (a *attempt) mergeRecords() error {
 	if err != nil {
 		return err
 	}
-	return transfer.resolveContestedShards()
+	return transfer.resolveContestedShards(initial)
 }
 
 // persistIncarnation is step 2 of R16.
 func (a *attempt) persistIncarnation() error {
 	current, runtime := a.Replica.Snapshot(), a.Pool.Runtime
-	if current.State != wire.StateRecovering || current.NeedsCommand {
+	if current.State != wire.StateRecovering || current.NeedsCommand ||
+		(!current.IsTrusted && a.candidate.Counter <= a.getStoredCounter()) {
 		return ErrInterrupted
 	}
 	incarnation := current.Metadata.Incarnation
 	if current.IsTrusted {
 		incarnation.WriterID += 1 + runtime.Random()%maxRestartIncrement
 	} else {
-		incarnation = a.newIncarnation(max(incarnation.Counter, current.Group.View[current.Target.MemberIndex].Counter))
+		incarnation = a.candidate
 	}
 	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) {
 		next.Incarnation, next.IsTrusted = incarnation, current.IsTrusted
+		next.AddressPredecessors = current.ListOtherMembers(a.Replica.Member.Address)
 	})
 	if err != nil {
 		return err
@@ -173,13 +200,14 @@ func (a *attempt) persistIncarnation() error {
 	return a.Replica.MergeDirectory([]directory.Register{member})
 }
 
-// newIncarnation returns the incarnation of an untrusted disk. Its counter exceeds knownCounter, and reaches the clock
-// to outrank the incarnations that step 1 cannot find: those at a minority and, after the loss of three disks, those
-// that only coordinators and other groups hold (R19).
-func (a *attempt) newIncarnation(knownCounter uint64) register.Tag {
-	runtime := a.Pool.Runtime
+// newIncarnation returns an incarnation for an untrusted disk. Its counter exceeds the known ones, and reaches the
+// clock to outrank those that step 1 cannot find: those that peers of release 0.3.0 have not reserved and, after the
+// loss of three disks, those that only coordinators and other groups hold (R19).
+func (a *attempt) newIncarnation() register.Tag {
+	runtime, knownCounter := a.Pool.Runtime, max(a.getStoredCounter(), a.getReservedIncarnation().Counter)
 	incarnation := register.Tag{
-		Counter: max(knownCounter+1, a.incarnationClock), Sequence: runtime.WallClock(),
+		Counter:  max(knownCounter+1, platform.ReadUnixMicroseconds(runtime)),
+		Sequence: a.Replica.Snapshot().Group.GetIncarnationSequence(),
 		WriterID: runtime.Random() >> 2 << 1, // The top bit is clear, so that restarts cannot overflow it.
 	}
 	if a.ForcedSources != nil {

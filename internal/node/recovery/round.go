@@ -17,6 +17,8 @@ type round struct {
 	*attempt
 	// receiver merges the peers' records in step 3. It is nil in step 1.
 	receiver *replication.Receiver
+	// reservation, unless zero, is the incarnation that each peer reserves before it answers step 1.
+	reservation register.Tag
 	// loggedBytes is ReceivedBytes at the last call of logProgress.
 	loggedBytes uint64
 	// isForced reports that run has returned without the answers of three trusted disks (R19).

@@ -46,6 +46,8 @@ type source struct {
 	// hasSentRecords and hasSentDirectory report that the whole table and the directory of the peer have been merged
 	// once. Only the source's task writes hasSentRecords.
 	hasSentRecords, hasSentDirectory bool
+	// hasReserved belongs to the source's task.
+	hasReserved bool
 }
 
 // isAbsent reports that no process of the member listens at its address.
@@ -96,6 +98,9 @@ func (s *source) recordReply() {
 // renewAnswer obtains a new answer unless the current one still describes the peer.
 func (s *source) renewAnswer(endpoint rpc.Endpoint) error {
 	r := s.round
+	if err := s.reserveIncarnation(endpoint); err != nil {
+		return err
+	}
 	before, err := s.sendProbe(endpoint)
 	if err != nil {
 		return err
@@ -132,9 +137,30 @@ func (s *source) renewAnswer(endpoint rpc.Endpoint) error {
 	if !isSameRun(&before, &after) {
 		return errPeerChanged
 	}
-	after.Message.State = before.Message.State // A peer counts as serving only if it served from the start.
+	if before.Message.State != wire.StateServing { // A peer counts as serving only if it served throughout.
+		after.Message.State = before.Message.State
+	}
 	s.setAnswer(&after)
 	return nil
+}
+
+// reserveIncarnation makes the peer persist the reservation of the round once, and reads the highest one.
+func (s *source) reserveIncarnation(endpoint rpc.Endpoint) error {
+	r := s.round
+	if r.reservation.IsZero() || s.hasReserved {
+		return nil
+	}
+	own := r.start.Target
+	request := wire.Announcements{Group: own.Group}
+	request.Reserved[own.MemberIndex] = r.reservation
+	reply, err := rpc.Call(endpoint, wire.Announce, request, nil)
+	s.hasReserved = err == nil
+	r.updateState(func() {
+		if reserved := reply.Message.Reserved[own.MemberIndex]; r.reserved.Less(reserved) {
+			r.reserved = reserved
+		}
+	})
+	return err
 }
 
 func (s *source) setAnswer(answer *probeReply) {

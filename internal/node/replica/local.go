@@ -19,6 +19,8 @@ type localState struct {
 	Owner wire.Target `json:"owner"`
 	// Observed is the highest progress that each member has reported while serving (R18).
 	Observed [quorum.MemberCount]wire.Progress `json:"observed"`
+	// Reserved is the highest incarnation that an untrusted disk has reserved for each member (R16).
+	Reserved [quorum.MemberCount]register.Tag `json:"reserved,omitzero"`
 	// FreedSweeps holds the sweeps whose void records the node has freed (R28). Nil means all sweeps of its directory.
 	FreedSweeps *sweepRuns `json:"freed_sweeps,omitempty"`
 
@@ -104,4 +106,27 @@ func (r *Replica) ObserveProgress(memberIndex int, progress wire.Progress) {
 	if err != nil {
 		r.Logger.Warn("progress of a peer was not persisted", "member_index", memberIndex, "error", err)
 	}
+}
+
+// ReserveIncarnations persists the higher of each member's reservations and calls done, unless it returns an error.
+func (r *Replica) ReserveIncarnations(incarnations [quorum.MemberCount]register.Tag, done func(error)) error {
+	r.mutex.Lock()
+	for memberIndex, incarnation := range incarnations {
+		if r.local.Reserved[memberIndex].Less(incarnation) {
+			r.local.Reserved[memberIndex] = incarnation
+		}
+	}
+	record, err := r.encodeLocal() // The commit of an equal request may have failed.
+	r.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return r.Store.Commit(record, done)
+}
+
+// GetReservedIncarnations returns the highest reservation of each member.
+func (r *Replica) GetReservedIncarnations() [quorum.MemberCount]register.Tag {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.local.Reserved
 }

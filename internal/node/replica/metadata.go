@@ -9,6 +9,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 const secretBytes = 32
@@ -32,6 +33,9 @@ type Metadata struct {
 	ReplacedIncarnation register.Tag `json:"replaced_incarnation,omitzero"`
 	// IsSelfAuthorized reports that no command has set IsReplacing, but a damaged disk at a new address.
 	IsSelfAuthorized bool `json:"is_self_authorized,omitempty"`
+	// AddressPredecessors are the other members that the directory listed at this node's address when it took
+	// Incarnation. They had left that address.
+	AddressPredecessors []wire.Target `json:"address_predecessors,omitempty"`
 	// ReplacedAddress is the address that the member had before this node took it over.
 	ReplacedAddress string `json:"replaced_address,omitempty"`
 	// ReplacedHost is the host name that belongs to ReplacedAddress.

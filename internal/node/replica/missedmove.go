@@ -7,7 +7,7 @@ import (
 )
 
 // ListContestedShards returns the current directory, and the shards whose sweep the node has not freed and may be from
-// a cycle that left out its group, while two groups served them (R19). The node does not serve while there is one.
+// a cycle that left out records of its group, because of a forced recovery (R28). It does not serve while there is one.
 func (r *Replica) ListContestedShards() (current *directory.Directory, shards []int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -28,55 +28,70 @@ func (r *Replica) listContestedShards(current *Snapshot) (shards []int) {
 		if placement.Sweep <= r.local.FreedSweeps.findRun(shard).Sweep || !placement.Contains(current.Target.Group) {
 			continue
 		}
-		origin := current.Directory.GetSweepOrigin(shard)
-		if origin != current.Target.Group && mayHaveTwoOwners(placement, origin, forced) {
+		if isContested(placement, current.Directory.GetSweepCycle(shard), current.Target.Group, forced) {
 			shards = append(shards, shard)
 		}
 	}
 	return shards
 }
 
-// mayHaveTwoOwners reports whether origin may have run a cycle without another group of placement. Its sweep can
-// arrive before the retaining target does.
-func mayHaveTwoOwners(placement *directory.Placement, origin directory.GroupID, forced []directory.Group) bool {
+// isContested reports whether cycle, which has swept placement, may have left out records that own holds.
+func isContested(
+	placement *directory.Placement, cycle directory.Cycle, own directory.GroupID, forced []directory.Group,
+) bool {
 	owner := placement.Owner
-	if slices.ContainsFunc(placement.Targets, directory.Assignment.IsRetaining) {
+	if cycle.Origin != own && slices.ContainsFunc(placement.Targets, directory.Assignment.IsRetaining) {
 		return true
 	}
-	return origin != owner.Group && slices.ContainsFunc(forced, func(group directory.Group) bool {
-		if owner.IsMoveBefore(group) { // The recovered group may have missed the move to the owner.
-			return group.ID != owner.Group && (origin == group.ID || origin == 0)
+	// The sweep of another owner can arrive before the retaining target does.
+	isForeign := cycle.Origin != own && cycle.Origin != owner.Group
+	return slices.ContainsFunc(forced, func(group directory.Group) bool {
+		// A sweep of release 0.3.0 has no origin. A target that trusted it could restore what it has once dropped.
+		mayBeOrigin := cycle.Origin == group.ID || (cycle.Origin == 0 && own == owner.Group)
+		isSuccessor := owner.IsMoveFrom(group.ID) && !owner.IsMoveBefore(group)
+		switch {
+		case cycle.IsBefore(group): // The marks may have been on the lost disks.
+			return mayBeOrigin || owner.Group == group.ID || isSuccessor
+		case owner.IsMoveBefore(group): // The recovered group may have missed the move to the owner.
+			return isForeign && mayBeOrigin && group.ID != owner.Group
 		}
-		return owner.IsMoveFrom(group.ID) && origin != group.ID // It may have missed a move to origin.
+		return isForeign && isSuccessor && cycle.Origin != group.ID // It may have missed a move to the origin.
 	})
 }
 
-// newRetainingTargets returns a target for each shard that an owner among received takes from the node's group, in a
-// move that may not have copied it from that group (R19). The group may have acknowledged writes that the new owner
-// lacks. As a target it keeps them, and every operation reads both groups (R10). R11 allows a needless target.
+// newRetainingTargets returns a target for each shard that received gives to another group, in a move that may not
+// have copied it from the node's group (R19). That group may have acknowledged writes that the other one lacks. As a
+// target it keeps them, and every operation reads both groups (R10). R11 allows a needless target.
 func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Register) (targets []directory.Register) {
 	own := current.Group
-	if !current.IsTrusted || own.State != directory.GroupActive {
+	isOwn := func(target directory.Assignment) bool { return target.Group == own.ID }
+	isOwnRetaining := func(target directory.Assignment) bool { return isOwn(target) && target.IsRetaining() }
+	var shards []int
+	for _, entry := range received {
+		if entry.Key.Kind == directory.KindOwner || entry.Key.Kind == directory.KindTarget {
+			previous := current.Directory.GetPlacement(entry.Key.Index)
+			if isOwn(previous.Owner) || slices.ContainsFunc(previous.Targets, isOwnRetaining) {
+				shards = append(shards, entry.Key.Index)
+			}
+		}
+	}
+	if len(shards) == 0 || !current.IsTrusted || own.State != directory.GroupActive {
 		return nil
 	}
-	var next *directory.Directory
-	var forced []directory.Group
-	for _, entry := range received {
-		if entry.Key.Kind != directory.KindOwner {
-			continue
+	next := current.Directory.Merge(received)
+	forced := next.ListForcedGroups()
+	slices.Sort(shards)
+	for _, shard := range slices.Compact(shards) {
+		previous, placement := current.Directory.GetPlacement(shard), next.GetPlacement(shard)
+		isConcurrent := func(move directory.Assignment) bool {
+			if isOwn(move) || move.IsRetaining() || move == previous.Owner || slices.Contains(previous.Targets, move) {
+				return false
+			}
+			return move.IsMoveBefore(own) ||
+				(isOwn(previous.Owner) && areConcurrentMoves(previous.Owner, move, move == placement.Owner, forced))
 		}
-		shard := entry.Key.Index
-		previous := current.Directory.GetPlacement(shard)
-		if previous.Owner.Group != own.ID || previous.Contains(entry.GetOwner()) {
-			continue
-		}
-		if next == nil {
-			next = current.Directory.Merge(received)
-			forced = next.ListForcedGroups()
-		}
-		placement := next.GetPlacement(shard)
-		if !placement.Contains(own.ID) &&
-			(placement.Owner.IsMoveBefore(own) || areConcurrentOwners(previous.Owner, placement.Owner, forced)) {
+		if !slices.ContainsFunc(placement.Targets, isOwn) &&
+			(isConcurrent(placement.Owner) || slices.ContainsFunc(placement.Targets, isConcurrent)) {
 			targets = append(targets, directory.NewTargetRegister(shard, placement.NewRetainingTarget(own.ID)))
 		}
 	}
@@ -87,11 +102,13 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 	return targets
 }
 
-// areConcurrentOwners reports whether a recovered group may have missed the move to one of previous and next, and have
-// been the source of the move to the other.
-func areConcurrentOwners(previous, next directory.Assignment, forced []directory.Group) bool {
+// areConcurrentMoves reports whether a recovered group may have missed one of the moves previous and next, and have
+// been the source of the other. An unfinished move must name that source, because one of release 0.3.0 names none, and
+// would be canceled each time.
+func areConcurrentMoves(previous, next directory.Assignment, isFinished bool, forced []directory.Group) bool {
 	return previous.Tag != directory.InitialTag && !next.IsMoveFrom(previous.Group) &&
 		slices.ContainsFunc(forced, func(group directory.Group) bool {
-			return previous.IsMoveBefore(group) != next.IsMoveBefore(group)
+			return previous.IsMoveBefore(group) != next.IsMoveBefore(group) &&
+				(isFinished || next.IsMoveFrom(group.ID) || previous.IsMoveFrom(group.ID) && next.IsMoveBefore(group))
 		})
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -42,6 +44,28 @@ func (s *Snapshot) HasCommand() bool { return s.MayReplace && !s.Metadata.IsSelf
 
 // GetRecordedAddress returns the address that the directory holds for the node's member.
 func (s *Snapshot) GetRecordedAddress() string { return s.Group.Members[s.Target.MemberIndex].Address }
+
+// ListOtherMembers returns the members, apart from the node's own, that the directory lists at address.
+func (s *Snapshot) ListOtherMembers(address string) (members []wire.Target) {
+	for _, id := range s.Directory.ListLiveGroups() {
+		for memberIndex, member := range s.Directory.GetGroup(id).Members {
+			target := wire.Target{Cluster: s.Target.Cluster, Group: id, MemberIndex: memberIndex}
+			if member.Address == address && target != s.Target {
+				members = append(members, target)
+			}
+		}
+	}
+	return members
+}
+
+// IsRecordedAddressTaken reports whether another member has moved to the recorded address since this disk took the
+// member's current incarnation there. No process with that incarnation can then be listening at it.
+func (s *Snapshot) IsRecordedAddressTaken() bool {
+	return s.Metadata.Incarnation == s.Group.View[s.Target.MemberIndex] &&
+		slices.ContainsFunc(s.ListOtherMembers(s.GetRecordedAddress()), func(member wire.Target) bool {
+			return !slices.Contains(s.Metadata.AddressPredecessors, member)
+		})
+}
 
 // HasUnpublishedIncarnation reports whether the directory lacks the incarnation in the metadata, as after a crash
 // during step 2 of R16.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -14,11 +15,20 @@ import (
 // ForcedSequence is the sequence of an incarnation from a forced recovery, whose counter is at least its time (R19).
 const ForcedSequence = math.MaxUint64
 
+// inheritedTimeFlag marks the sequence of a later incarnation, whose other bits are the time of that recovery. The time
+// thus outlasts the replacement of all members. Release 0.3.0 uses its clock as the sequence, which is below this flag.
+const inheritedTimeFlag = 1 << 63
+
+// GetIncarnationSequence returns the sequence of a new incarnation in g, unless that is from a forced recovery.
+func (g Group) GetIncarnationSequence() uint64 { return inheritedTimeFlag | g.GetForcedRecoveryTime() }
+
 // GetForcedRecoveryTime returns the time of the latest forced recovery of g in Unix microseconds, or 0.
 func (g Group) GetForcedRecoveryTime() (recoveryTime uint64) {
 	for _, incarnation := range g.View {
 		if incarnation.Sequence == ForcedSequence {
 			recoveryTime = max(recoveryTime, incarnation.Counter)
+		} else if incarnation.Sequence >= inheritedTimeFlag {
+			recoveryTime = max(recoveryTime, incarnation.Sequence-inheritedTimeFlag)
 		}
 	}
 	return recoveryTime
@@ -77,15 +87,30 @@ func (p *Placement) NewRetainingTarget(group GroupID) Assignment {
 // IsRetaining reports whether a is from NewRetainingTarget.
 func (a Assignment) IsRetaining() bool { return a.Tag.WriterID&1 != 0 }
 
-// SetSweepOrigin records in a sweep register that its cycle has scanned origin. It leaves other registers unchanged.
-func (r *Register) SetSweepOrigin(origin GroupID) {
+// Cycle describes the author of a sweep. Release 0.3.0 leaves Origin and LogicalTime zero.
+type Cycle struct {
+	// Origin is a group that the cycle has scanned.
+	Origin GroupID
+	// LogicalTime is the result of GetLogicalTime before its first scan.
+	LogicalTime uint64
+	sweep       uint64
+}
+
+// IsBefore reports whether c may have begun before the latest forced recovery of group. Without a logical time, it
+// uses the sweep, which is below the clocks of the cycle (R29).
+func (c Cycle) IsBefore(group Group) bool {
+	return cmp.Or(c.LogicalTime, c.sweep) < group.GetForcedRecoveryTime()
+}
+
+// SetCycle records the author in a sweep register. It leaves other registers unchanged.
+func (r *Register) SetCycle(author Cycle) {
 	if r.Key.Kind == KindSweep {
-		r.Tag.WriterID = uint64(origin)
+		r.Tag.Sequence, r.Tag.WriterID = author.LogicalTime, uint64(author.Origin)
 	}
 }
 
-// GetSweepOrigin returns the origin of the sweep of shard. It is 0 without a sweep, and for one of release 0.3.0.
-func (d *Directory) GetSweepOrigin(shard int) GroupID {
+// GetSweepCycle returns the author of the sweep of shard.
+func (d *Directory) GetSweepCycle(shard int) Cycle {
 	var highest register.Tag
 	for shardCount := 1; shardCount <= d.Manifest.ShardCount; shardCount *= 2 {
 		key := Key{Kind: KindSweep, Index: shard &^ (shardCount - 1), Group: GroupID(shardCount)}
@@ -93,5 +118,5 @@ func (d *Directory) GetSweepOrigin(shard int) GroupID {
 			highest = tag
 		}
 	}
-	return GroupID(highest.WriterID)
+	return Cycle{Origin: GroupID(highest.WriterID), LogicalTime: highest.Sequence, sweep: highest.Counter}
 }

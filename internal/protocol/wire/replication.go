@@ -53,6 +53,9 @@ type Announcements struct {
 	Seeds []string `json:"seeds,omitempty"`
 	// Candidates holds the nodes that commands are about to make members of the receiver's group, by member index.
 	Candidates [quorum.MemberCount]Candidate `json:"candidates,omitzero"`
+	// Reserved holds the incarnations that untrusted disks of the receiver's group are about to take (R16). The reply
+	// to a request with one has the highest ones, once they are durable. Release 0.3.0 ignores it.
+	Reserved [quorum.MemberCount]register.Tag `json:"reserved,omitzero"`
 }
 
 // Candidate is a node that a command intends to authorize as a replacement (R20).

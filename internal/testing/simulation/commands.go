@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/platform"
@@ -81,7 +80,7 @@ func (c *cluster) addReplacement(old *machine) *machine {
 }
 
 func newGroupRecover(group directory.GroupID, emptyMachines ...*machine) procedure {
-	options := admin.RecoverOptions{Group: group, EmptyAddresses: listAddresses(emptyMachines), MinAge: time.Microsecond}
+	options := admin.RecoverOptions{Group: group, EmptyAddresses: listAddresses(emptyMachines)}
 	return procedure{fmt.Sprintf("group recover %v", group), func(client *admin.Client) error {
 		return discardResult(client.RecoverGroup(context.Background(), options))
 	}}

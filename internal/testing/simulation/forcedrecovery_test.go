@@ -88,8 +88,8 @@ func TestF79CachedSweepVoidsNothingAfterRecovery(t *testing.T) {
 
 		current := s.connectClient()
 		s.runOperation(current, coordinator.KindCreate, "driver/created")
-		current.submit(delayed) // The cached sweep would void it.
-		s.expectResult(register.ErrExpired, delayed)
+		current.submit(delayed) // Its timestamp is below the cached sweep (F153).
+		s.expectResult(nil, delayed)
 		s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
 		s.readAllNames()
 	})
@@ -371,6 +371,69 @@ func TestF183RecoveryOfDestinationBringsNoDeletedNameBack(t *testing.T) {
 		applyToAll((*machine).start, d, e)
 		s.RunFor(time.Second)
 		s.runCommand(newGroupRecover(a.target.Group))
+		s.readAndRebalance()
+	})
+}
+
+func TestF153TimestampFromBeforeTheOutageDoesNotExpire(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		delayed := s.newPutAt(0)
+		saveImages(s.machines...)
+		restartWithDamage((*disk).restoreCopy, s.machines...)
+		s.RunFor(time.Minute)
+		s.runCommand(newGroupRecover(getGroupID(s.machines)))
+		s.connectClient().submit(delayed)
+		s.expectResult(nil, delayed)
+		s.readAllNames()
+	})
+}
+
+// The client that has cached the sweep returns after the records have moved to another group.
+func TestF79CachedSweepVoidsNothingAfterAMove(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		founders, stale := s.groups[0], s.connectClient()
+		s.requireSuccess(stale, newOperations(coordinator.KindPut, s.listNamePerShard()))
+		s.RunFor(settleDuration)
+		saveImages(founders...)
+		s.deleteAndReclaim(stale)
+		s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
+		silence := s.holdPackets(isFrom(stale.Address))
+		restartWithDamage((*disk).restoreCopy, founders...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(founders)))
+		added := s.addMachines(len(founders))
+		s.runCommand(newGroupAdd(added))
+		silence.Discard()
+		s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
+		s.waitUntil("the sweep to arrive", func() bool { return added[0].snapshot.Directory.GetHighestSweep() > 0 })
+		s.RunFor(10 * time.Second)
+		s.readAllNames()
+	})
+}
+
+// A restart restores the value that the first group has dropped, because the shard is moving back to it.
+func TestF192RecoveryOfAThirdGroupBringsNoDeletedNameBack(t *testing.T) {
+	runOneSeed(t, 3, func(s *schedule) {
+		former, owner, third := s.groups[0], s.groups[1], s.groups[2]
+		name := s.listNamesOfShard(0, 1)[0]
+		s.runOperation(s.connectClient(), coordinator.KindPut, name)
+		s.runCommand(newMove(0, getGroupID(owner)))
+		saveImages(third...)
+		restartWithDamage((*disk).restoreCopy, third...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(third)))
+		finishCycle := s.scanInIsolation(owner, name)
+		chunks := s.holdPackets(hasKind(wire.Move.Kind))
+		move := s.startCommand(newMove(0, getGroupID(former)))
+		s.waitForPacket(chunks)
+		move.Crash()
+		chunks.Discard()
+		for _, member := range former {
+			member.restart()
+			s.waitUntilServing(member)
+		}
+		finishCycle()
+		s.RunFor(10 * time.Second)
 		s.readAndRebalance()
 	})
 }

@@ -350,3 +350,46 @@ func TestF168AbandonedReplacementRetiresNoSuccessor(t *testing.T) {
 		s.waitUntil("the first replacement to retire", hasState(wire.StateRetired, abandoned))
 	})
 }
+
+// The old node has persisted its incarnation, and is paused before any peer has received it.
+func TestF168UnpublishedIncarnationOfAFastClockRetiresNoReplacement(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		old, peers := s.groups[0][0], s.groups[0][1:]
+		previous := old.snapshot.Metadata.Incarnation
+		old.clockOffset = time.Hour
+		restartWithDamage(func(d *disk) { s.Fail(d.Mount().Remove(dataDirectory + "/manifest")) }, old)
+		s.waitUntil("step 2", func() bool {
+			return old.snapshot != nil && previous.Counter < old.snapshot.Metadata.Incarnation.Counter
+		})
+		old.host.Pause()
+		for _, peer := range peers {
+			peer.losePower()
+			peer.start()
+			s.waitUntilServing(peer)
+		}
+		s.groups[0][0] = s.replace(old)
+		s.expectStableMembers(old.host.Resume)
+		s.waitUntil("the old node to retire", hasState(wire.StateRetired, old))
+	})
+}
+
+// The peers have lost the reservation of the old node, which is paused between steps 1 and 2.
+func TestF168NodeThatWasPausedRepeatsStep1(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		old := s.groups[0][0]
+		heartbeats := s.holdPackets(isTo(old), negate(isReply), hasFrame)
+		old.clockOffset = time.Hour
+		restartWithDamage(func(d *disk) { s.Fail(d.Mount().Remove(dataDirectory + "/manifest")) }, old)
+		s.RunFor(heartbeatDuration)
+		old.host.Pause()
+		heartbeats.Release()
+		s.RunFor(settleDuration)
+		s.holdPackets(isTo(old), hasKind(wire.ExchangeDirectory.Kind), negate(isReply))
+		for _, peer := range s.groups[0][1:] {
+			restartWithDamage((*disk).Wipe, peer)
+			s.waitUntilServing(peer)
+		}
+		s.groups[0][0] = s.replace(old)
+		s.expectStableMembers(old.host.Resume)
+	})
+}

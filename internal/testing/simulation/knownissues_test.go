@@ -75,3 +75,18 @@ func TestF80NameThatOneOwnerHasReclaimedStaysDeleted(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+// E has missed one version of every record, so each range of its table differs.
+func TestF157ComparisonWithSlowMemberEndsWithinTwoGracePeriods(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		caller, names := s.connectClient(), listNames("driver", 3000)
+		s.requireSuccess(caller, newOperations(coordinator.KindPut, names))
+		stores := s.holdPackets(isTo(e), hasKind(wire.KindStore))
+		s.requireSuccess(caller, newOperations(coordinator.KindPut, names))
+		stores.Discard()
+		s.limitBandwidth(30_000, isTo(e))
+		applyToAll((*machine).restart, a, b, d)
+		s.expectRestartWithin(c, 2*recovery.DefaultGracePeriod)
+	})
+}

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
@@ -174,5 +177,39 @@ func TestF80SweepAfterTheMergeErasesNoValueOfTheOtherGroup(t *testing.T) {
 		finishCycle()
 		s.RunFor(10 * time.Second)
 		s.readAllNames()
+	})
+}
+
+// A client that was idle since the move passes on its target, and the owner register follows later.
+func TestF80TargetOfTheMissedMoveDropsNoWrite(t *testing.T) {
+	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
+		s.runOperation(s.connectClient(), coordinator.KindPut, s.names[1])
+		shard, host := s.getShard(s.names[1]), s.newHost(platform.RoleAdmin)
+		target := directory.NewTargetRegister(shard, s.added[0].snapshot.Directory.GetPlacement(shard).Owner)
+		payload := wire.EncodeExchange(directory.New(s.versions.merged.Manifest).Merge([]directory.Register{target}),
+			directory.Digests{}, 0)
+		for _, member := range s.recovered {
+			host.Go(func() {
+				endpoint := rpc.Endpoint{Peer: rpc.NewPeer(host, host, member.address, nil), Target: member.target}
+				s.Fail(discardResult(rpc.Call(endpoint, wire.ExchangeDirectory, wire.Empty{}, payload)))
+			})
+		}
+		s.RunFor(settleDuration)
+		s.partition.Discard()
+		s.RunFor(10 * time.Second)
+		s.readAndRebalance()
+	})
+}
+
+func TestF80WritesSurviveTheLossOfEveryRecoveredDiskInTurn(t *testing.T) {
+	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
+		s.runOperation(s.connectClient(), coordinator.KindPut, s.names[1])
+		for _, member := range s.recovered {
+			restartWithDamage((*disk).Wipe, member)
+			s.waitUntilServing(member)
+		}
+		s.partition.Discard()
+		s.RunFor(10 * time.Second)
+		s.readAndRebalance()
 	})
 }

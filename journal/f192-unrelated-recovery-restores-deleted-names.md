@@ -1,0 +1,22 @@
+# F192: deleted names returned, because another group had once run `group recover`
+
+Found by a model acting as an independent tester of the first fix of F80, which caused it.
+
+## Symptom
+
+A shard moved from G to H, and a third group later moved to new volumes. During a cycle of H, the shard began to move back, and three
+members of G restarted. About 200 of 314 deleted names had their old values again, although no disk was lost.
+
+## Cause
+
+Drops are not logged, so the restarts restored G's old values. Any forced recovery made every shard that had moved earlier contested,
+and a value that was void at three members of such a shard was marked. The cycle had scanned H before G became a target.
+
+## Fix
+
+A sweep names the group that its cycle scanned (F80). That of the owner is contested only if the owner or its source was recovered
+after the cycle began, or if a recovered group has retained the shard.
+
+## Test
+
+`TestF192RecoveryOfAThirdGroupBringsNoDeletedNameBack` in the simulator.
