@@ -15,4 +15,4 @@ almost no scan succeeded. Reads of one name share their requests.
 
 **Cost.** Beyond 8 concurrent scans, a page takes one more round trip, and can be shorter.
 
-**Test.** `TestF175ScansOfFailedGroupDoNotDelayOtherScans`.
+**Tests.** `TestF175ScansOfFailedGroupDoNotDelayOtherScans` and `coordinator.TestF175ScanProbesShareTheirRequests`.

@@ -78,7 +78,7 @@ These are successes in percent of the capacity at twice that load, from 12 s to 
 | Clients | Interval: worst 8 s | Probes: worst 8 s |
 |---|---|---|
 | 32, Get | 16 to 24 | 29 to 37 |
-| 32, Put | 45 to 48 | 52 to 54 |
+| 32, Put | 45 to 48 | 50 to 54 |
 | 150, Get | 0 to 14 | 10 to 14 |
 | 150, Put | 0 to 7 | 7 to 37 |
 

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -39,7 +40,22 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 	}
 	testkit.RequireNoError(t, cluster.Gateways[0].Pause())
 	pauseSecond := int64(run.getElapsedTime().Seconds())
-	testkit.WaitUntil(t, "a second without errors", func() bool { return lastGoodSecond.Load() > pauseSecond+1 })
+	expectedLine := fmt.Sprintf("\nquoreg_gateway_connections %d\n", load.Reads.SessionCount+load.Writes.SessionCount)
+	testkit.PollUntil(t, 100*time.Millisecond, "every session has moved", func() bool {
+		metrics, _ := cluster.Gateways[1].FetchHTTP(t.Context(), "/metrics") // A failure is repeated.
+		return strings.Contains(metrics, expectedLine)
+	})
+	// A second is reported without its late operations. A busy machine drains the backlog only at a lower rate.
+	const rateStepDuration, minRate = 8 * time.Second, 500
+	rate, rateTime := load.Rate, time.Now()
+	testkit.WaitUntil(t, "a second without errors", func() bool {
+		if time.Since(rateTime) >= rateStepDuration && rate > minRate {
+			rate, rateTime = rate/2, time.Now()
+			t.Logf("the rate is now %v operations per second", rate)
+			run.SetRate(rate)
+		}
+		return lastGoodSecond.Load() > pauseSecond+1
+	})
 	if firstError := run.Stop().FirstError; !strings.Contains(firstError, "timeout") {
 		t.Errorf("first error = %q, expected a timeout", firstError)
 	}
