@@ -81,7 +81,7 @@ func (c *connection) linkParts() {
 		batches: &c.batches, scheduler: &c.scheduler,
 	}}
 	c.scheduler = scheduler{
-		clock: &c.clock, throttle: &c.throttle, batches: &c.batches, results: &c.results, reader: &c.receiver.reader,
+		clock: &c.clock, throttle: &c.throttle, batches: &c.batches, results: &c.results,
 		calls: callSet{
 			server: server, notifier: &c.notifier, socket: &c.socket, throttle: &c.throttle, results: &c.results,
 			writer: coordinator.NewWriter(platform.System{}.Random()),

@@ -10,8 +10,8 @@ import (
 // deferredWrite is a run of plain writes that has had its query, and waits until a close could have arrived (R24). It
 // keeps the counter of that query, so waiting does not move it after a newer write.
 //
-// Invariant: a wait that makes a write late ends only with a close, with an empty send buffer at the client, or with a
-// backlog. It therefore lets neither this write nor one that is queued behind it pass a close.
+// Invariant: a late write replaces a later one only once the client's send buffer has been empty. That also holds for
+// the writes that are queued behind a deferred one, so the wait lets none of them pass a close.
 type deferredWrite struct {
 	run                   run
 	kind                  coordinator.Kind
@@ -57,7 +57,7 @@ func (s *scheduler) startDeferredWrites() {
 
 // continueDeferral reports whether write has to wait for a later turn. It waits for the input that the socket had held
 // back when it was deferred. Only a further stall prolongs that, because late reads may never end. A late write then
-// waits for a saturated link, for up to half of its timeout in all, after which a backlog refuses it.
+// waits for a saturated link, for up to half of its timeout in all, after which a later write refuses it.
 func (s *scheduler) continueDeferral(write *deferredWrite) bool {
 	socket, now := s.calls.socket, s.clock.now
 	startTime := min(max(write.startTime, time.Duration(socket.stallDeferralEndTime.Load())), write.maxStartTime)
@@ -71,7 +71,7 @@ func (s *scheduler) continueDeferral(write *deferredWrite) bool {
 		return true
 	}
 	if isCloseHidden {
-		s.reader.startBacklog()
+		socket.saturation.isPersistent.Store(true)
 	}
 	return false
 }

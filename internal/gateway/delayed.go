@@ -116,7 +116,8 @@ func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 	needsOpenClient := hasLaterWrite || c.hasOverdueInput || now-c.readTime > maxWriteDelay
 	isClosed := (needsOpenClient || c.assumesOpenClient) && socket.checkDisconnected(now)
 	switch {
-	case pauseCount != c.arrival.pauseCount, hasLaterWrite && c.mayBeSilentlyAbandoned(), needsOpenClient && isClosed:
+	case pauseCount != c.arrival.pauseCount, hasLaterWrite && c.mayBeSilentlyAbandoned(now),
+		needsOpenClient && isClosed:
 		c.wasAbandoned = true
 	case isClosed: // The write needs the clock for a closed client.
 		c.wasDeferred = true
@@ -144,8 +145,11 @@ func (c *call) selectClock(invocationTime uint64, origin inputOrigin) uint64 {
 }
 
 // mayBeSilentlyAbandoned reports whether the client may have given up although its connection looks open: its FIN may
-// wait behind a backlog, or its own timeout, which exceeds Config.Timeout, may have expired.
-func (c *call) mayBeSilentlyAbandoned() bool {
-	return c.owner.socket.hasBacklog.Load() ||
+// wait behind a backlog or a link that stays saturated, or its own timeout, which exceeds Config.Timeout, may have
+// expired.
+func (c *call) mayBeSilentlyAbandoned(now time.Duration) bool {
+	socket := c.owner.socket
+	return socket.hasBacklog.Load() ||
+		(socket.saturation.isPersistent.Load() && socket.mayHideCloseFromLateWrite(c.inputTime, now)) ||
 		readWallClock() > c.arrival.earliestTime+toMicroseconds(c.owner.server.config.Timeout)
 }

@@ -157,6 +157,8 @@ const (
 	// fullSegmentIdleFactor prolongs catchUpTime after a full segment, with which a sender rarely ends. The product
 	// covers two retransmission timeouts, and the interval between bursts of 64 KiB at 1 Mbit/s.
 	fullSegmentIdleFactor = 3
+	// minIdleGapFactor times the longest gap within a burst exceeds the variation of the gaps on a saturated link.
+	minIdleGapFactor = 4
 	// maxBusyWaitTime is what a wait counts for if much input follows it, because the gateway may have been late.
 	maxBusyWaitTime = catchUpTime / catchUpRoundTripCount
 )

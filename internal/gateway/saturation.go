@@ -10,17 +10,39 @@ type segmentCounters struct {
 	receivedBytes uint64
 	// A full segment has one of these sizes: the gateway's own MSS, or the one that it has advertised.
 	sendMSS, advertisedMSS uint64
+	roundTrip              time.Duration
+}
+
+// inputBurst is the input from one read with a short segment to the next.
+type inputBurst struct {
+	byteCount uint64
+	// precedingGap is the time between the previous burst and this one, and maxGap the longest one within it.
+	precedingGap, maxGap time.Duration
+}
+
+// isIsolated reports whether the link was idle before b. A link that limits its sender has gaps of one length, and a
+// full receive window causes a gap of one round trip. Such a window can also end a burst that is larger than usual.
+func (b inputBurst) isIsolated(previousBytes uint64, roundTrip time.Duration) bool {
+	return b.precedingGap > minIdleGapFactor*b.maxGap+2*roundTrip+minDeferralTime &&
+		b.byteCount <= max(chunkBytes, 2*previousBytes)
 }
 
 // saturationDetector tells whether the client's send buffer may hold data, behind which a FIN would wait (R24). TCP
 // sends full segments while that buffer has more, so a sender that its link limits delivers multiples of the MSS, apart
-// from a few segments at the edge of the receive window. Silence, or a run of other sizes, shows an empty buffer.
+// from a few segments at the edge of the receive window. An empty buffer shows as silence, as a series of reads with
+// short segments, or as a short segment that ends an isolated burst.
 type saturationDetector struct {
 	// Only turns use these fields.
-	receivedBytes    uint64 // receivedBytes is that of the last sample.
-	shortSampleCount int    // shortSampleCount counts the last samples that each had a short segment.
+	receivedBytes      uint64        // receivedBytes is that of the last sample.
+	inputTime          time.Duration // inputTime is the last read whose sample had new input.
+	shortSampleCount   int           // shortSampleCount counts the last samples that each had a short segment.
+	burst              inputBurst
+	previousBurstBytes uint64
+
 	// endTime is the time from which silence shows an empty buffer, or 0 if the last samples have shown it.
 	endTime atomic.Int64
+	// isPersistent is true if the saturation has outlasted the wait of a write, so that the next one need not wait.
+	isPersistent atomic.Bool
 }
 
 func (d *saturationDetector) getEndTime() time.Duration { return time.Duration(d.endTime.Load()) }
@@ -34,21 +56,42 @@ func (d *saturationDetector) needsSample(byteCount int) bool {
 // so it does not describe the last ones.
 func (d *saturationDetector) recordSample(sample segmentCounters, coversStall bool, clock *turnClock) {
 	addedBytes := sample.receivedBytes - d.receivedBytes
-	d.receivedBytes = sample.receivedBytes
-	isMultipleOf := func(mss uint64) bool { return mss != 0 && addedBytes%mss == 0 }
-	idleTime := min(catchUpTime, clock.getMaxDeferralTime()/2)
-	switch {
-	case addedBytes == 0:
+	if addedBytes == 0 {
 		return
-	case isMultipleOf(sample.sendMSS), isMultipleOf(sample.advertisedMSS):
-		d.shortSampleCount, idleTime = 0, fullSegmentIdleFactor*idleTime
+	}
+	if gap := clock.now - d.inputTime; d.burst.byteCount == 0 && !coversStall {
+		d.burst.precedingGap = gap
+	} else {
+		d.burst.maxGap = max(d.burst.maxGap, gap)
+	}
+	isWithinBurst := d.burst.byteCount > 0
+	d.receivedBytes, d.inputTime, d.burst.byteCount = sample.receivedBytes, clock.now, d.burst.byteCount+addedBytes
+	if clock.now >= d.getEndTime() && !coversStall {
+		d.endSaturation()
+	}
+
+	idleTime := min(catchUpTime, clock.getMaxDeferralTime()/2)
+	isMultipleOf := func(mss uint64) bool { return mss != 0 && addedBytes%mss == 0 }
+	if isMultipleOf(sample.sendMSS) || isMultipleOf(sample.advertisedMSS) {
+		d.shortSampleCount = 0
+		d.endTime.Store(int64(clock.now + fullSegmentIdleFactor*idleTime))
+		return
+	}
+	d.shortSampleCount++
+	switch {
 	case coversStall && addedBytes >= minReceiveWindowBytes:
 		d.shortSampleCount = 0
-	case d.getEndTime() == 0 || d.shortSampleCount == maxShortSampleCount:
-		d.endTime.Store(0)
-		return
+		d.endTime.Store(int64(clock.now + idleTime))
+	case clock.now >= d.getEndTime(), d.shortSampleCount > maxShortSampleCount,
+		isWithinBurst && d.burst.isIsolated(d.previousBurstBytes, sample.roundTrip):
+		d.endSaturation()
 	default:
-		d.shortSampleCount++
+		d.endTime.Store(int64(clock.now + idleTime))
 	}
-	d.endTime.Store(int64(clock.now + idleTime))
+	d.burst, d.previousBurstBytes = inputBurst{}, d.burst.byteCount
+}
+
+func (d *saturationDetector) endSaturation() {
+	d.isPersistent.Store(false)
+	d.endTime.Store(0)
 }

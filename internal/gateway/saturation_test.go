@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -21,7 +22,7 @@ func TestF165OnlyFullSegmentsShowASaturatedLink(t *testing.T) {
 		{"much input during a stall", []uint64{short}, true, now + catchUpTime},
 		{"little input during a stall", []uint64{1000}, true, 0},
 	} {
-		var detector saturationDetector
+		detector := saturationDetector{inputTime: now}
 		sample := segmentCounters{sendMSS: mss}
 		for _, addedBytes := range testCase.addedBytes {
 			sample.receivedBytes += addedBytes
@@ -29,6 +30,36 @@ func TestF165OnlyFullSegmentsShowASaturatedLink(t *testing.T) {
 		}
 		if actual := detector.getEndTime(); actual != testCase.expected {
 			t.Errorf("%s: endTime = %v, expected %v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestF165IsolatedBurstsDoNotSaturateALink(t *testing.T) {
+	const mss, packetGap = 1448, 120 * time.Microsecond
+	for _, testCase := range []struct {
+		name                     string
+		packetCounts             []int
+		burstGap, gap, roundTrip time.Duration
+		expectsSaturation        bool
+	}{
+		{"small bursts", []int{14, 14}, 18 * time.Millisecond, packetGap, 0, false},
+		{"large bursts", []int{200, 200}, 18 * time.Millisecond, packetGap, 0, false},
+		{"long pipeline after small bursts", []int{14, 200}, time.Second, packetGap, 0, true},
+		{"slow link", []int{14, 14}, 30 * time.Millisecond, 10 * time.Millisecond, 0, true},
+		{"window per round trip", []int{14, 14}, 18 * time.Millisecond, packetGap, 18 * time.Millisecond, true},
+	} {
+		var detector saturationDetector
+		clock := &turnClock{now: time.Hour, timeout: time.Minute}
+		sample := segmentCounters{sendMSS: mss, roundTrip: testCase.roundTrip}
+		for _, packetCount := range testCase.packetCounts {
+			clock.now += testCase.burstGap
+			for _, addedBytes := range append(slices.Repeat([]uint64{mss}, packetCount), 100) {
+				clock.now, sample.receivedBytes = clock.now+testCase.gap, sample.receivedBytes+addedBytes
+				detector.recordSample(sample, false, clock)
+			}
+		}
+		if actual := detector.getEndTime() != 0; actual != testCase.expectsSaturation {
+			t.Errorf("%s: saturated = %t, expected %t", testCase.name, actual, testCase.expectsSaturation)
 		}
 	}
 }

@@ -15,7 +15,6 @@ type scheduler struct {
 	throttle *throttle
 	batches  *batchQueue
 	results  *resultMeter
-	reader   *socketReader
 
 	calls callSet
 	names *nameTable // names is nil unless accesses of several batches have overlapped.

@@ -56,6 +56,9 @@ func (s *clientSocket) checkDisconnected(now time.Duration) bool {
 	return s.isPeerClosed.Load()
 }
 
+// getRoundTrip returns the kernel's estimate of the round-trip time of a TCP socket, or 0 if there is none.
+func getRoundTrip(descriptor int) time.Duration { return readSegmentCounters(descriptor).roundTrip }
+
 func (s *clientSocket) close() {
 	s.isPeerClosed.Store(true)
 	_ = unix.Close(s.descriptor) // No caller can act on a failure to close.

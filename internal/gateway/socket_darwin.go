@@ -6,15 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getRoundTrip returns the kernel's estimate of the round-trip time of a TCP socket, or 0 if there is none.
-func getRoundTrip(descriptor int) time.Duration {
-	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Srtt) * time.Millisecond
-}
-
 // countUnreadBytes returns the size of the input that a TCP socket holds, or 0 if it is closed.
 func countUnreadBytes(descriptor int) int {
 	byteCount, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NREAD)
@@ -27,5 +18,8 @@ func readSegmentCounters(descriptor int) segmentCounters {
 	if err != nil {
 		return segmentCounters{}
 	}
-	return segmentCounters{receivedBytes: info.Rxbytes, sendMSS: uint64(info.Maxseg)}
+	return segmentCounters{
+		receivedBytes: info.Rxbytes, sendMSS: uint64(info.Maxseg),
+		roundTrip: time.Duration(info.Srtt) * time.Millisecond,
+	}
 }

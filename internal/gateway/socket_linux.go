@@ -6,16 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getRoundTrip returns the kernel's estimate of the round-trip time of a TCP socket, or 0 if there is none.
-func getRoundTrip(descriptor int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	// The smoothed estimate includes delayed acknowledgements, and the minimum is 2^32-1 before the first sample.
-	return time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond
-}
-
 // countUnreadBytes returns the size of the input that a TCP socket holds, or 0 if it is closed.
 func countUnreadBytes(descriptor int) int {
 	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
@@ -30,5 +20,7 @@ func readSegmentCounters(descriptor int) segmentCounters {
 	}
 	return segmentCounters{
 		receivedBytes: info.Bytes_received, sendMSS: uint64(info.Snd_mss), advertisedMSS: uint64(info.Advmss),
+		// The smoothed estimate includes delayed acknowledgements, and the minimum is 2^32-1 before the first sample.
+		roundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond,
 	}
 }
