@@ -5,7 +5,8 @@ Found by a model acting as an independent tester of the first fix of F80, which 
 ## Symptom
 
 A shard moved from G to H, and a third group later moved to new volumes. During a cycle of H, the shard began to move back, and three
-members of G restarted. About 200 of 314 deleted names had their old values again, although no disk was lost.
+members of G restarted. About 200 of 314 deleted names had their old values again, although no disk was lost. In a second find, members of H that
+had missed a delete kept its value while another member was down, and `DBSIZE` counted it.
 
 ## Cause
 
@@ -19,4 +20,4 @@ after the cycle began, or if a recovered group has retained the shard.
 
 ## Test
 
-`TestF192RecoveryOfAThirdGroupBringsNoDeletedNameBack` in the simulator.
+`TestF192*` in the simulator.

@@ -49,10 +49,15 @@ func (r *Replica) getFreedSweeps() sweepRuns {
 }
 
 // GetFreedSweep returns the mark below which the node has freed the records of the shards from firstShard to lastShard.
+// An untrusted disk reports 0 unless it is an intact copy, because it may never have received the marks of that sweep.
 func (r *Replica) GetFreedSweep(firstShard int) (sweep uint64, lastShard int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	run := r.getFreedSweeps().findRun(firstShard)
+	var freed sweepRuns
+	if metadata := r.Snapshot().Metadata; metadata.IsTrusted || metadata.IsIntactCopy {
+		freed = r.getFreedSweeps()
+	}
+	run := freed.findRun(firstShard)
 	return run.Sweep, min(run.LastShard, r.Directory().Manifest.ShardCount-1)
 }
 

@@ -42,3 +42,22 @@ func TestSweptTombstoneStaysVoidAfterTheLossOfTheMetadata(t *testing.T) {
 		t.Errorf("version after the restart = %v, expected %v", actual, expected)
 	}
 }
+
+// Release 0.3.0 frees every sweep of its directory, also on an empty disk that has only been invited.
+func TestF196UntrustedDiskReportsNoFreedSweep(t *testing.T) {
+	const sweep = 10
+	member := replicatest.Open(t, vfstest.NewMemoryDisk(1))
+	testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
+	testkit.RequireNoError(t, member.FreeVoidRecords(member.Directory()))
+	for _, testCase := range []struct {
+		isTrusted, isIntactCopy bool
+		expected                uint64
+	}{{isTrusted: true, expected: sweep}, {isIntactCopy: true, expected: sweep}, {}} {
+		testkit.RequireNoError(t, member.UpdateMetadata(func(next *replica.Metadata) {
+			next.IsTrusted, next.IsIntactCopy = testCase.isTrusted, testCase.isIntactCopy
+		}))
+		if actual, _ := member.GetFreedSweep(0); actual != testCase.expected {
+			t.Errorf("GetFreedSweep = %d, expected %+v", actual, testCase)
+		}
+	}
+}

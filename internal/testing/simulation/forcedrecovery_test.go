@@ -437,3 +437,25 @@ func TestF192RecoveryOfAThirdGroupBringsNoDeletedNameBack(t *testing.T) {
 		s.readAndRebalance()
 	})
 }
+
+func TestF192RecoveryOfTheFormerOwnerKeepsNoReclaimedValue(t *testing.T) {
+	runOneSeed(t, 2, func(s *schedule) {
+		a, b, _, d, e := unpackMembers(s.groups[1])
+		former, name := s.groups[0], s.listNamesOfShard(0, 1)[0]
+		s.runOperation(s.connectClient(), coordinator.KindPut, name)
+		s.runCommand(newMove(0, a.target.Group))
+		saveImages(former...)
+		restartWithDamage((*disk).restoreCopy, former...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(former)))
+		applyToAll((*machine).crash, d, e)
+		s.runOperation(s.connectClient(), coordinator.KindDelete, name)
+		s.reclaimTombstones()
+		applyToAll((*machine).crash, a, b)
+		applyToAll((*machine).start, d, e)
+		s.waitUntilServing(d, e)
+		if s.RunFor(10 * time.Second); d.node.Status().RecordCount != 0 {
+			s.t.Errorf("RecordCount = %d, expected 0", d.node.Status().RecordCount)
+		}
+	})
+}

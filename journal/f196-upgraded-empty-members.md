@@ -1,0 +1,26 @@
+# F196: `group recover` lost every record after its empty members had been upgraded
+
+Found by a model acting as an independent tester of the fixes of F79 and F151.
+
+## Symptom
+
+Two members missed a cycle, and the other three restarted empty with release 0.3.0. `group recover` told the operator to upgrade
+them. It then exited with 0, and every name was absent.
+
+## Cause
+
+A forced recovery omits the values that are void under a sweep that three members have freed, because one of those holds each mark.
+Release 0.3.0 does not record what it has freed, so the three empty disks counted as having freed every sweep of their directories.
+
+## Fix
+
+Only a trusted disk or an intact copy reports a freed sweep. That also covers a disk that has freed void records for space, and whose
+transfer has not ended.
+
+## Cost
+
+If disks that were rolled back are part of a forced recovery, a deleted name can return from a stale one.
+
+## Test
+
+`TestF196UntrustedDiskReportsNoFreedSweep` in `internal/node/replica`.
