@@ -52,6 +52,7 @@ type prober struct {
 	deadline     time.Duration
 	results      *platform.Inbox[func()]
 	pendingCount int
+	hasSearched  bool // hasSearched is set by startSharedSeedSearch.
 }
 
 // probeNodes probes the seeds, and each member as soon as it learns its address. All probes run concurrently, so any
@@ -70,6 +71,7 @@ func (c *Client) probeNodes(ctx context.Context, timeout time.Duration) (*probeR
 			s.pendingCount, s.deadline = s.pendingCount-1, max(s.deadline, runtime.Now()+timeout/2)
 			applyResult()
 		}
+		s.startSharedSeedSearch(ctx)
 		if s.connection != nil && s.connection.Directory() != listed {
 			listed = s.connection.Directory()
 			for _, id := range listed.ListLiveGroups() {
@@ -155,7 +157,7 @@ func (s *probeRound) checkSeeds(seeds []string) error {
 			}
 		}
 	}
-	if len(failures) == len(seeds) {
+	if len(failures) == len(seeds) && s.connection == nil {
 		return fmt.Errorf("%w: none of %d seeds answered: %w",
 			register.ErrUnavailable, len(seeds), joinFirstErrors(failures))
 	}
