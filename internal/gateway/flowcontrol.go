@@ -44,6 +44,8 @@ type inputOrigin struct {
 	blockedTime uint64
 	// isOverdue is true if the delay may be too long for blockedTime to be the clock of a write.
 	isOverdue bool
+	// followsStall is true if the delay was over minStallTime, and the input arrived only after it.
+	followsStall bool
 	// isBehindBacklog is true if the start of the delay is unknown.
 	isBehindBacklog bool
 }

@@ -152,6 +152,8 @@ const (
 	// maxSlowLinkWaitTime, a link of 3.4 Mbit/s carries 4 MiB.
 	minFullSegmentBytes = 512
 	maxSlowLinkWaitTime = 10 * time.Second
+	// maxEthernetSegmentBytes is the MSS for an MTU of 1,500 bytes, which tunnels reduce.
+	maxEthernetSegmentBytes = 1460
 	// maxShortSampleCount is the longest run of reads with a short segment that a growing receive window causes.
 	maxShortSampleCount = 4
 	// fullSegmentIdleFactor prolongs catchUpTime after a full segment, with which a sender rarely ends. The product

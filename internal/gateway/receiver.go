@@ -66,6 +66,10 @@ func (r *receiver) receiveCommands() (isEOF bool) {
 	if r.hasUnparsedCommands && r.executor.canAcceptCommand() {
 		r.consumeInput(nil)
 	}
+	mayNeedToWait := !r.timing.delayed.isActive && (r.reader.hasRecentStall() || r.socket.hasBacklog.Load())
+	if mayNeedToWait && r.budget.hasRoom(priorityLow) {
+		r.readAhead() // Only queued input can wait for a close.
+	}
 	if r.canTakeSegment() {
 		r.consumeSegment()
 	} else {
@@ -73,15 +77,15 @@ func (r *receiver) receiveCommands() (isEOF bool) {
 	}
 	if r.canTakeSegment() {
 		r.notifier.notify(eventProgress)
-	} else if len(r.reader.segments) > 0 && r.socket.isPeerClosed.Load() {
-		r.clock.scheduleRetry() // socketReader.isAwaitingOtherWrites ends by time alone.
+	} else if len(r.reader.segments) > 0 && (r.socket.isPeerClosed.Load() || r.reader.isAwaitingClose()) {
+		r.clock.scheduleRetry() // The waits of the socketReader end by time alone.
 	}
 	return r.reader.hasEnded() && !r.hasUnparsedCommands
 }
 
 func (r *receiver) canTakeSegment() bool {
 	return r.reader.hasInput() && !r.hasUnparsedCommands && r.executor.canAcceptCommand() &&
-		(r.timing.delayed.isActive || !r.reader.isAwaitingOtherWrites())
+		(r.timing.delayed.isActive || (!r.reader.isAwaitingOtherWrites() && !r.reader.isAwaitingClose()))
 }
 
 func (r *receiver) consumeSegment() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 )
@@ -10,7 +11,17 @@ type segmentCounters struct {
 	receivedBytes uint64
 	// A full segment has one of these sizes: the gateway's own MSS, or the one that it has advertised.
 	sendMSS, advertisedMSS uint64
-	roundTrip              time.Duration
+	// receiveMSS is the size of the recent segments, which is lower on a path with a smaller MTU.
+	receiveMSS uint64
+	roundTrip  time.Duration
+}
+
+// hasOnlyFullSegments reports whether the last addedBytes may consist of full segments. data is the result of their
+// read. Commands of equal size also determine receiveMSS, but they end with a newline.
+func (c segmentCounters) hasOnlyFullSegments(addedBytes uint64, data []byte) bool {
+	isMultipleOf := func(mss uint64) bool { return mss != 0 && addedBytes%mss == 0 }
+	return isMultipleOf(c.sendMSS) || isMultipleOf(c.advertisedMSS) ||
+		(c.receiveMSS <= maxEthernetSegmentBytes && isMultipleOf(c.receiveMSS) && !bytes.HasSuffix(data, []byte{'\n'}))
 }
 
 // inputBurst is the input from one read with a short segment to the next.
@@ -52,9 +63,9 @@ func (d *saturationDetector) needsSample(byteCount int) bool {
 	return byteCount >= minFullSegmentBytes || byteCount == 0 || d.getEndTime() != 0
 }
 
-// recordSample follows a read. A large sample that covers a stall of the gateway is short if any of its segments was,
-// so it does not describe the last ones.
-func (d *saturationDetector) recordSample(sample segmentCounters, coversStall bool, clock *turnClock) {
+// recordSample follows a read of data. A large sample that covers a stall of the gateway is short if any of its
+// segments was, so it does not describe the last ones.
+func (d *saturationDetector) recordSample(sample segmentCounters, data []byte, coversStall bool, clock *turnClock) {
 	addedBytes := sample.receivedBytes - d.receivedBytes
 	if addedBytes == 0 {
 		return
@@ -71,8 +82,7 @@ func (d *saturationDetector) recordSample(sample segmentCounters, coversStall bo
 	}
 
 	idleTime := min(catchUpTime, clock.getMaxDeferralTime()/2)
-	isMultipleOf := func(mss uint64) bool { return mss != 0 && addedBytes%mss == 0 }
-	if isMultipleOf(sample.sendMSS) || isMultipleOf(sample.advertisedMSS) {
+	if sample.hasOnlyFullSegments(addedBytes, data) {
 		d.shortSampleCount = 0
 		d.endTime.Store(int64(clock.now + fullSegmentIdleFactor*idleTime))
 		return

@@ -26,7 +26,7 @@ func TestF165OnlyFullSegmentsShowASaturatedLink(t *testing.T) {
 		sample := segmentCounters{sendMSS: mss}
 		for _, addedBytes := range testCase.addedBytes {
 			sample.receivedBytes += addedBytes
-			detector.recordSample(sample, testCase.coversStall, &turnClock{now: now, timeout: time.Minute})
+			detector.recordSample(sample, nil, testCase.coversStall, &turnClock{now: now, timeout: time.Minute})
 		}
 		if actual := detector.getEndTime(); actual != testCase.expected {
 			t.Errorf("%s: endTime = %v, expected %v", testCase.name, actual, testCase.expected)
@@ -55,11 +55,20 @@ func TestF165IsolatedBurstsDoNotSaturateALink(t *testing.T) {
 			clock.now += testCase.burstGap
 			for _, addedBytes := range append(slices.Repeat([]uint64{mss}, packetCount), 100) {
 				clock.now, sample.receivedBytes = clock.now+testCase.gap, sample.receivedBytes+addedBytes
-				detector.recordSample(sample, false, clock)
+				detector.recordSample(sample, nil, false, clock)
 			}
 		}
 		if actual := detector.getEndTime() != 0; actual != testCase.expectsSaturation {
 			t.Errorf("%s: saturated = %t, expected %t", testCase.name, actual, testCase.expectsSaturation)
+		}
+	}
+}
+
+func TestF165SegmentsOfASmallerPathMTUAreFullUnlessTheyEndACommand(t *testing.T) {
+	counters := segmentCounters{sendMSS: 1448, advertisedMSS: 1448, receiveMSS: 1368}
+	for data, expected := range map[string]bool{"xx": true, "": true, "x\r\n": false} {
+		if actual := counters.hasOnlyFullSegments(3*1368, []byte(data)); actual != expected {
+			t.Errorf("hasOnlyFullSegments after a read that ends with %q = %t, expected %t", data, actual, expected)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type socketReader struct {
 	queuedBytes int    // queuedBytes is the usage of budget, which is the capacity of the segments.
 	emptyTime   uint64 // emptyTime is the last time at which the socket is known to have had no input.
 	flowControl flowControlPeriod
+	// stallEndTime is the wall clock at the first late read of the last stall that may have blocked the sender.
+	stallEndTime uint64
 
 	// These fields are valid while socket.hasBacklog is true.
 	backlogStartTime uint64
@@ -79,6 +81,21 @@ func (r *socketReader) isAwaitingOtherWrites() bool {
 		return false
 	}
 	return r.clock.now-r.segments[0].readTime < min(r.clock.timeout, maxInFlightTime)
+}
+
+func (r *socketReader) hasRecentStall() bool {
+	return r.clock.now < time.Duration(r.socket.stallDeferralEndTime.Load())
+}
+
+// isAwaitingClose reports whether the gateway has kept the first queued segment in the client's send buffer, and a
+// close that preceded its arrival may still be crossing the link. Only that close gives its writes a valid clock.
+func (r *socketReader) isAwaitingClose() bool {
+	if len(r.segments) == 0 || !r.canExtendQueue(0) || r.isStopped || r.socket.isPeerClosed.Load() {
+		return false
+	}
+	first, saturation := &r.segments[0], &r.socket.saturation
+	return (first.origin.followsStall || first.origin.isBehindBacklog) && r.queuedBytes <= basicReadAheadBytes &&
+		r.clock.now < min(saturation.getEndTime(), first.readTime+r.clock.timeout/2)
 }
 
 // takeSegment requires hasInput. It returns the first queued segment, or reads into buffer if there is none.
@@ -161,7 +178,7 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	}
 	segment := inputSegment{data: buffer[:byteCount], readTime: r.clock.now}
 	if r.socket.saturation.needsSample(byteCount) {
-		r.sampleSaturation(byteCount)
+		r.sampleSaturation(segment.data)
 	}
 	if byteCount > 0 {
 		segment.arrival, segment.origin = r.recordArrival(byteCount, isDrained)
@@ -185,11 +202,11 @@ func (r *socketReader) readRemainder(buffer []byte, byteCount int) (totalBytes i
 	return byteCount + addedBytes, err
 }
 
-// sampleSaturation follows a read of byteCount bytes. If input kept arriving during a stall, its timestamp is recent,
+// sampleSaturation follows a read of data. If input kept arriving during a stall, its timestamp is recent,
 // so only emptyTime shows that stall. An idle dispatcher leaves that up to heartbeatInterval behind.
-func (r *socketReader) sampleSaturation(byteCount int) {
-	coversStall := byteCount > 0 && readWallClock() > r.emptyTime+toMicroseconds(heartbeatInterval+minStallTime)
-	r.socket.saturation.recordSample(readSegmentCounters(r.socket.descriptor), coversStall, r.clock)
+func (r *socketReader) sampleSaturation(data []byte) {
+	coversStall := len(data) > 0 && readWallClock() > r.emptyTime+toMicroseconds(heartbeatInterval+minStallTime)
+	r.socket.saturation.recordSample(readSegmentCounters(r.socket.descriptor), data, coversStall, r.clock)
 	if coversStall {
 		r.socket.extendStallDeferral(r.clock.now + 1) // The input of this turn is late.
 	}
@@ -207,6 +224,9 @@ func (r *socketReader) recordFullWindow() {
 	endTime := platform.System{}.Now() + min(delay, r.clock.getMaxDeferralTime())
 	r.socket.deferralEndTime.Store(max(r.socket.deferralEndTime.Load(), int64(endTime)))
 	if delay > minStallTime {
+		if !r.hasRecentStall() {
+			r.stallEndTime = readTime
+		}
 		r.socket.extendStallDeferral(endTime)
 	}
 	if delay > r.clock.getMaxReadDelay() {
@@ -227,6 +247,7 @@ func (r *socketReader) recordArrival(byteCount int, isDrained bool) (arrival arr
 		arrival.earliestTime = min(r.flowControl.start.earliestTime, r.emptyTime)
 		if r.flowControl.start.latestTime < arrivalTime {
 			origin = inputOrigin{blockedTime: r.flowControl.start.latestTime, isOverdue: r.flowControl.isOverdue}
+			origin.followsStall = r.hasRecentStall() && r.stallEndTime != 0 && arrivalTime > r.stallEndTime
 		}
 	}
 	if isDrained {

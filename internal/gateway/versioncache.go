@@ -76,8 +76,9 @@ func (c *call) checkEarlierVersion(nameHash uint64, tag register.Tag) bool {
 // has no time, so it counts as later only if the DEL is late and its client may have closed.
 func (c *call) checkLaterCreate(nameHash uint64, tag register.Tag) bool {
 	socket, now := c.owner.socket, platform.System{}.Now()
-	isAbandoned := (c.awaitsClose || now-c.inputTime > maxWriteDelay) && socket.checkDisconnected(now)
-	if !isAbandoned && !socket.hasBacklog.Load() && !socket.mayHideCloseFromLateWrite(c.inputTime, now) {
+	mayBeAbandoned := (c.awaitsClose || now-c.inputTime > maxWriteDelay) &&
+		(socket.checkDisconnected(now) || socket.mayHideCloseFromLateWrite(c.inputTime, now))
+	if !mayBeAbandoned && !socket.hasBacklog.Load() {
 		return false
 	}
 	versions := &c.owner.server.versions

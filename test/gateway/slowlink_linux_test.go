@@ -16,17 +16,19 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-// slowLinkPadding fits into a send buffer, and takes about 1.8 s on the link of dialSlowLink.
+const slowLinkRate = 140_000 // The unit is bytes per second.
+
+// slowLinkPadding fits into a send buffer, and takes about 1.8 s at slowLinkRate.
 var slowLinkPadding = resptest.EncodeCommand("SELECT", strings.Repeat("x", 250<<10))
 
-// dialSlowLink connects with the segment size of Ethernet, and lets the kernel send 140 KB per second.
-func dialSlowLink(t *testing.T, address string) *resptest.Client {
+// dialSlowLink connects with the segment size of Ethernet, and lets the kernel send bytesPerSecond.
+func dialSlowLink(t *testing.T, address string, bytesPerSecond int) *resptest.Client {
 	t.Helper()
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 		controlErr := raw.Control(func(descriptor uintptr) {
 			err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460),
 				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 1<<20),
-				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 140_000))
+				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond))
 		})
 		return errors.Join(controlErr, err)
 	}}
@@ -49,7 +51,7 @@ var abandonedWriteCases = []abandonedWriteCase{
 func dialSlowLinks(t *testing.T, address string) (clients []*resptest.Client) {
 	t.Helper()
 	for range abandonedWriteCases {
-		clients = append(clients, dialSlowLink(t, address))
+		clients = append(clients, dialSlowLink(t, address, slowLinkRate))
 	}
 	return clients
 }
@@ -108,10 +110,25 @@ func TestF77QueuedWritesReplaceNoNewerWriteWhileSlowLinkHidesClose(t *testing.T)
 
 func TestF165ConnectedClientOnSlowLinkOverwritesConcurrentWrite(t *testing.T) {
 	gateway := startGateway(t)
-	loader, other := dialSlowLink(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	loader, other := dialSlowLink(t, gateway.Address, slowLinkRate), resptest.Dial(t, gateway.Address)
 	replyCount := delayCommands(loader, 300*time.Millisecond)
 	loader.SendBytes("SET a 1\nSET b 1\n" + slowLinkPadding)
 	other.RunCommand("SET", "a", "2")
 	discardReplies(loader, replyCount)
 	loader.ExpectReplies(resp.OK, resp.OK)
+}
+
+func TestF165WriteBehindFullWindowYieldsToWriteInFlightWhileSlowLinkHidesClose(t *testing.T) {
+	pair := startGatewayPair(t)
+	abandoned := dialSlowLink(t, pair.paused.Address, 8<<20)
+	testkit.RequireNoError(t, pair.paused.Pause())
+	trailer := resptest.EncodeCommand("SELECT", strings.Repeat("x", 150<<10))
+	abandoned.SendBytes(slowLinkPadding + "SET a old\n" + trailer)
+	closeOutput(t, abandoned)
+	time.Sleep(100 * time.Millisecond)
+	startTime := time.Now()
+	time.Sleep(20 * time.Millisecond)
+	testkit.RequireNoError(t, pair.paused.Resume())
+	discardReplies(abandoned, 2)
+	expectWriteInFlightToWin(pair.other, "a", startTime)
 }
