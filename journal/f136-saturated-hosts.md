@@ -23,4 +23,5 @@ with 14 builds and 8 runs each found no commit: the counts vary too much, and bu
 
 **Fix.** None. Accepting those writes would bring F77 back, and using less CPU is speed work.
 
-**Test.** The command in [restarts](restarts.md#60-of-150-nodes-restart-on-one-core).
+**Test.** `knownissues.TestF136GatewayOnASaturatedHostAppliesWrites` is the expected failure. It pauses a gateway for 300 ms at a time. The
+whole case is the command in [restarts](restarts.md#60-of-150-nodes-restart-on-one-core).
