@@ -18,6 +18,10 @@ and a value that was void at three members of such a shard was marked. The cycle
 A sweep names the group that its cycle scanned (F80). That of the owner is contested only if the owner or its source was recovered
 after the cycle began, or if a recovered group has retained the shard.
 
+A tester then brought the names back through that last rule. A member that had missed two moves took them for those of a
+second owner, and retained its old values. A member now retains a shard only if the tags show that the other move cannot have followed
+its own. Otherwise it adds an ordinary target, which no sweep contests.
+
 ## Test
 
 `TestF192*` in the simulator.

@@ -59,6 +59,12 @@ owner holds values of both. After the sweep, both groups have the same state in 
 The owner could refrain from cycles while any other group is silent. That was rejected: it covers one direction, and one failed group
 would fill all others.
 
+One loss remains, and has not been shown to be unavoidable. If the recovered side moves one shard three times before the groups
+meet, the tags look to a member of the owner like moves that only it has missed. Its group becomes an ordinary target, so a cycle of
+the other side still erases its values. Contesting that sweep was built, and failed: after moves that one member had missed, it brought
+222 of 222 deleted names back in a cluster that had lost no disk (F192). Telling the two apart needs a durable record at each member of
+the shards that it has handed over, which was not attempted.
+
 Release 0.3.0 has none of these rules. Its moves carry its clock, and a group with fewer than three upgraded members frees the void
 values.
 
@@ -67,10 +73,11 @@ values.
 `group recover` takes 5 s longer if no other group serves, and can exit with 3. After the first move, each node has two more
 connections, and sends one more request of about 600 bytes every 2 s. A group that receives the other's sweep recovers once more,
 in which each member reads those shards from its peers. That took 0.3 s with 3,000 names. A member that misses two moves of a shard, or
-one by release 0.3.0, after a forced recovery can add a needless target, which `rebalance` removes.
+one by release 0.3.0, after a forced recovery can add a needless ordinary target, which `rebalance` removes.
 
 ## Tests
 
 `TestF80*` in the simulator, and the mutations `missed-move-drops-shard`, `concurrent-owner-drops-shard`, `contested-values-freed`,
 `recovery-frees-contested-values` and `retained-values-not-marked`. The expected failures are
-`TestF80RecoveredGroupServesNoShardOfSilentUnknownGroup` and `TestF80NameThatOneOwnerHasReclaimedStaysDeleted`.
+`TestF80RecoveredGroupServesNoShardOfSilentUnknownGroup`, `TestF80NameThatOneOwnerHasReclaimedStaysDeleted` and
+`TestF80ThreeMovesAndACycleEraseNoWriteOfTheOwner`.

@@ -14,35 +14,50 @@ import (
 // lost disks, or the recovery has missed a move, so that two groups serve a shard and the cycle has scanned only one.
 // Each member that receives such a sweep recovers, and marks the records in place of the cycle (R28).
 
-// resolveContestedShards gives each name of the contested shards its newest version on a quorum of trusted disks, void
-// or not, with the sweep as its mark. It omits the versions below a sweep that one of those disks has freed: that
-// disk may have dropped a later tombstone, and every version that was current has its mark there or at a quorum.
+// resolveVoidRecords ends step 3 of R16. It marks the void records that are still current, and frees the others.
 // initial is the directory from before the round.
-func (r *round) resolveContestedShards(initial *directory.Directory) error {
-	swept, shards := r.Replica.ListContestedShards()
-	if len(shards) == 0 {
-		return nil
-	}
-	hasOtherSweep := func(other *directory.Directory) bool {
-		return slices.ContainsFunc(shards, func(shard int) bool {
-			return other.GetPlacement(shard).Sweep != swept.GetPlacement(shard).Sweep
-		})
-	}
+func (r *round) resolveVoidRecords(initial *directory.Directory) (err error) {
+	swept, contested := r.Replica.ListContestedShards()
 	r.mutex.Lock()
 	serving, trusted := r.countAnswers(r.Replica.Snapshot())
 	r.mutex.Unlock()
-	// A peer that has served throughout its transfer, and had received these sweeps, has sent the marked records.
-	if !r.isForced && (!serving.IsQuorum() || hasOtherSweep(initial)) {
-		if err := r.markContestedRecords(swept, shards, trusted); err != nil {
-			return err
-		}
+	marked := contested
+	if r.isForced {
+		marked, err = listPlacedShards(swept, r.start.Target.Group), r.markRecords()
+	} else if len(contested) > 0 && (!serving.IsQuorum() || !haveEqualSweeps(initial, swept, contested)) {
+		// Otherwise the peers had received these sweeps and have served since, so they have sent the marked records.
+		err = r.markContestedRecords(swept, contested, trusted)
 	}
-	if hasOtherSweep(r.Replica.Directory()) {
+	if err != nil {
+		return err
+	}
+	if !haveEqualSweeps(swept, r.Replica.Directory(), marked) {
 		return ErrInterrupted // The table may have ignored marked records as void.
 	}
-	return r.Replica.FreeContestedRecords(swept, shards)
+	if err := r.Replica.FreeVoidRecords(initial); err != nil || len(contested) == 0 {
+		return err
+	}
+	return r.Replica.FreeContestedRecords(swept, contested)
 }
 
+func listPlacedShards(current *directory.Directory, group directory.GroupID) (shards []int) {
+	for shard := range current.Manifest.ShardCount {
+		if current.GetPlacement(shard).Contains(group) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func haveEqualSweeps(a, b *directory.Directory, shards []int) bool {
+	return !slices.ContainsFunc(shards, func(shard int) bool {
+		return a.GetPlacement(shard).Sweep != b.GetPlacement(shard).Sweep
+	})
+}
+
+// markContestedRecords gives each name of shards its newest version on a quorum of trusted disks, void or not, with the
+// sweep as its mark. It omits the versions below a sweep that one of those disks has freed: that disk may have dropped
+// a later tombstone, and every version that was current has its mark there or at a quorum.
 func (r *round) markContestedRecords(swept *directory.Directory, shards []int, trusted quorum.Set) error {
 	peers, err := r.selectTrustedDisks(trusted)
 	if err != nil || peers == nil {

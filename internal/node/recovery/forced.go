@@ -57,8 +57,8 @@ type diskSource struct {
 type markSelector func(chunks []diskChunk, shard int, placement *directory.Placement) (minMark, newMark uint64)
 
 // markRecords gives each name its newest version on any source, void or not, with the floor of the command as its mark
-// (R19). No sweep that the command knows of can then void it. Every member computes the same records, also from a
-// source that has already stored them and freed its void ones.
+// (R19), or the sweep if a higher one has arrived since. Every member computes the same records, also from a source
+// that has already stored them and freed its void ones.
 func (r *round) markRecords() error {
 	var peers []diskSource
 	for _, peer := range r.sources {
@@ -76,7 +76,8 @@ func (r *round) selectForcedMark(
 		!slices.ContainsFunc(placement.Targets, directory.Assignment.IsRetaining) {
 		return placement.Sweep, 0
 	}
-	return computeQuorumSweep(chunks, placement.Sweep), r.ForcedDirectory.GetPlacement(shard).Floor
+	newMark = max(r.ForcedDirectory.GetPlacement(shard).Floor, placement.Sweep)
+	return computeQuorumSweep(chunks, placement.Sweep), newMark
 }
 
 // markRange stores the newest version that this node and peers hold of each name within hashes, as selectMark decides.

@@ -161,17 +161,10 @@ func (a *attempt) getReservedIncarnation() register.Tag {
 // mergeRecords is step 3 of R16.
 func (a *attempt) mergeRecords() error {
 	initial, transfer := a.Replica.Directory(), a.newRound(replication.NewReceiver(a.Replica))
-	err := transfer.run()
-	if err == nil && transfer.isForced {
-		err = transfer.markRecords()
-	}
-	if err == nil {
-		err = a.Replica.FreeVoidRecords(initial)
-	}
-	if err != nil {
+	if err := transfer.run(); err != nil {
 		return err
 	}
-	return transfer.resolveContestedShards(initial)
+	return transfer.resolveVoidRecords(initial)
 }
 
 // persistIncarnation is step 2 of R16.

@@ -83,16 +83,26 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 	slices.Sort(shards)
 	for _, shard := range slices.Compact(shards) {
 		previous, placement := current.Directory.GetPlacement(shard), next.GetPlacement(shard)
-		isConcurrent := func(move directory.Assignment) bool {
-			if isOwn(move) || move.IsRetaining() || move == previous.Owner || slices.Contains(previous.Targets, move) {
-				return false
-			}
-			return move.IsMoveBefore(own) ||
-				(isOwn(previous.Owner) && areConcurrentMoves(previous.Owner, move, move == placement.Owner, forced))
+		if slices.ContainsFunc(placement.Targets, isOwn) {
+			continue
 		}
-		if !slices.ContainsFunc(placement.Targets, isOwn) &&
-			(isConcurrent(placement.Owner) || slices.ContainsFunc(placement.Targets, isConcurrent)) {
+		unseen := slices.DeleteFunc(append([]directory.Assignment{placement.Owner}, placement.Targets...),
+			func(move directory.Assignment) bool {
+				return isOwn(move) || move.IsRetaining() || move == previous.Owner ||
+					slices.Contains(previous.Targets, move)
+			})
+		isConcurrent := func(move directory.Assignment) bool {
+			return move.IsMoveBefore(own) || (isOwn(previous.Owner) && areConcurrentMoves(previous.Owner, move, forced))
+		}
+		switch {
+		case slices.ContainsFunc(unseen, isConcurrent):
 			targets = append(targets, directory.NewTargetRegister(shard, placement.NewRetainingTarget(own.ID)))
+		case isOwn(previous.Owner) && slices.Contains(unseen, placement.Owner) &&
+			mayBeConcurrentMoves(previous.Owner, placement.Owner, forced):
+			// This node may only have missed some moves, so its records must not outlast a sweep of the owner.
+			target := directory.NewMoveTarget(
+				placement.HighestTag.Counter+1, next.GetLogicalTime(), placement.Owner.Group, own.ID)
+			targets = append(targets, directory.NewTargetRegister(shard, target))
 		}
 	}
 	if len(targets) > 0 {
@@ -102,13 +112,22 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 	return targets
 }
 
-// areConcurrentMoves reports whether a recovered group may have missed one of the moves previous and next, and have
-// been the source of the other. An unfinished move must name that source, because one of release 0.3.0 names none, and
-// would be canceled each time.
-func areConcurrentMoves(previous, next directory.Assignment, isFinished bool, forced []directory.Group) bool {
+// mayBeConcurrentMoves reports whether a recovered group may have missed one of the moves previous and next, and have
+// begun the other.
+func mayBeConcurrentMoves(previous, next directory.Assignment, forced []directory.Group) bool {
 	return previous.Tag != directory.InitialTag && !next.IsMoveFrom(previous.Group) &&
 		slices.ContainsFunc(forced, func(group directory.Group) bool {
-			return previous.IsMoveBefore(group) != next.IsMoveBefore(group) &&
-				(isFinished || next.IsMoveFrom(group.ID) || previous.IsMoveFrom(group.ID) && next.IsMoveBefore(group))
+			return previous.IsMoveBefore(group) != next.IsMoveBefore(group)
 		})
+}
+
+// areConcurrentMoves is mayBeConcurrentMoves if next cannot follow from previous: it lacks a recovery that previous
+// knew of, or its counter leaves no room for a move in between. The tags of release 0.3.0 name no source and no logical
+// time, so they never qualify as the later move.
+func areConcurrentMoves(previous, next directory.Assignment, forced []directory.Group) bool {
+	isEvidence := func(group directory.Group) bool {
+		return (previous.HasLogicalTimeOf(group) && next.IsMoveBefore(group)) ||
+			(next.HasLogicalTimeOf(group) && next.Tag.Counter <= previous.Tag.Counter+1)
+	}
+	return mayBeConcurrentMoves(previous, next, forced) && slices.ContainsFunc(forced, isEvidence)
 }

@@ -76,6 +76,11 @@ func (a Assignment) IsMoveBefore(group Group) bool {
 	return a.Tag != InitialTag && a.Tag.Sequence/uint64(time.Microsecond) < group.GetForcedRecoveryTime()
 }
 
+// HasLogicalTimeOf reports whether the latest forced recovery that the move of a knew of is that of group.
+func (a Assignment) HasLogicalTimeOf(group Group) bool {
+	return a.Tag.Sequence == (group.GetForcedRecoveryTime()+1)*uint64(time.Microsecond)
+}
+
 // NewRetainingTarget returns the target by which group keeps the records that the owner of p may lack. Its writer ID
 // is odd.
 func (p *Placement) NewRetainingTarget(group GroupID) Assignment {

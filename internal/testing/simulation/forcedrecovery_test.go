@@ -11,7 +11,9 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/reclaimer"
+	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
@@ -457,5 +459,73 @@ func TestF192RecoveryOfTheFormerOwnerKeepsNoReclaimedValue(t *testing.T) {
 		if s.RunFor(10 * time.Second); d.node.Status().RecordCount != 0 {
 			s.t.Errorf("RecordCount = %d, expected 0", d.node.Status().RecordCount)
 		}
+	})
+}
+
+func TestF198SweepThatArrivesDuringRecoveryVoidsNothing(t *testing.T) {
+	for name, isDelayed := range map[string]func(*wire.TransferRequest) bool{
+		"during the transfer": func(*wire.TransferRequest) bool { return true },
+		"during the marking":  func(request *wire.TransferRequest) bool { return request.IncludesVoid },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOneSeed(t, 1, func(s *schedule) {
+				stale := s.connectClient()
+				s.requireSuccess(stale, newOperations(coordinator.KindPut, s.listNamePerShard()))
+				s.RunFor(settleDuration)
+				saveImages(s.machines...)
+				s.deleteAndReclaim(stale)
+				s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
+				swept := wire.EncodeExchange(s.machines[0].snapshot.Directory, directory.Digests{}, 0)
+				stale.Crash()
+				restartWithDamage((*disk).restoreCopy, s.machines...)
+				s.RunFor(time.Second)
+				transfers := s.holdPackets(hasKind(wire.Transfer.Kind), negate(isReply), func(packet *network.Packet) bool {
+					request, _, err := wire.ParseControl[wire.TransferRequest](packet.Frame[wire.RequestHeaderBytes:])
+					return err == nil && isDelayed(&request)
+				})
+				recovery := s.startCommand(newGroupRecover(getGroupID(s.machines)))
+				s.waitForPacket(transfers)
+				s.RunFor(settleDuration)
+				s.sendExchange(swept, s.machines)
+				transfers.Release()
+				s.finishCommand(recovery)
+				s.readAllNames()
+			})
+		})
+	}
+}
+
+// sendExchange passes directory registers to members, as a client that has cached them does.
+func (s *schedule) sendExchange(payload []byte, members []*machine) {
+	host := s.newHost(platform.RoleAdmin)
+	for _, member := range members {
+		host.Go(func() {
+			endpoint := rpc.Endpoint{Peer: rpc.NewPeer(host, host, member.address, nil), Target: member.target}
+			s.Fail(discardResult(rpc.Call(endpoint, wire.ExchangeDirectory, wire.Empty{}, payload)))
+		})
+	}
+	s.RunFor(settleDuration)
+}
+
+// One member misses two moves of a shard that its group has owned, and returns during a cycle of the last owner.
+func TestF192MemberThatMissedTwoMovesBringsNoDeletedNameBack(t *testing.T) {
+	runOneSeed(t, 3, func(s *schedule) {
+		first, second, last := s.groups[0], s.groups[1], s.groups[2]
+		name, late := s.listNamesOfShard(0, 1)[0], second[0]
+		s.runCommand(newMove(0, getGroupID(second)))
+		s.runOperation(s.connectClient(), coordinator.KindPut, name)
+		saveImages(first...)
+		restartWithDamage((*disk).restoreCopy, first...)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(getGroupID(first)))
+		late.crash()
+		s.runCommand(newMove(0, getGroupID(first)))
+		s.runCommand(newMove(0, getGroupID(last)))
+		finishCycle := s.scanInIsolation(last, name)
+		late.start()
+		s.waitUntilServing(late)
+		finishCycle()
+		s.RunFor(10 * time.Second)
+		s.readAndRebalance()
 	})
 }

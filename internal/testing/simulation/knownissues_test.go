@@ -90,3 +90,13 @@ func TestF157ComparisonWithSlowMemberEndsWithinTwoGracePeriods(t *testing.T) {
 		s.expectRestartWithin(c, 2*recovery.DefaultGracePeriod)
 	})
 }
+
+// A member of the added group cannot tell this from moves that only it has missed.
+func TestF80ThreeMovesAndACycleEraseNoWriteOfTheOwner(t *testing.T) {
+	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
+		s.reclaimInIsolation(s.moveThreeTimes(), s.names[2])
+		s.partition.Discard()
+		s.RunFor(gossipDuration)
+		s.readAllNames()
+	})
+}

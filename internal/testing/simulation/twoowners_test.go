@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
@@ -184,17 +182,11 @@ func TestF80SweepAfterTheMergeErasesNoValueOfTheOtherGroup(t *testing.T) {
 func TestF80TargetOfTheMissedMoveDropsNoWrite(t *testing.T) {
 	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
 		s.runOperation(s.connectClient(), coordinator.KindPut, s.names[1])
-		shard, host := s.getShard(s.names[1]), s.newHost(platform.RoleAdmin)
+		shard := s.getShard(s.names[1])
 		target := directory.NewTargetRegister(shard, s.added[0].snapshot.Directory.GetPlacement(shard).Owner)
 		payload := wire.EncodeExchange(directory.New(s.versions.merged.Manifest).Merge([]directory.Register{target}),
 			directory.Digests{}, 0)
-		for _, member := range s.recovered {
-			host.Go(func() {
-				endpoint := rpc.Endpoint{Peer: rpc.NewPeer(host, host, member.address, nil), Target: member.target}
-				s.Fail(discardResult(rpc.Call(endpoint, wire.ExchangeDirectory, wire.Empty{}, payload)))
-			})
-		}
-		s.RunFor(settleDuration)
+		s.sendExchange(payload, s.recovered)
 		s.partition.Discard()
 		s.RunFor(10 * time.Second)
 		s.readAndRebalance()
@@ -210,6 +202,26 @@ func TestF80WritesSurviveTheLossOfEveryRecoveredDiskInTurn(t *testing.T) {
 		}
 		s.partition.Discard()
 		s.RunFor(10 * time.Second)
+		s.readAndRebalance()
+	})
+}
+
+// moveThreeTimes adds a third group to the recovered one, and moves the shard to it, back, and to it again.
+func (s *twoOwners) moveThreeTimes() (third []*machine) {
+	third = s.addMachines(len(s.added))
+	s.seeds = listAddresses(s.recovered)
+	s.runCommand(newGroupAdd(third))
+	for _, destination := range [][]*machine{third, s.recovered, third} {
+		s.runCommand(newMove(s.getShard(s.names[0]), getGroupID(destination)))
+	}
+	return third
+}
+
+func TestF80ThreeMovesFromRecoveredGroupDropNoWriteOfTheOwner(t *testing.T) {
+	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
+		s.moveThreeTimes()
+		s.partition.Discard()
+		s.RunFor(gossipDuration)
 		s.readAndRebalance()
 	})
 }
