@@ -19,4 +19,8 @@ backfill of ever older DeleteAts, that left out all earlier boundaries, so their
 
 ## Stalled reads
 
-Open. The cause is unknown.
+Open. The cause is unknown, and so there is no expected failure. Two suspects were ruled out:
+
+- A directory sync through a paused relay did block for 2 s (F173), but no read waits for a sync after a replacement. In a scripted network
+  with that fix reverted, one host with new incarnations and all other relays paused during the syncs, every Get and Put ended within 20 ms.
+- A forwarded route is kept until it fails, but only a recovering member has one, and reads do not wait for that member. This is from the code.
