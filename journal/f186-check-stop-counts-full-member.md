@@ -5,10 +5,13 @@ approved the stop of a third, after which reads and overwrites of those names fa
 
 **Cause.** The fix of F103 exempted a node that refuses only growth. But the write-back of a name that a node lacks is growth there.
 
-**Fix.** A member that has refused a commit within the last minute does not count as remaining, or toward the tolerated failures.
-Its repair repeats that refusal for as long as it lacks records. A node that is only near its limit refuses no commit, and counts.
+**Fix.** A member that has refused a commit does not count as remaining, or toward the tolerated failures.
+It reports that refusal until a minute has passed without one, and it has then held the whole tables of two peers. A node that is only near its limit refuses no commit, and counts.
 
-**Cost.** Such a member counts again a minute after it has got space. It stays ready, because it serves what it holds, so a
+**Independent check.** The first fix relied on repair to repeat the refusal within its minute. A second model showed that under steady
+writes, repair only takes samples, which reach one missing name less often.
+
+**Cost.** Such a member counts again one or two minutes after it has got space. Under load it compares its whole table up to once a minute. It stays ready, because it serves what it holds, so a
 procedure that relies only on `/readyz` can still stop a third member.
 
-**Test.** `admin.TestF186MembersAtTheirCapacityTolerateNoStop`.
+**Tests.** `admin.TestF186MembersAtTheirCapacityTolerateNoStop`, `simulation.TestF186MemberReportsARefusalWhileItLacksTheRecord`.

@@ -168,7 +168,12 @@ func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest 
 	n.peers[memberIndex].failure.Store(&failure)
 	n.peers[memberIndex].lastServingTime.Store(int64(n.config.Runtime.Now()))
 	n.replica.ObserveProgress(memberIndex, progress)
-	if n.Snapshot().State == wire.StateServing && tableDigest != n.getTableDigest() {
+	if n.Snapshot().State != wire.StateServing {
+		return
+	}
+	if observationCount, _ := n.repair.refusal.startComparison(); tableDigest == n.getTableDigest() {
+		n.repair.refusal.recordMerge(memberIndex, observationCount)
+	} else {
 		n.scheduleRepair(memberIndex)
 	}
 }

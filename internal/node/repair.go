@@ -19,6 +19,7 @@ type repairState struct {
 	// differingPeers is the quorum.Set of the peers whose heartbeats have shown another table since their last turn.
 	differingPeers atomic.Uint32
 	sampler        replication.Sampler
+	refusal        refusalState
 	// lastStoreCount and previousStoreCount are Node.storeCount at the last two heartbeat intervals.
 	lastStoreCount, previousStoreCount atomic.Uint64
 	// lastRecordTime is the time of the last recordStoreCount. No sample is taken before resumeTime.
@@ -102,7 +103,7 @@ func (n *Node) waitForNextSample() {
 }
 
 // repairFrom merges the newer records of a peer. A node that receives stores compares a sample first, and the whole
-// table only if the sample shows that it is behind.
+// table only if the sample shows that it is behind, or if it may still lack a record that it has refused.
 func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 	runtime, endpoint := n.config.Runtime, n.getPeerEndpoint(memberIndex)
 	peer := replication.Peer{OnMerge: n.countRepairedRecords}
@@ -117,15 +118,20 @@ func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 		}
 		return reply, err
 	}
-	if hasStores {
-		if n.repair.isDeferred(runtime.Now()) {
-			return nil // The next heartbeat schedules the peer again.
-		}
+	if hasStores && n.repair.isDeferred(runtime.Now()) {
+		return nil // The next heartbeat schedules the peer again.
+	}
+	observationCount, needsWholeTable := n.repair.refusal.startComparison()
+	if hasStores && !needsWholeTable {
 		if isBehind, err := n.repair.sampler.MergeSample(n.replica, peer); err != nil || !isBehind {
 			return err
 		}
 	}
-	return replication.NewReceiver(n.replica).MergeTable(peer)
+	err := replication.NewReceiver(n.replica).MergeTable(peer)
+	if err == nil {
+		n.repair.refusal.recordMerge(memberIndex, observationCount)
+	}
+	return err
 }
 
 func (n *Node) countRepairedRecords(records []byte) {

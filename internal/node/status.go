@@ -103,7 +103,10 @@ func (n *Node) CheckReady() error {
 }
 
 // getFailure returns the permanent failure of the storage, or else its current lack of a resource, or nil.
-func (n *Node) getFailure() error { return cmp.Or(n.replica.Store.Err(), n.replica.Store.Shortage()) }
+// Every heartbeat calls it, so no refusal expires unobserved.
+func (n *Node) getFailure() error {
+	return cmp.Or(n.replica.Store.Err(), n.repair.refusal.observeShortage(n.replica.Store.Shortage()))
+}
 
 // describeFailure returns the wire.NodeStatus.Failure of the node.
 func (n *Node) describeFailure() string {

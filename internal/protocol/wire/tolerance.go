@@ -3,8 +3,8 @@ package wire
 import "github.com/korimo/quoreg/internal/protocol/quorum"
 
 // CanStoreAll reports whether a node with the NodeStatus.State state and the NodeStatus.Failure failure counts in the
-// quorum of every name. A full node has refused records that its peers hold, and also refuses their write-backs. Its
-// repair renews that failure for as long as it lacks them.
+// quorum of every name. A full node has refused records that its peers hold, and also refuses their write-backs. It
+// reports that failure for as long as it may lack them.
 func CanStoreAll(state State, failure string) bool { return state == StateServing && failure == "" }
 
 // Tolerance counts the members of one group by what they can store.
