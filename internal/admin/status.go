@@ -31,7 +31,7 @@ type NodeReport struct {
 	// Group is empty for a node that belongs to none.
 	Group string     `json:"group"`
 	State wire.State `json:"state"`
-	// Error explains wire.StateUnreachable and wire.StateFailed, or names a resource that the node lacks.
+	// Error explains wire.StateUnreachable and wire.StateFailed, or names what else the node lacks.
 	Error   string           `json:"error,omitempty"`
 	Zone    string           `json:"zone"`
 	Host    string           `json:"host"`
@@ -129,6 +129,10 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 		}
 		answer.node.Group = id
 		members[memberIndex] = answer.describe()
+		if answer.node.State == wire.StateUninitialized && answer.node.Address != member.Address {
+			members[memberIndex].Error = fmt.Sprintf("it advertises %s, so its peers do not invite it; "+
+				"restart it with --advertise=%s, or run replace", answer.node.Address, member.Address)
+		}
 		if members[memberIndex].State != wire.StateServing {
 			continue
 		}
@@ -145,20 +149,24 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 
 // appendOtherNodes appends the probed nodes that are not among members.
 func (s *probeRound) appendOtherNodes(members []NodeReport) []NodeReport {
-	isAddressListed, isNodeListed := make(map[string]bool), make(map[directory.NodeID]bool)
+	// A start ID identifies a process under any of its addresses. The copy of a data directory has the same node ID.
+	isAddressListed, isStartListed := make(map[string]bool), make(map[uint64]bool)
 	for _, member := range members {
-		isAddressListed[member.Address], isNodeListed[member.NodeID] = true, true
+		isAddressListed[member.Address] = true
+		if member.NodeID != 0 {
+			isStartListed[s.byAddress[member.Address].node.StartID] = true
+		}
 	}
 	for _, other := range s.probes {
 		if s.connection != nil &&
-			(other.err != nil || isAddressListed[other.address] || isNodeListed[other.node.NodeID]) {
+			(other.err != nil || isAddressListed[other.address] || isStartListed[other.node.StartID]) {
 			continue
 		}
 		report := other.describe()
 		if other.err == nil && isInitialized(other.node) && isRetired(s.connection.Directory(), other.node) {
 			report.State = wire.StateRetired
 		}
-		members, isNodeListed[report.NodeID] = append(members, report), true
+		members, isStartListed[other.node.StartID] = append(members, report), true
 	}
 	return members
 }
