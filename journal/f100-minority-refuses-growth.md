@@ -10,5 +10,6 @@ Found by a model acting as an independent tester.
 - **Cost.** While members are down, the others can exceed their limits, up to their physical capacity. With two members down and
   one at its physical capacity, such a write is unavailable at its deadline, instead of getting `ErrNoSpace` at once.
 - **Deletes.** The fix of [F170](f170-delete-in-a-full-mixed-group.md) refused a Delete as soon as the member with the third reservation was
-  2 ms late. It now awaits that member until it is down, or has been silent for 100 ms.
+  2 ms late. It now awaits that member until it is down or 100 ms late. A tester found that the first version only repeated the
+  query, and so never saw the reply of a steadily late member. The Delete now stays in its batch.
 - **Tests.** `simulation.TestF100*`, and the mutation `two-members-refuse-growth`.

@@ -32,7 +32,7 @@ func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
 		if b.phase == abd.PhaseStore {
 			action = t.operation.HandleStoreResult(b.round.IsAcknowledged(int(t.entryIndex)), isFinal)
 		} else {
-			action = q.decideQuery(b, t, isFinal)
+			action = q.decideQuery(b, t, isFinal && !q.awaitsReservation(b, t))
 		}
 		if action == abd.ActionAdmitWrite {
 			action = q.admitWrite(b, t)
