@@ -11,10 +11,14 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
-// runAfterOperations calls action before every file operation but the first operationCount.
+// runAfterOperations calls action before every file operation but the first operationCount. It also delays the
+// maintainer, so that the committer always runs ahead of it.
 func (h *harness) runAfterOperations(operationCount int, action func()) {
 	var mutex sync.Mutex
-	h.disk.SetHook(func(vfstest.OperationKind, string) error {
+	h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
+		if kind == vfstest.OperationStat && path == manifestPath {
+			time.Sleep(time.Millisecond)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if operationCount--; operationCount < 0 {

@@ -122,13 +122,7 @@ func TestF106RequestsDoNotOutrunTheMeasurementOfAFullVolume(t *testing.T) {
 		h.options.MaxSegmentBytes = 0
 		h.restartStore()
 		h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount, valueBytes)))
-		h.takeFreeSpace()
-		h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
-			if kind == vfstest.OperationStat && path == manifestPath { // This delays only the maintainer.
-				time.Sleep(time.Millisecond)
-			}
-			return nil
-		})
+		h.keepVolumeFull(0)
 		for range 8 {
 			h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount/2, valueBytes)))
 		}
@@ -153,6 +147,25 @@ func TestF106PartOfARequestFitsInTheSmallestFile(t *testing.T) {
 			h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount, valueBytes)))
 		}
 	})
+}
+
+// The files are oversized for the remaining free space, so the store closes them early and replaces them.
+func TestF106VolumeThatFillsWhileFilesAreReplacedBlocksNoCommit(t *testing.T) {
+	for operationCount := 100; operationCount < 180; operationCount += 5 {
+		testCase := enlargementCase{volumeBytes: 16 << 20, nameCount: 60}
+		testCase.run(t, func(h *harness) {
+			h.disk.SetCapacity(h.disk.UsedBytes() + 2<<20)
+			h.keepVolumeFull(operationCount)
+			time.Sleep(volumePollInterval)
+			for testCase.nameCount > 25 {
+				testCase.nameCount--
+				tombstone := h.makeRecord(formatName(testCase.nameCount), register.FlagTombstone, 0)
+				h.requireSuccess(h.commitWithTimeout(tombstone))
+			}
+			h.keepVolumeFull(0)
+			testCase.checkProgress(h)
+		})
+	}
 }
 
 func TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume(t *testing.T) {
