@@ -24,6 +24,9 @@ incarnation. No check of its own can close that, because the pause can follow th
 incarnation at each peer before that peer answers step 1. The peers persist the highest reservation and return it, and the node
 repeats the step until its own is the highest. Two recovery quorums share a peer, so a later replacement outranks it.
 
+The simulator's seeds 3004125 and 3009502 then showed a node that was replaced right after its step 1. It waited forever for a peer to
+reach it, instead of retiring. It now reads its member register again every 5 s of that wait.
+
 | Rejected | Reason |
 |---|---|
 | Waiting before step 1 | A replaced node would never learn from its peers that it is retired. |

@@ -157,15 +157,21 @@ func (a *attempt) cancelReplacement() error {
 }
 
 // waitUntilReachable delays an untrusted node until the member's address is known to lead to this process. A copy, or a
-// node that has been replaced, can advertise that address too.
+// node that has been replaced, can advertise that address too. No peer contacts a node that is replaced during this
+// wait, so it reads its member register again every logInterval.
 func (a *attempt) waitUntilReachable() error {
 	if current := a.Replica.Snapshot(); current.IsTrusted || current.MayReplace {
 		return nil
 	}
-	return a.waitUntil("no peer reaches this node at the member's address, which another node may have taken over",
+	var roundErr error
+	err := a.waitUntil("no peer reaches this node at the member's address, which another node may have taken over",
 		func() bool {
-			return a.IsReachable.Swap(false) && a.findDuplicate() == nil
+			if a.Pool.Runtime.Now()-a.roundEndTime >= logInterval {
+				roundErr = a.newRound(nil).run()
+			}
+			return roundErr != nil || (a.IsReachable.Swap(false) && a.findDuplicate() == nil)
 		})
+	return cmp.Or(err, roundErr)
 }
 
 // waitUntil polls condition, and logs reason every logInterval.

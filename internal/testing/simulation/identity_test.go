@@ -393,3 +393,15 @@ func TestF168NodeThatWasPausedRepeatsStep1(t *testing.T) {
 		s.expectStableMembers(old.host.Resume)
 	})
 }
+
+func TestF168NodeThatIsReplacedAfterStep1Retires(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		old := s.groups[0][0]
+		requests := s.holdPackets(isTo(old), negate(isReply), hasFrame)
+		restartWithDamage(func(d *disk) { s.Fail(d.Mount().Remove(dataDirectory + "/manifest")) }, old)
+		s.RunFor(heartbeatDuration)
+		s.groups[0][0] = s.replace(old)
+		s.expectStableMembers(requests.Discard)
+		s.waitUntil("the old node to retire", hasState(wire.StateRetired, old))
+	})
+}
