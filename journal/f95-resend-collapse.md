@@ -86,6 +86,10 @@ These are successes in percent of the capacity at twice that load, from 12 s to 
 delay that they do not cause. A tolerance that grew with time halved the successes. Probes from the first event on shortened the initial
 gap by 4 s, but any timeout on a busy machine would start them. An interval after each slow success only shifted the waves.
 
+**Regression:** A probe went only to the members that had answered. If one of them had paused since, calls waited for it, and its reply
+counted as an overload seconds later. A model acting as an independent tester showed that with moving pauses. A probe now goes to all members,
+and is dropped once a later request has a quorum (`TestF95MovingPausesRefuseNothing`).
+
 **Open:** The requests from before the limits must drain first, which takes 150 clients 8 to 16 s. A queue that exceeds the silence
 timeout of the connections delivers no late reply, and so looks like an outage. With 150 clients behind one unbounded queue or at four times the
 capacity, and with 400 clients, almost nothing succeeded for a minute. In the first and the last case, failures continued for the 14 s that were

@@ -19,6 +19,8 @@ type admissionProbe struct {
 	sequence          uint64
 	sendTime          time.Duration
 	pending, answered quorum.Set
+	// eventMembers were answering at the last overload event.
+	eventMembers quorum.Set
 	// A timely probe admits the calls until expiryTime. No further probe is sent before resumeTime.
 	expiryTime, resumeTime time.Duration
 	// interval separates a late probe from the next. It doubles, because probes alone can overload a group.
@@ -70,19 +72,19 @@ func (q *groupQueue) admitTask(t *task) {
 	}
 	q.probe.held = append(q.probe.held, *t)
 	if q.now >= q.probe.resumeTime {
-		q.sendProbe(q.getBroadcastMembers())
+		q.sendProbe()
 	}
 }
 
-// sendProbe replaces the last probe.
-func (q *groupQueue) sendProbe(members quorum.Set) {
+// sendProbe replaces the last probe. It has no hedge, so it goes to the silent members too.
+func (q *groupQueue) sendProbe() {
 	probe := &q.probe
 	q.lastSequence = q.lastSequence%maxSequence + 1
 	probe.sequence, probe.sendTime, probe.pending, probe.answered = q.lastSequence, q.now, 0, 0
 	probe.resumeTime = q.now + platform.AddJitter(q.config.Runtime, lostProbeFactor*min(probe.timeout, DefaultTimeout))
 	empty := q.newRequest(&batch{delivery: delivery{sequence: q.lastSequence, phase: probe.phase, group: q.group}}, 0)
 	empty.body = wire.GetBarrierBody(empty.kind)
-	for memberIndex := range members.All() {
+	for memberIndex := range q.links {
 		if member := &q.links[memberIndex]; member.send(empty, member.selectRelay(len(empty.body))) {
 			probe.pending |= quorum.SetOf(memberIndex)
 		}
@@ -100,6 +102,16 @@ func (q *groupQueue) recordProbeLoss(members quorum.Set) {
 	}
 }
 
+// dropOvertakenProbe ends a probe that still lacks a quorum when the later batch b has one. Its delay is no queue.
+func (q *groupQueue) dropOvertakenProbe(b *batch) {
+	probe := &q.probe
+	if probe.sequence != 0 && b.sendTime > probe.sendTime && getRequestKind(b.phase) == getRequestKind(probe.phase) &&
+		!probe.answered.IsQuorum() {
+		probe.sequence = 0
+		q.recordProbeLoss(quorum.AllMembers)
+	}
+}
+
 // recordProbeReply ends the congestion if no member had a queue for the probe that followed an overload event.
 func (q *groupQueue) recordProbeReply(memberIndex int) {
 	probe, state, hadQuorum := &q.probe, &q.congestion, q.probe.answered.IsQuorum()
@@ -111,7 +123,7 @@ func (q *groupQueue) recordProbeReply(memberIndex int) {
 	if !hadQuorum {
 		q.decideHeldTasks(q.now - probe.sendTime)
 	}
-	if probe.pending == 0 && q.now-state.eventTime <= maxRetryDelay {
+	if probe.pending&probe.eventMembers == 0 && q.now-state.eventTime <= maxRetryDelay {
 		state.endTime, state.memoryEndTime, state.lacksSuccess, probe.endTime = 0, 0, false, 0
 	}
 }

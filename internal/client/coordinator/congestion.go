@@ -132,7 +132,8 @@ func (q *groupQueue) detectOverload() {
 	}
 	state.lastTimeout, state.lacksSuccess = expiredCall{}, true
 	state.eventTime, state.endTime = q.now, q.now+2*expired.timeout
-	q.sendProbe(answering) // The replies that end a stall are as late as those of an overload.
+	q.probe.eventMembers = answering
+	q.sendProbe() // The replies that end a stall are as late as those of an overload.
 }
 
 func (c *congestion) exemptsReads() bool { return !c.limitsReads || !c.isSlow(abd.PhaseQuery) }

@@ -64,6 +64,7 @@ func (t *queueTable) handleReply(frame []byte) {
 // recordDuration updates the averages of the phase when b first has a quorum, by a reply that took roundTrip.
 func (q *groupQueue) recordDuration(b *batch, roundTrip time.Duration) {
 	if !b.hasQuorum {
+		q.dropOvertakenProbe(b)
 		q.recordQuorumReply(getRequestKind(b.phase), roundTrip)
 	}
 	duration := min(q.now-b.sendTime, maxRetryDelay)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,6 +106,33 @@ func TestF95RefusalsEndUnderAStandingDelay(t *testing.T) {
 				}
 				if successCount, failureCount := s.measureLoad(running, 10*time.Second); failureCount > 0 {
 					s.t.Errorf("%d calls failed and %d succeeded, expected no failure", failureCount, successCount)
+				}
+			})
+		})
+	}
+}
+
+// One of the members that have answered since a call began is paused when that call's late replies arrive.
+func TestF95MovingPausesRefuseNothing(t *testing.T) {
+	for _, outageCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("outages=", outageCount), func(t *testing.T) {
+			runSchedule(t, 1, func(s *schedule) {
+				caller, m := s.connectClient(), s.machines
+				pause, resume := func(m *machine) { m.host.Pause() }, func(m *machine) { m.host.Resume() }
+				for range outageCount {
+					applyToAll(resume, m[3])
+					applyToAll(pause, m[:3]...)
+					s.countRefusals(caller, 1, coordinator.Operation{Kind: coordinator.KindGet, Name: testName})
+					applyToAll(pause, m[3])
+					applyToAll(resume, m[0], m[1])
+					s.RunFor(50 * time.Millisecond)
+				}
+				for index := range 100 {
+					if index == 80 {
+						applyToAll(resume, m[2], m[3])
+					}
+					s.runOperation(caller, coordinator.KindGet, testName)
+					s.RunFor(30 * time.Millisecond)
 				}
 			})
 		})
