@@ -46,6 +46,8 @@ Two of 1,000 random cases, with requests of 2 MiB, still blocked now and then.
 | The compaction reserve applied only once space was known to be scarce. Requests used both prepared files before the maintainer had measured the volume again. | The reserve always applies. A request therefore waits sooner for a maintainer that is behind. |
 | The size of a part followed the largest file, so a part could exceed the next one. | A part fits in the smallest file. |
 
+The unconditional reserve exposed a division by zero for a pass over missing segments. Two simulator seeds found it.
+
 A new random test lets the other program start at any file operation. In 6 of 300 cases the store had closed oversized files early,
 or removed them, for free space that was gone a moment later. It now does either only while the other files hold the compaction reserve.
 

@@ -12,6 +12,10 @@ still hold the compaction reserve. Until then the small files stay usable, so a 
 refuses this record alone. A directory of 0.3.0 with such files is converted at its first commit with room for three. The exception for
 records above 1/24 of `--max-disk-bytes` is gone.
 
+**Regressions.** A tester found two in the first version. The files had no room for the 8 bytes of a reclamation mark, which
+blocked one size in 512. An enlargement that lost the free space went on removing files, down to the compaction reserve. It
+now keeps the spare files once another program has taken the blocks that stores leave free.
+
 **Rejected.** Keeping files of both sizes: the log is compacted in order, so no large file need be free when the large
 record's turn comes. Extending every file: 30 files of 384 KiB would take 31 MiB of a volume of 24 MiB.
 

@@ -11,6 +11,9 @@ files. Such a directory has none, and `manifest.tmp` was first needed at a rotat
 of a recyclable file or of the last empty segment. Truncating a listed segment would be damage, so it punches a hole
 there, writes a manifest without that segment, and only then truncates it. Every intermediate state replays as intact.
 
+A tester killed that start after the hole was punched. The next one spent the freed blocks and left the hole in a listed
+segment, so it now repeats the whole procedure unless twice those blocks are free.
+
 **Rejected.** Overwriting the manifest or the metadata in place: a torn write would make the disk untrusted.
 
 **Limits.** It needs a file system that can punch holes, unless a recyclable file exists, and one free inode. A damaged

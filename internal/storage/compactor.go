@@ -119,7 +119,7 @@ func (c *compactor) startPass(maxBytes int64) {
 // narrowPass reduces the current pass to the oldest segment, which then needs only the space for its own copies.
 func (c *compactor) narrowPass() {
 	if c.passSegmentCount > 1 {
-		c.partitionBytes = c.partitionBytes*c.full[0].fileBytes/c.passBytes + 1
+		c.partitionBytes = c.partitionBytes*c.full[0].fileBytes/max(c.passBytes, 1) + 1
 		c.startPass(0)
 	}
 }

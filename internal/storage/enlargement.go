@@ -30,8 +30,8 @@ func (c *committer) prepareFiles(records []byte) error {
 		current.volumeFreeBytes = freeBytes
 	}
 	for record := range register.Records(records) {
-		if current.canStartEnlargement(int64(len(record))) {
-			recordBytes = max(recordBytes, int64(len(record)))
+		if current.canStartEnlargement(measureWithoutMark(record)) {
+			recordBytes = max(recordBytes, measureWithoutMark(record))
 		}
 	}
 	if computeFileBytes(recordBytes) <= current.smallestFileBytes || !current.canStartEnlargement(recordBytes) {
@@ -147,6 +147,12 @@ func (m *maintainer) enlargeRecyclableFiles(fileBytes int64) error {
 			if err := m.enlargeSegments([]*segment{unused}, fileBytes); err != nil {
 				return err
 			}
+			// Stores leave space for their small files. A program that takes it would also take that of this file.
+			freeBytes, err := m.store.options.FileSystem.FreeBytes(m.store.directory.path)
+			if err != nil {
+				return err
+			}
+			isNeeded = isNeeded || freeBytes < reserveFileBytes/2
 		}
 		if unused.fileBytes < fileBytes && !isNeeded {
 			m.recyclable = slices.DeleteFunc(m.recyclable, func(file *segment) bool { return file == unused })
@@ -188,7 +194,7 @@ func (m *maintainer) enlargeSegments(segments []*segment, fileBytes int64) error
 	return m.measureDisk()
 }
 
-// computeFileBytes returns the size of the smallest file that holds a record of recordBytes.
+// computeFileBytes returns the size of the smallest file that holds a record of recordBytes, and its mark.
 func computeFileBytes(recordBytes int64) int64 {
-	return segmentHeaderBytes + vfs.RoundUpToBlock(batchHeaderBytes+recordBytes)
+	return segmentHeaderBytes + vfs.RoundUpToBlock(batchHeaderBytes+recordBytes+register.MarkBytes)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 	"github.com/korimo/quoreg/internal/storage/vfstest"
 )
 
@@ -119,6 +120,35 @@ func TestF181PowerLossDuringTheEnlargementLosesNothing(t *testing.T) {
 			h.disk.SetHook(nil)
 			h.restartStore()
 			h.requireSuccess(interruptedCase.commitLargeValue(h))
+		})
+	}
+}
+
+// The batch of the large value fills its last block, and its mark adds 8 bytes.
+func TestF181FilesHoldTheLargestRecordWithAMark(t *testing.T) {
+	const valueBytes = 30*vfs.BlockBytes - batchHeaderBytes - register.RecordHeaderBytes - len("large")
+	testCase := enlargementCase{2 << 20, 0, 20, valueBytes}
+	testCase.run(t, func(h *harness) {
+		h.requireSuccess(testCase.commitLargeValue(h))
+		h.keepVolumeFull(0)
+		marked := h.acknowledged["large"].WithMark(h.counter + 1)
+		h.requireSuccess(h.commitWithTimeout(marked))
+		h.acknowledged["large"] = marked
+		testCase.checkProgress(h)
+	})
+}
+
+func TestF181AbortedEnlargementKeepsTheSpareFiles(t *testing.T) {
+	for operationCount := 1; operationCount < 200; operationCount *= 2 {
+		interruptedCase.run(t, func(h *harness) {
+			initial := h.store.getUsage()
+			h.keepVolumeFull(operationCount)
+			if err := interruptedCase.commitLargeValue(h); !errors.Is(err, register.ErrNoSpace) {
+				h.requireSuccess(err)
+			}
+			if actual, expected := h.store.Stats().DiskBytes, initial.computeTargetDiskBytes(); actual < expected {
+				h.Errorf("operationCount=%d: DiskBytes = %d, expected at least %d", operationCount, actual, expected)
+			}
 		})
 	}
 }

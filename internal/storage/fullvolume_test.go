@@ -183,6 +183,17 @@ func TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume(t *testing.T) {
 	})
 }
 
+// The segments of a damaged directory have no size if their files are missing.
+func TestF106PassOverMissingSegmentsCanBeNarrowed(t *testing.T) {
+	var c compactor
+	c.addSegment(&segment{tableGeneration: 1})
+	c.addSegment(&segment{tableGeneration: 2})
+	c.startPass(0)
+	if c.narrowPass(); c.partitionBytes <= 0 {
+		t.Errorf("partitionBytes = %d, expected a positive size", c.partitionBytes)
+	}
+}
+
 func TestF106ReplayKeepsTheProgressOfCompaction(t *testing.T) {
 	replayed, record := table.New(), newHarness(t, 1).makeRecord("name", 0, 100)
 	replayed.Replay(record, 1)

@@ -96,7 +96,7 @@ func (u *usage) needsSpareFile() bool {
 
 func measureLargestRecord(records []byte) (largestBytes int64) {
 	for record := range register.Records(records) {
-		largestBytes = max(largestBytes, int64(len(record)))
+		largestBytes = max(largestBytes, measureWithoutMark(record))
 	}
 	return largestBytes
 }

@@ -15,13 +15,16 @@ import (
 // segment file. A damaged directory stays unchanged (R18).
 func (r *replayer) allocateTemporaryFiles() error {
 	directory, names := r.directory, []string{manifestFileName, metadataFileName}
-	var missingBytes int64
+	missingBytes, shrinkBytes := int64(0), int64(commitMarkerFreeBytes)
 	for _, name := range names {
-		fileBytes, err := directory.measureMissingTemporaryFile(name)
+		fileBytes, isMissing, err := directory.checkTemporaryFile(name)
 		if err != nil {
 			return err
 		}
-		missingBytes += fileBytes
+		shrinkBytes += fileBytes
+		if isMissing {
+			missingBytes += fileBytes
+		}
 	}
 	if missingBytes == 0 || r.store.damage != nil {
 		return nil
@@ -29,11 +32,12 @@ func (r *replayer) allocateTemporaryFiles() error {
 	if hasSpace, err := directory.hasFreeSpace(missingBytes); hasSpace || err != nil {
 		return err
 	}
+	// The blocks that an interrupted start has deallocated do not suffice, so the next one finishes that work.
 	for _, freeSpace := range []func() error{
-		directory.releaseReserve, func() error { return r.shrinkUnusedFile(missingBytes + commitMarkerFreeBytes) },
+		directory.releaseReserve, func() error { return r.shrinkUnusedFile(shrinkBytes) },
 	} {
 		freeBytes, err := directory.fileSystem.FreeBytes(directory.path)
-		if err == nil && freeBytes < missingBytes {
+		if err == nil && freeBytes < 2*shrinkBytes {
 			err = cmp.Or(freeSpace(), directory.sync())
 		}
 		if err != nil {
@@ -45,8 +49,8 @@ func (r *replayer) allocateTemporaryFiles() error {
 		return err
 	}
 	for _, name := range names {
-		fileBytes, err := directory.measureMissingTemporaryFile(name)
-		if err == nil && fileBytes > 0 {
+		fileBytes, isMissing, err := directory.checkTemporaryFile(name)
+		if err == nil && isMissing {
 			err = ignoreFullVolume(directory.createZeroFile(name+temporarySuffix, fileBytes))
 		}
 		if err != nil {
@@ -56,19 +60,17 @@ func (r *replayer) allocateTemporaryFiles() error {
 	return directory.sync()
 }
 
-// measureMissingTemporaryFile returns the size of a file whose temporary file is smaller or absent, or else 0.
-func (d *dataDirectory) measureMissingTemporaryFile(name string) (int64, error) {
+// checkTemporaryFile returns the size of a file, and whether its temporary file is smaller or absent.
+func (d *dataDirectory) checkTemporaryFile(name string) (fileBytes int64, isMissing bool, err error) {
 	current, err := d.fileSystem.Stat(d.joinPath(name))
 	var temporary vfs.FileInfo
 	if err == nil {
 		temporary, err = d.fileSystem.Stat(d.joinPath(name + temporarySuffix))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	} else if temporary.Size >= current.Size {
-		return 0, nil
+		return 0, false, err
 	}
-	return current.Size, nil
+	return current.Size, temporary.Size < current.Size, nil
 }
 
 // shrinkUnusedFile frees byteCount bytes at the end of a recyclable file, or else of the last prepared segment.

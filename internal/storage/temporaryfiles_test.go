@@ -84,6 +84,10 @@ func TestF188PowerLossWhileASegmentIsShrunkIsNoDamage(t *testing.T) {
 			h.disk.SetHook(nil)
 			h.disk.LosePower()
 			h.restartAsNode()
+			for range 25 { // These reach the end of every file.
+				h.takeFreeSpace()
+				h.requireSuccess(h.commitWithTimeout(h.makeRequest(20, 1000)))
+			}
 		})
 	}
 }
