@@ -18,6 +18,10 @@ Found by a model acting as an independent tester.
   29 idle neighbors and 29 times its size in static files give the same `statfs` and the same directory. Any rule that reads only
   those either overcommits the first volume or refuses ordinary bursts on the second. With no bound on the divisor, a new node
   with 3 MiB of files, beside 100 GiB of static files and 100 GiB of free space, could reserve about 2 MiB.
+- **Also open, and not attempted.** A tester found that separate nodes all count on the same free space to enlarge their files for a
+  large value ([F181](f181-large-value-discards-files.md)). With about 10 MiB free, the last ones refuse a value that they have reserved, and
+  cannot finish a recovery (`knownissues.TestF99SeparateNodesStoreTheLargeValueThatTheyReserve`). The reservation would have to apply
+  the node's share to that space too.
 - **Rejected.** Allocating each reservation needs file operations in a query, which must not wait for the disk. Counting the nodes
   through locks on the mount point misses containers too.
 - **Cost.** Nodes on a volume with other files accept bursts of as little as a fifth of the earlier size, which is about 9% of its
