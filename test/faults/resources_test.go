@@ -85,7 +85,10 @@ func measureOrphanedBytes(t *testing.T, address string) (totalBytes uint64) {
 	return totalBytes
 }
 
+// measureLiveHeapBytes collects twice, because the first collection keeps the unused buffers of each sync.Pool, whose
+// number depends on that of the processors.
 func measureLiveHeapBytes() int {
+	runtime.GC()
 	runtime.GC()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
