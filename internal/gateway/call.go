@@ -31,8 +31,6 @@ type callOptions struct {
 	hasSuccessor   bool          // hasSuccessor is true if a later access waited for one of the runs at submission.
 	hasReservation bool          // hasReservation is true if the result's memory was reserved before submission.
 	fullDeadline   time.Duration // fullDeadline may be later than Call.Deadline. See callSet.submitCalls.
-	// awaitsClose is true if one of the writes has found a later one while a close may have been hidden.
-	awaitsClose bool
 	// hasOverdueInput is true if one of the writes has no valid clock unless its client is still connected.
 	hasOverdueInput bool
 	// assumesOpenClient is true if the clock of one of the writes is too late for a client that has closed.

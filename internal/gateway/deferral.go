@@ -18,17 +18,15 @@ type deferredWrite struct {
 	value                 []byte
 	timestamp, minCounter uint64
 	deadline              time.Duration
-	awaitsClose           bool // awaitsClose is that of the call.
 	// startTime is 0 until the end of the turn that has added the write, because that turn may yet read the socket.
 	startTime, maxStartTime time.Duration
 }
 
-func (s *scheduler) deferWrite(ended run, operation *coordinator.Operation, options callOptions) {
+func (s *scheduler) deferWrite(ended run, operation *coordinator.Operation, deadline time.Duration) {
 	s.deferredWrites = append(s.deferredWrites, deferredWrite{
 		run: ended, kind: operation.Kind, value: operation.Value, timestamp: operation.Timestamp,
 		minCounter: cmp.Or(operation.MinCounter, operation.HighestCounter()+1),
-		deadline:   options.fullDeadline, awaitsClose: options.awaitsClose,
-		maxStartTime: s.clock.now + s.clock.getMaxDeferralTime(),
+		deadline:   deadline, maxStartTime: s.clock.now + s.clock.getMaxDeferralTime(),
 	})
 }
 
@@ -46,7 +44,6 @@ func (s *scheduler) startDeferredWrites() {
 		open := s.calls.getOpenCall(next.run.first, next.deadline)
 		open.addOperation(next.run, next.kind, next.value, next.timestamp)
 		open.isRetry, open.Operations[len(open.runs)-1].MinCounter = true, next.minCounter
-		open.awaitsClose = open.awaitsClose || next.awaitsClose
 		s.deferredWrites = s.deferredWrites[1:]
 	}
 	if len(s.deferredWrites) == 0 {
@@ -67,6 +64,7 @@ func (s *scheduler) continueDeferral(write *deferredWrite) bool {
 			write.maxStartTime+s.clock.getMaxDeferralTime())
 	}
 	if startTime > now {
+		socket.lastWaitTime.Store(int64(now))
 		s.clock.scheduleTurn(startTime)
 		return true
 	}

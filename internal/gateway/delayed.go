@@ -123,7 +123,7 @@ func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 		c.wasDeferred = true
 	case hasLaterWrite && !c.isRetry &&
 		(socket.mayHideClose(now) || socket.mayHideCloseFromLateWrite(c.inputTime, now)):
-		c.wasDeferred, c.awaitsClose = true, true
+		c.wasDeferred = true
 	default:
 		return false
 	}

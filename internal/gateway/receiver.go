@@ -28,6 +28,7 @@ type receiver struct {
 
 	reader              socketReader
 	hasUnparsedCommands bool // hasUnparsedCommands is true if parsing stopped at a limit before the end of the input.
+	isAwaitingClose     bool // isAwaitingClose is true if the next command is a plain write, and mayHaveLateClock.
 	input               *input
 	inputBytes          int // inputBytes is the usage of budget.
 	timing              inputTiming
@@ -63,29 +64,31 @@ func (r *receiver) getIdleTime() time.Duration { return r.clock.now - r.timing.r
 
 // receiveCommands submits the commands of at most one segment, and reports whether the input has ended.
 func (r *receiver) receiveCommands() (isEOF bool) {
-	if r.hasUnparsedCommands && r.executor.canAcceptCommand() {
-		r.consumeInput(nil)
+	if r.isAwaitingClose && !r.mayHaveLateClock() {
+		r.isAwaitingClose, r.timing.readTime = false, r.clock.now
 	}
-	mayNeedToWait := !r.timing.delayed.isActive && (r.reader.hasRecentStall() || r.socket.hasBacklog.Load())
-	if mayNeedToWait && r.budget.hasRoom(priorityLow) {
-		r.readAhead() // Only queued input can wait for a close.
+	if r.hasUnparsedCommands && !r.isAwaitingClose && r.executor.canAcceptCommand() {
+		r.consumeInput(nil)
 	}
 	if r.canTakeSegment() {
 		r.consumeSegment()
 	} else {
 		r.readAhead()
 	}
+	if r.isAwaitingClose {
+		r.socket.lastWaitTime.Store(int64(r.clock.now))
+	}
 	if r.canTakeSegment() {
 		r.notifier.notify(eventProgress)
-	} else if len(r.reader.segments) > 0 && (r.socket.isPeerClosed.Load() || r.reader.isAwaitingClose()) {
-		r.clock.scheduleRetry() // The waits of the socketReader end by time alone.
+	} else if r.isAwaitingClose || (len(r.reader.segments) > 0 && r.reader.segments[0].origin.isBehindBacklog) {
+		r.clock.scheduleRetry() // These waits can end by time alone.
 	}
 	return r.reader.hasEnded() && !r.hasUnparsedCommands
 }
 
 func (r *receiver) canTakeSegment() bool {
 	return r.reader.hasInput() && !r.hasUnparsedCommands && r.executor.canAcceptCommand() &&
-		(r.timing.delayed.isActive || (!r.reader.isAwaitingOtherWrites() && !r.reader.isAwaitingClose()))
+		(r.timing.delayed.isActive || !r.reader.isAwaitingOtherWrites())
 }
 
 func (r *receiver) consumeSegment() {
@@ -162,6 +165,9 @@ func (r *receiver) parseCommands(data []byte) (offset int) {
 	for offset < len(data) && r.executor.canAcceptCommand() {
 		arguments, consumedBytes, err := parser.Parse(data[offset:], r.executor.getParserLimits())
 		switch {
+		case len(arguments) > 0 && r.mayHaveLateClock() && isPlainWriteCommand(arguments[0]):
+			r.hasUnparsedCommands, r.isAwaitingClose = true, true
+			return offset
 		case len(arguments) > 0:
 			if !r.executor.executeCommand(arguments, consumedBytes, len(data)-offset) {
 				r.hasUnparsedCommands = true
@@ -185,6 +191,17 @@ func (r *receiver) parseCommands(data []byte) (offset int) {
 	}
 	r.hasUnparsedCommands = offset < len(data)
 	return offset
+}
+
+// mayHaveLateClock reports whether a stall has kept the current input in the client's send buffer, and the client may
+// have closed before it arrived. Only that close would give its writes a clock that a newer write exceeds (R24).
+func (r *receiver) mayHaveLateClock() bool {
+	return r.timing.origin.followsStall && !r.timing.delayed.isActive && r.reader.mayPrecedeClose(r.timing.inputTime)
+}
+
+func isPlainWriteCommand(name []byte) bool {
+	spec := findCommandSpec(name)
+	return spec != nil && spec.handle == nil && spec.kind.IsPlainWrite()
 }
 
 func (r *receiver) releaseMemory() {

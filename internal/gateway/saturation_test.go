@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
 func TestF165OnlyFullSegmentsShowASaturatedLink(t *testing.T) {
@@ -71,4 +75,35 @@ func TestF165SegmentsOfASmallerPathMTUAreFullUnlessTheyEndACommand(t *testing.T)
 			t.Errorf("hasOnlyFullSegments after a read that ends with %q = %t, expected %t", data, actual, expected)
 		}
 	}
+}
+
+func TestF165OnlyPlainWritesBehindAStallWaitForAClose(t *testing.T) {
+	backend := newHoldingBackend()
+	server := startServer(t, Config{Backend: backend, Timeout: time.Hour})
+	client, socket := connectAndGetSocket(t, server)
+	reader := &server.listConnections()[0].receiver.reader
+	waitUntil(t, "an idle connection has a stall and a saturated link", func() bool {
+		server.dispatcher.mutex.Lock()
+		defer server.dispatcher.mutex.Unlock()
+		if server.dispatcher.state != waitingForSockets {
+			return false
+		}
+		reader.stallEndTime, reader.flowControl = 1, flowControlPeriod{
+			start: arrivalInterval{earliestTime: 1, latestTime: 1}, endTime: math.MaxUint64,
+		}
+		socket.stallDeferralEndTime.Store(math.MaxInt64)
+		socket.saturation.endTime.Store(math.MaxInt64)
+		return true
+	})
+	client.SendBytes(fmt.Sprintf("QUOREG.SETAT a %d 1\nSET b 1\n", testTimestamp))
+	for _, expected := range []string{"a", "b"} { // Commands that start together share a call.
+		write := <-backend.heldCalls
+		if len(write.Operations) != 1 || write.Operations[0].Name != expected {
+			t.Errorf("call has %d operations, expected only the write of %s", len(write.Operations), expected)
+			write.Done()
+			return
+		}
+		backend.executeCall(write)
+	}
+	client.ExpectReplies(":1\r\n", resp.OK)
 }

@@ -131,7 +131,7 @@ func (s *scheduler) finishCall(ended *call) {
 			s.finishRun(endedRun, operation)
 		case ended.wasDeferred && errors.Is(operation.Err, coordinator.ErrAbandoned) &&
 			s.clock.now < ended.fullDeadline:
-			s.deferWrite(endedRun, operation, ended.callOptions)
+			s.deferWrite(endedRun, operation, ended.fullDeadline)
 		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
 			s.clock.now < ended.fullDeadline:
 			s.finishAbandonedRun(endedRun)

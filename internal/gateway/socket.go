@@ -22,7 +22,9 @@ type clientSocket struct {
 	deferralEndTime atomic.Int64
 	// stallDeferralEndTime is deferralEndTime for the reads that were over minStallTime late.
 	stallDeferralEndTime atomic.Int64
-	saturation           saturationDetector
+	// lastWaitTime is the last turn in which a write waited for a close, and so delayed all input read until then.
+	lastWaitTime atomic.Int64
+	saturation   saturationDetector
 }
 
 // extendStallDeferral may be called only by turns.

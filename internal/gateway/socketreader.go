@@ -77,25 +77,24 @@ func (r *socketReader) hasEnded() bool { return len(r.segments) == 0 && (r.isEOF
 // isAwaitingOtherWrites reports whether the first queued segment may have arrived after the client's close, and so
 // recently that a write which began between the two may still be in flight, where no query finds it.
 func (r *socketReader) isAwaitingOtherWrites() bool {
-	if len(r.segments) == 0 || !r.segments[0].origin.isBehindBacklog || !r.socket.isPeerClosed.Load() || r.isStopped {
+	if len(r.segments) == 0 || !r.segments[0].origin.isBehindBacklog || r.isStopped {
 		return false
 	}
-	return r.clock.now-r.segments[0].readTime < min(r.clock.timeout, maxInFlightTime)
+	readTime := r.segments[0].readTime
+	return r.mayPrecedeClose(readTime) ||
+		(r.socket.isPeerClosed.Load() && r.clock.now-readTime < min(r.clock.timeout, maxInFlightTime))
 }
 
 func (r *socketReader) hasRecentStall() bool {
 	return r.clock.now < time.Duration(r.socket.stallDeferralEndTime.Load())
 }
 
-// isAwaitingClose reports whether the gateway has kept the first queued segment in the client's send buffer, and a
-// close that preceded its arrival may still be crossing the link. Only that close gives its writes a valid clock.
-func (r *socketReader) isAwaitingClose() bool {
-	if len(r.segments) == 0 || !r.canExtendQueue(0) || r.isStopped || r.socket.isPeerClosed.Load() {
-		return false
-	}
-	first, saturation := &r.segments[0], &r.socket.saturation
-	return (first.origin.followsStall || first.origin.isBehindBacklog) && r.queuedBytes <= basicReadAheadBytes &&
-		r.clock.now < min(saturation.getEndTime(), first.readTime+r.clock.timeout/2)
+// mayPrecedeClose reports whether a close that preceded the arrival of some input may still be crossing the link.
+// readTime is the turn that read that input.
+func (r *socketReader) mayPrecedeClose(readTime time.Duration) bool {
+	return !r.isStopped && !r.socket.isPeerClosed.Load() &&
+		r.queuedBytes <= basicReadAheadBytes && r.canExtendQueue(0) &&
+		r.clock.now < min(r.socket.saturation.getEndTime(), readTime+r.clock.timeout/2)
 }
 
 // takeSegment requires hasInput. It returns the first queued segment, or reads into buffer if there is none.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform"
@@ -76,8 +77,8 @@ func (c *call) checkEarlierVersion(nameHash uint64, tag register.Tag) bool {
 // has no time, so it counts as later only if the DEL is late and its client may have closed.
 func (c *call) checkLaterCreate(nameHash uint64, tag register.Tag) bool {
 	socket, now := c.owner.socket, platform.System{}.Now()
-	mayBeAbandoned := (c.awaitsClose || now-c.inputTime > maxWriteDelay) &&
-		(socket.checkDisconnected(now) || socket.mayHideCloseFromLateWrite(c.inputTime, now))
+	wasDelayed := now-c.inputTime > maxWriteDelay || c.inputTime <= time.Duration(socket.lastWaitTime.Load())
+	mayBeAbandoned := wasDelayed && (socket.checkDisconnected(now) || socket.mayHideCloseFromLateWrite(c.inputTime, now))
 	if !mayBeAbandoned && !socket.hasBacklog.Load() {
 		return false
 	}
