@@ -14,13 +14,11 @@ Release 0.3.0 does not record what it has freed, so the three empty disks counte
 
 ## Fix
 
-Only a trusted disk or an intact copy reports a freed sweep. That also covers a disk that has freed void records for space, and whose
-transfer has not ended.
+A disk that starts without an incarnation has received no record, and counts as having freed no sweep.
 
-## Cost
-
-If disks that were rolled back are part of a forced recovery, a deleted name can return from a stale one.
+The first fix did so for every untrusted disk but an intact copy. A tester showed that deleted names then returned in a move to new
+volumes, because 0.3.0 does not mark its copies as intact.
 
 ## Test
 
-`TestF196UntrustedDiskReportsNoFreedSweep` in `internal/node/replica`.
+`TestF196OnlyADiskThatHasRecoveredReportsAFreedSweep` in `internal/node/replica`.

@@ -28,14 +28,15 @@ func (r *Replica) storeSnapshot(previous, next *Snapshot) {
 }
 
 // restoreFreedSweeps follows the replay, which restores freed records because drops are not logged. A disk that has
-// lost data may lack the marks of its sweeps, and so counts as having freed none.
+// lost data may lack the marks of its sweeps, and so counts as having freed none. So does one without an incarnation,
+// which has received no record: release 0.3.0 does not note that.
 func (r *Replica) restoreFreedSweeps(hasLostData bool) {
 	current := r.Directory()
 	if current == nil || current.GetHighestSweep() == 0 {
 		return
 	}
 	r.dropVoidRecords(nil, r.getFreedSweeps(), func() {})
-	if hasLostData {
+	if hasLostData || r.Snapshot().Metadata.Incarnation.IsZero() {
 		r.local.FreedSweeps = &sweepRuns{}
 	}
 }
@@ -49,15 +50,10 @@ func (r *Replica) getFreedSweeps() sweepRuns {
 }
 
 // GetFreedSweep returns the mark below which the node has freed the records of the shards from firstShard to lastShard.
-// An untrusted disk reports 0 unless it is an intact copy, because it may never have received the marks of that sweep.
 func (r *Replica) GetFreedSweep(firstShard int) (sweep uint64, lastShard int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var freed sweepRuns
-	if metadata := r.Snapshot().Metadata; metadata.IsTrusted || metadata.IsIntactCopy {
-		freed = r.getFreedSweeps()
-	}
-	run := freed.findRun(firstShard)
+	run := r.getFreedSweeps().findRun(firstShard)
 	return run.Sweep, min(run.LastShard, r.Directory().Manifest.ShardCount-1)
 }
 

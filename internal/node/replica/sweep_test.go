@@ -43,21 +43,21 @@ func TestSweptTombstoneStaysVoidAfterTheLossOfTheMetadata(t *testing.T) {
 	}
 }
 
-// Release 0.3.0 frees every sweep of its directory, also on an empty disk that has only been invited.
-func TestF196UntrustedDiskReportsNoFreedSweep(t *testing.T) {
+// Release 0.3.0 frees every sweep of its directory, also on an empty disk that has only been invited. It marks a copy
+// as untrusted, and not as intact.
+func TestF196OnlyADiskThatHasRecoveredReportsAFreedSweep(t *testing.T) {
 	const sweep = 10
-	member := replicatest.Open(t, vfstest.NewMemoryDisk(1))
-	testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
-	testkit.RequireNoError(t, member.FreeVoidRecords(member.Directory()))
-	for _, testCase := range []struct {
-		isTrusted, isIntactCopy bool
-		expected                uint64
-	}{{isTrusted: true, expected: sweep}, {isIntactCopy: true, expected: sweep}, {}} {
+	for incarnation, expected := range map[register.Tag]uint64{directory.InitialTag: sweep, {}: 0} {
+		disk := vfstest.NewMemoryDisk(1)
+		member := replicatest.Open(t, disk)
+		testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
+		testkit.RequireNoError(t, member.FreeVoidRecords(member.Directory()))
 		testkit.RequireNoError(t, member.UpdateMetadata(func(next *replica.Metadata) {
-			next.IsTrusted, next.IsIntactCopy = testCase.isTrusted, testCase.isIntactCopy
+			next.IsTrusted, next.Incarnation = false, incarnation
 		}))
-		if actual, _ := member.GetFreedSweep(0); actual != testCase.expected {
-			t.Errorf("GetFreedSweep = %d, expected %+v", actual, testCase)
+		testkit.RequireNoError(t, member.Store.Close())
+		if actual, _ := replicatest.Open(t, disk).GetFreedSweep(0); actual != expected {
+			t.Errorf("GetFreedSweep with the incarnation %v = %d, expected %d", incarnation, actual, expected)
 		}
 	}
 }

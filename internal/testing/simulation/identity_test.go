@@ -373,24 +373,24 @@ func TestF168UnpublishedIncarnationOfAFastClockRetiresNoReplacement(t *testing.T
 	})
 }
 
-// The peers have lost the reservation of the old node, which is paused between steps 1 and 2.
+// The peers have lost the reservation of the first replacement, which is paused between steps 1 and 2.
 func TestF168NodeThatWasPausedRepeatsStep1(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
 		old := s.groups[0][0]
-		heartbeats := s.holdPackets(isTo(old), negate(isReply), hasFrame)
-		old.clockOffset = time.Hour
-		restartWithDamage(func(d *disk) { s.Fail(d.Mount().Remove(dataDirectory + "/manifest")) }, old)
-		s.RunFor(heartbeatDuration)
 		old.host.Pause()
-		heartbeats.Release()
-		s.RunFor(settleDuration)
-		s.holdPackets(isTo(old), hasKind(wire.ExchangeDirectory.Kind), negate(isReply))
+		abandoned, replace := s.newReplace(old)
+		abandoned.setClockOffset(time.Hour)
+		started := s.startCommand(replace)
+		s.waitUntil("the first replacement to join", hasState(wire.StateRecovering, abandoned))
+		s.RunFor(500 * time.Millisecond) // It is waiting for an answer from the old node.
+		abandoned.host.Pause()
+		started.Crash()
 		for _, peer := range s.groups[0][1:] {
 			restartWithDamage((*disk).Wipe, peer)
 			s.waitUntilServing(peer)
 		}
 		s.groups[0][0] = s.replace(old)
-		s.expectStableMembers(old.host.Resume)
+		s.expectStableMembers(abandoned.host.Resume)
 	})
 }
 
