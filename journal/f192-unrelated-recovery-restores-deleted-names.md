@@ -22,6 +22,9 @@ A tester then brought the names back through that last rule. A member that had m
 second owner, and retained its old values. A member now retains a shard only if the tags show that the other move cannot have followed
 its own. Otherwise it adds an ordinary target, which no sweep contests.
 
+A member of release 0.3.0 that restarted empty also lowered the time of its group's recovery, so a later move looked like an earlier one
+to a member that had been down. A member now uses the lower of its own time and the one that arrives with the move.
+
 ## Test
 
-`TestF192*` in the simulator.
+`TestF192*` in the simulator and in `internal/node/replica`.

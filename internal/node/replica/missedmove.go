@@ -80,6 +80,10 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 	}
 	next := current.Directory.Merge(received)
 	forced := next.ListForcedGroups()
+	// An incarnation of release 0.3.0 inherits no time, so a later move can know only of a lower one.
+	if merged := next.GetGroup(own.ID); merged.GetForcedRecoveryTime() < own.GetForcedRecoveryTime() {
+		own = merged
+	}
 	slices.Sort(shards)
 	for _, shard := range slices.Compact(shards) {
 		previous, placement := current.Directory.GetPlacement(shard), next.GetPlacement(shard)

@@ -1,0 +1,34 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/korimo/quoreg/internal/node/replica/replicatest"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfstest"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// An incarnation of release 0.3.0 replaces the highest forced one, and does not inherit its time.
+func TestF192MoveAfterALoweredRecoveryTimeRetainsNoShard(t *testing.T) {
+	const recoveryTime, destination = 1000, directory.GroupID(7)
+	for logicalTime, expectedTargetCount := range map[uint64]int{1: 1, recoveryTime + 1: 0} {
+		member := replicatest.Open(t, vfstest.NewMemoryDisk(1))
+		own := member.Snapshot().Group
+		newMember := func(memberIndex int, counter, sequence uint64) directory.Register {
+			incarnation := register.Tag{Counter: counter, Sequence: sequence}
+			return directory.NewMemberRegister(own.ID, memberIndex, incarnation, own.Members[memberIndex])
+		}
+		testkit.RequireNoError(t, member.MergeDirectory([]directory.Register{
+			newMember(1, recoveryTime, directory.ForcedSequence), newMember(2, recoveryTime+10, directory.ForcedSequence),
+		}))
+		testkit.RequireNoError(t, member.MergeDirectory([]directory.Register{
+			newMember(2, recoveryTime+20, 1),
+			directory.NewOwnerRegister(0, directory.NewMoveTarget(2, logicalTime, own.ID, destination)),
+		}))
+		if targets := member.Directory().GetPlacement(0).Targets; len(targets) != expectedTargetCount {
+			t.Errorf("targets after a move at %d = %v, expected %d", logicalTime, targets, expectedTargetCount)
+		}
+	}
+}
