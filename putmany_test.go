@@ -100,7 +100,10 @@ func startFullCluster(t *testing.T, groupCount int) (*quoreg.Client, *localclust
 }
 
 func TestF174FullGroupAcceptsAnOverwriteThatThousandsOfLargerEntriesFollow(t *testing.T) {
-	client, _, names := startFullCluster(t, 1)
+	_, cluster, names := startFullCluster(t, 1)
+	client, err := quoreg.Dial(t.Context(), quoreg.Config{Seeds: cluster.Seeds()}) // It has the default timeout.
+	checkError(t, "Dial", err, nil)
+	defer func() { checkError(t, "Close", client.Close(), nil) }()
 	entries, value := make([]quoreg.Entry, 10_000), append([]byte("new"), make([]byte, 10_000)...)
 	for index := range entries {
 		entries[index] = quoreg.Entry{Name: names[0], Value: value[:len("new")+index]}

@@ -141,21 +141,25 @@ func TestPlacementDoesNotDependOnTheOrderOfMerges(t *testing.T) {
 }
 
 func TestF138SuccessiveCyclesDoNotFragmentThePlacements(t *testing.T) {
-	requireBoundedRunCount(t, func(shard int) uint64 { return uint64(10 * (shard + 1)) })
+	requireBoundedRunCount(t, false)
 }
 
 // A backfill of ever older DeleteAts gives each cycle a threshold below the floors of the earlier ones.
 func TestF138FallingThresholdsDoNotFragmentThePlacements(t *testing.T) {
-	requireBoundedRunCount(t, func(shard int) uint64 { return uint64(10 * (testShardCount - shard)) })
+	requireBoundedRunCount(t, true)
 }
 
-// requireBoundedRunCount runs one cycle for a tombstone in each shard, unless its counter has expired.
-func requireBoundedRunCount(t *testing.T, getCounter func(shard int) uint64) {
+// requireBoundedRunCount runs one cycle for a tombstone in each shard. If isFalling, the counters descend, and it
+// omits those that have expired.
+func requireBoundedRunCount(t *testing.T, isFalling bool) {
 	c := newQuietCluster()
 	shards := c.directory.ListOwnedShards(c.directory.GetPlacement(0).Owner.Group)
 	for shard := range testShardCount {
-		counter := getCounter(shard)
-		if counter < c.directory.GetPlacement(shard).Floor {
+		counter := uint64(10 * (shard + 1))
+		if isFalling {
+			counter = uint64(10 * (testShardCount - shard))
+		}
+		if isFalling && counter < c.directory.GetPlacement(shard).Floor {
 			continue
 		}
 		c.table = table.New()
