@@ -184,7 +184,7 @@ func TestF179CloneWaitsForAPausedOriginalThatHasReusedAnAddress(t *testing.T) {
 	g.startNode(cloneAddress, g.disks[1], "")
 	expected := g.fetchStatus(cloneAddress).Incarnation
 	time.Sleep(3 * time.Second) // It exceeds the timeouts of both checks of the recorded address.
-	if actual := g.fetchStatus(cloneAddress).Incarnation; actual != expected {
-		t.Errorf("clone has the incarnation %v, expected it to wait with %v", actual, expected)
+	if actual := g.fetchStatus(cloneAddress); actual.Incarnation != expected || actual.State == wire.StateServing {
+		t.Errorf("clone is %s with incarnation %v, expected it to wait with %v", actual.State, actual.Incarnation, expected)
 	}
 }

@@ -391,6 +391,7 @@ func TestF168NodeThatWasPausedRepeatsStep1(t *testing.T) {
 		}
 		s.groups[0][0] = s.replace(old)
 		s.expectStableMembers(abandoned.host.Resume)
+		s.waitUntil("the first replacement to retire", hasState(wire.StateRetired, abandoned))
 	})
 }
 
