@@ -74,12 +74,16 @@ func (c *call) checkEarlierVersion(nameHash uint64, tag register.Tag) bool {
 }
 
 // checkLaterCreate is the coordinator.Call.MayBeLaterCreate of c. It runs on a goroutine of the coordinator. A Create
-// has no time, so it counts as later only if the DEL is late and its client may have closed.
-func (c *call) checkLaterCreate(nameHash uint64, tag register.Tag) bool {
+// has no time, and stores nothing if its name exists. A delayed DEL of a closed client therefore removes no name. If a
+// close may only be hidden, it yields to the version of a Create.
+func (c *call) checkLaterCreate(nameHash uint64, tag register.Tag, isCreated bool) bool {
 	socket, now := c.owner.socket, platform.System{}.Now()
 	wasDelayed := now-c.inputTime > maxWriteDelay || c.inputTime <= time.Duration(socket.lastWaitTime.Load())
-	mayBeAbandoned := wasDelayed && (socket.checkDisconnected(now) || socket.mayHideCloseFromLateWrite(c.inputTime, now))
-	if !mayBeAbandoned && !socket.hasBacklog.Load() {
+	if wasDelayed && socket.checkDisconnected(now) {
+		return true
+	}
+	isCloseHidden := socket.hasBacklog.Load() || (wasDelayed && socket.mayHideCloseFromLateWrite(c.inputTime, now))
+	if !isCreated || !isCloseHidden {
 		return false
 	}
 	versions := &c.owner.server.versions

@@ -4,20 +4,30 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 )
 
-func TestF182QueuedDeletesOfHalfClosedLoadSucceed(t *testing.T) {
-	gateway := startGateway(t)
-	other := resptest.Dial(t, gateway.Address)
-	other.SendBytes("SET stored 1\nQUOREG.CREATE created\n")
-	other.ExpectReplies(resp.OK, resp.OK)
-	loader := resptest.Dial(t, gateway.Address)
+func TestF182QueuedDeletesOfHalfClosedLoadSucceedForAbsentNames(t *testing.T) {
+	loader := resptest.Dial(t, startGateway(t).Address)
 	replyCount := delayCommands(loader, 500*time.Millisecond) + 1
-	// The gateway has seen the Create of the other connection before this one existed.
-	loader.SendBytes(paddingCommand + "DEL absent\nDEL stored\nDEL created\n")
+	loader.SendBytes(paddingCommand + "DEL absent\n")
 	closeOutput(t, loader)
 	discardReplies(loader, replyCount)
-	loader.ExpectReplies(":0\r\n", ":1\r\n", ":1\r\n")
+	loader.ExpectReplies(":0\r\n")
+}
+
+func TestF182QueuedDeleteOfClosedConnectionDoesNotUndoCreateOfExistingName(t *testing.T) {
+	gateway := startGateway(t)
+	other := resptest.Dial(t, gateway.Address)
+	other.RunCommand("SET", "a", "1")
+	time.Sleep(countInterval) // The listener's time passes that write.
+	delayed := resptest.Dial(t, gateway.Address)
+	replyCount := delayCommands(delayed, 500*time.Millisecond) + 1
+	delayed.SendBytes(paddingCommand + "DEL a\n")
+	closeOutput(t, delayed)
+	other.RunCommand("QUOREG.CREATE", "a")
+	discardReplies(delayed, replyCount)
+	if reply, actual := delayed.ReadReply(), other.RunCommand("EXISTS", "a"); actual != ":1\r\n" {
+		t.Errorf("EXISTS after the reply %q = %q, expected 1", reply, actual)
+	}
 }

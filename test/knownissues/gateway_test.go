@@ -57,3 +57,37 @@ func TestF159OpenConnectionWithBacklogOverwritesEarlierWrite(t *testing.T) {
 	}
 	loader.ExpectReplies(resp.OK)
 }
+
+func TestF182HalfClosingLoadDeletesExistingName(t *testing.T) {
+	const countCommandCount = 6 // Each DBSIZE after the first delays the DEL by 100 ms.
+	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1})
+	loader := resptest.Dial(t, cluster.Gateways[0].Address)
+	loader.RunCommand("SET", "a", "1")
+	padding := resptest.EncodeCommand("SELECT", strings.Repeat("x", 1<<20))
+	loader.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + padding + "DEL a\n")
+	testkit.RequireNoError(t, loader.Conn.(*net.TCPConn).CloseWrite())
+	for range countCommandCount + 1 {
+		loader.ReadReply()
+	}
+	loader.ExpectReplies(":1\r\n")
+}
+
+func TestF77AbandonedWriteBehindBacklogYieldsToWriteThatTakesLong(t *testing.T) {
+	const countCommandCount, paddingCount = 16, 48 // The end of the padding stays in the client's send buffer.
+	cluster := localcluster.StartForTest(t,
+		localcluster.Options{GatewayCount: 1, GatewayFlags: []string{"--timeout", "30s"}})
+	address := cluster.Gateways[0].Address
+	abandoned, other := resptest.Dial(t, address), resptest.Dial(t, address)
+	padding := resptest.EncodeCommand("SELECT", strings.Repeat("x", 1<<20))
+	testkit.RequireNoError(t, abandoned.Conn.(*net.TCPConn).SetWriteBuffer(4<<20))
+	abandoned.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + strings.Repeat(padding, paddingCount))
+	abandoned.SendBytes("SET a old\n")
+	testkit.RequireNoError(t, abandoned.Conn.(*net.TCPConn).CloseWrite())
+	closeTime := time.Now()
+	for range countCommandCount + paddingCount + 1 {
+		abandoned.ReadReply()
+	}
+	// This stands for a write that began at the close, and reaches the nodes only now.
+	other.SendBytes(fmt.Sprintln("QUOREG.SETAT a", closeTime.UnixMicro(), "new"))
+	other.ExpectReplies(":1\r\n")
+}

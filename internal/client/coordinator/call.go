@@ -46,9 +46,10 @@ type Call struct {
 	// IsEarlierVersion, if set, reports whether a version whose counter exceeds Operation.EarliestTimestamp is known to
 	// precede the call. It must not block or call the Coordinator.
 	IsEarlierVersion func(nameHash uint64, tag register.Tag) bool
-	// MayBeLaterCreate, if set, reports whether the version of a Create that a Delete has found counts as a later
-	// write. tag is that of the replaced tombstone. It must not block or call the Coordinator.
-	MayBeLaterCreate func(nameHash uint64, tag register.Tag) bool
+	// MayBeLaterCreate, if set, reports whether a Delete that has found its name may precede a Create, which then
+	// counts as a later write. If isCreated is true, the version is that of a Create, and tag that of the replaced
+	// tombstone. It must not block or call the Coordinator.
+	MayBeLaterCreate func(nameHash uint64, tag register.Tag, isCreated bool) bool
 	// IsAbandoned, if set, is called between the last reply to the query of a plain write and the choice of its tag
 	// (R24). hasLaterWrite is true if that query found a counter above Operation.EarliestTimestamp, unless Writer
 	// stored it or IsEarlierVersion accepts it. If IsAbandoned returns true, the write fails as not applied. One result

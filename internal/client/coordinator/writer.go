@@ -36,7 +36,8 @@ func (t *task) hasLaterWrite() bool {
 		return false
 	case operation.MayMissLaterDelete() && !t.followsSweep():
 		return true
-	case operation.IsDeletingCreate() && call.MayBeLaterCreate != nil && call.MayBeLaterCreate(operation.Hash(), tag):
+	case operation.Kind == KindDelete && operation.Found && call.MayBeLaterCreate != nil &&
+		call.MayBeLaterCreate(operation.Hash(), tag, operation.IsDeletingCreate()):
 		return true
 	case !operation.HasLaterWrite():
 		return false
