@@ -9,7 +9,11 @@ saturated before the outage, and a fourth printed no result.
 **Cause.** See [gateway throttling](gateway-throttling.md). Nothing is throttled before its first timeout, so waiting commands grow the
 heap, and from 300,000 names on they hold the memory that large commands need.
 
-**Fix.** Open, and not attempted. The gateway reserves memory before it knows the group of a name, and cannot take it back without
-failing a command that P3 lets succeed if the quorum returns.
+**Fix.** Open. The gateway reserves memory before it knows the group of a name, and cannot take it back without failing a command that
+P3 lets succeed if the quorum returns.
+
+**Attempt.** A command that waited for memory read one name of each of its groups, and could use a further eighth of the budget if
+all answered. The test below then passed. The change is not included, because no time was left for an independent test. It would not
+have changed the delays that the heap and the smaller batches cause.
 
 **Test.** `TestF135ReadsOfFailedGroupDoNotDelayOtherReads` is expected to fail. It shows the wait for memory, 5 s of a timeout of 6 s.

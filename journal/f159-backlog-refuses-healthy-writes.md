@@ -14,7 +14,9 @@ quarter of `--timeout`.
 
 **Still open.** A pipeline that is further ahead is refused the names that others have written since the start of its backlog. The
 gateway gets the same bytes from a connected loader as from a client that has half-closed and then made that other write. It
-cannot tell them apart before it has read the sender's whole buffer, and a loader refills that buffer.
+cannot tell them apart before it has read the sender's whole buffer, and a loader refills that buffer. With finite memory,
+some length of pipeline therefore forces a choice between a refusal and the lost write of F77, so there is no fix. A slow link forces the
+same choice earlier ([F165](f165-close-behind-receive-window.md#slow-links)).
 
 | Option, rejected by reasoning | Flaw |
 |---|---|

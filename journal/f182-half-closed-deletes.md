@@ -3,11 +3,17 @@
 **Found.** By a model acting as an independent tester. A load of 60 MB that half-closed was refused 344 of 600 `DEL`s,
 and none by 0.3.0.
 
-**Cause.** The fix of F77 refuses a closed client's `DEL` that was queued for over 200 ms, because it could undo a
+**Cause.** The fix of F77 refused a closed client's `DEL` that was queued for over 200 ms, because it could undo a
 Create. It also holds a closed client's backlog for 2 s.
 
-**Fix.** Open, and not attempted. Such a `DEL` could be refused only if its name holds the value of a Create.
+**Fix.** Such a `DEL` is refused only if its name exists.
 
-**Cost.** None yet.
+**Failed attempt.** The first version refused it only if the name had the version of a Create. A tester then abandoned a `DEL` of an
+existing name, and created that name. The Create was acknowledged, and the `DEL` removed the name up to 1.8 s later.
 
-**Test.** The script of F182 in `test/knownissues`, an expected failure.
+**No fix for existing names.** A Create of an existing name stores nothing, and a client that gives up half-closes as `nc -N` does. The
+gateway therefore gets the same input and replies from a healthy load as from that tester. The refusal is the safe result.
+
+**Cost.** The `DEL` of an absent name stores a tombstone, which outranks a Create that is being stored at that moment, as any Delete does.
+
+**Tests.** `TestF182…` in `test/gateway`. `TestF182HalfClosingLoadDeletesExistingName` is expected to fail.
