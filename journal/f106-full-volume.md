@@ -48,10 +48,17 @@ Two of 1,000 random cases, with requests of 2 MiB, still blocked now and then.
 
 The unconditional reserve exposed a division by zero for a pass over missing segments. Two simulator seeds found it.
 
-A new random test lets the other program start at any file operation. In 6 of 300 cases the store had closed oversized files early,
-or removed them, for free space that was gone a moment later. It now does either only while the other files hold the compaction reserve.
-
 Records above 1/24 of `--max-disk-bytes` used to get no larger files: see [F181](f181-large-value-discards-files.md).
+
+## Left open
+
+A store replaces oversized files on the strength of free space that it has measured. If another program takes that space in those
+moments, compaction has no room (`storage.TestF106VolumeThatFillsWhileFilesAreReplacedBlocksNoCommit`, an expected failure). That
+blocked 6 of 300 random cases. The same happened once to a new store whose volume was filled before it had its third file.
+
+An attempt closed and removed such files only while the others held the compaction reserve, and none of 300 further cases blocked. A
+tester then showed that under a disk limit of 512 KiB it kept an oversized file for ever, because the limit allowed no replacement.
+Writes were up to 40 times slower on a healthy volume, so it was reverted.
 
 ## Review
 

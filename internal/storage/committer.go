@@ -244,9 +244,6 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		written.syncDuration = written.endTime - startTime
 		written.requested, written.generation = requested, c.active.tableGeneration
 	}
-	if c.usage.isOversized(c.usage.largestFileBytes) {
-		c.waitForSpareFiles(0) // Such a file is removed, so it does not restore the reserve that its copies took.
-	}
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {
 		store.updateState(func() {
 			store.compacted = append(store.compacted, compacted...)

@@ -122,6 +122,7 @@ func TestF106RequestsDoNotOutrunTheMeasurementOfAFullVolume(t *testing.T) {
 		h.options.MaxSegmentBytes = 0
 		h.restartStore()
 		h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount, valueBytes)))
+		synctest.Wait() // A new store creates its third file only now.
 		h.keepVolumeFull(0)
 		for range 8 {
 			h.requireSuccess(h.commitWithTimeout(h.makeRequest(nameCount/2, valueBytes)))
@@ -149,25 +150,6 @@ func TestF106PartOfARequestFitsInTheSmallestFile(t *testing.T) {
 	})
 }
 
-// The files are oversized for the remaining free space, so the store closes them early and replaces them.
-func TestF106VolumeThatFillsWhileFilesAreReplacedBlocksNoCommit(t *testing.T) {
-	for operationCount := 100; operationCount < 180; operationCount += 5 {
-		testCase := enlargementCase{volumeBytes: 16 << 20, nameCount: 60}
-		testCase.run(t, func(h *harness) {
-			h.disk.SetCapacity(h.disk.UsedBytes() + 2<<20)
-			h.keepVolumeFull(operationCount)
-			time.Sleep(volumePollInterval)
-			for testCase.nameCount > 25 {
-				testCase.nameCount--
-				tombstone := h.makeRecord(formatName(testCase.nameCount), register.FlagTombstone, 0)
-				h.requireSuccess(h.commitWithTimeout(tombstone))
-			}
-			h.keepVolumeFull(0)
-			testCase.checkProgress(h)
-		})
-	}
-}
-
 func TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newVirtualClockHarness(t, 1)
@@ -177,8 +159,14 @@ func TestF106LargeValueUnderASmallLimitCommitsOnAFullVolume(t *testing.T) {
 			if counter == 3 {
 				h.takeFreeSpace()
 			}
-			h.requireSuccess(h.commitWithTimeout(h.makeRecord("name", 0, register.MaxValueBytes)))
+			result := make(chan error, 1)
+			record := h.makeRecord("name", 0, register.MaxValueBytes)
+			h.requireSuccess(h.store.Commit(record, func(err error) { result <- err }))
 			time.Sleep(10 * time.Second)
+			if len(result) == 0 {
+				t.Fatalf("write %d is blocked: %v", counter, h.store.Shortage())
+			}
+			h.requireSuccess(<-result)
 		}
 	})
 }

@@ -203,18 +203,13 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 	// The listed files would grow by spareBytes before compaction has to start.
 	spareBytes := m.store.usage.compactionThresholdBytes() + (1+preparedSegmentCount)*segmentBytes
 	current := m.store.usage
-	var listedBytes int64
+	missingBytes := current.computeTargetDiskBytes()
 	for _, listed := range m.listed {
-		listedBytes += listed.fileBytes
+		spareBytes -= listed.fileBytes
+		missingBytes -= listed.fileBytes
 	}
 	m.store.mutex.Unlock()
-	spareBytes -= listedBytes
-	missingBytes := current.computeTargetDiskBytes() - listedBytes
 	unused := slices.Concat(m.recyclable, unlisted)
-	current.diskBytes = listedBytes
-	for _, file := range unused {
-		current.diskBytes += file.fileBytes
-	}
 	m.recyclable = nil
 	maxCount := min(minRecyclableCount+int(max(spareBytes, 0)/segmentBytes), maxRecyclableCount)
 	for _, file := range unused {
@@ -223,13 +218,12 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 		isNeeded := missingBytes > 0 ||
 			(current.isVolumeNearlyFull() && len(m.listed)+len(m.recyclable) < minRetainedFileCount)
 		isUsable := !file.isUntrusted && file.fileBytes >= current.computeMinFileBytes() &&
-			(!current.isOversized(file.fileBytes) || !current.canContinueWithout(file.fileBytes))
+			!current.isOversized(file.fileBytes)
 		if isUsable && (isNeeded || (hasSimilarSize && len(m.recyclable) < maxCount)) {
 			missingBytes -= file.fileBytes
 			m.recyclable = append(m.recyclable, file)
 			m.lastGeneration = max(m.lastGeneration, file.fileNumber) // A new file must get another number.
 		} else {
-			current.diskBytes -= file.fileBytes
 			m.obsoleteFileNames = append(m.obsoleteFileNames, file.fileName())
 		}
 	}

@@ -92,7 +92,6 @@ func (r *replayer) checkDurableSequence(fileName string, durableSequence uint64)
 // recycleUnusedFiles passes unusedFiles to the maintainer, which removes those that it does not reuse.
 func (r *replayer) recycleUnusedFiles() error {
 	store := r.store
-	store.usage.writtenBytes = store.committer.computeWrittenBytes()
 	if err := store.maintainer.measureDisk(); err != nil { // This determines the size of a segment.
 		return err
 	}

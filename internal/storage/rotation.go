@@ -55,9 +55,6 @@ func (c *committer) hasPreparedFile(batchBytes int) bool {
 // findRoom rotates to the next segment if little of the active one remains, and extends the file if a batch of
 // batchBytes does not fit. It reports false if the volume lacks the space for that.
 func (c *committer) findRoom(batchBytes int) (hasRoom bool, err error) {
-	if c.closesActiveEarly() { // That gives up its room. If nothing can replace it, the new usage keeps it open.
-		c.waitForSpareFiles(int(c.active.fileBytes-c.active.appendOffset) + batchBytes)
-	}
 	if c.active == nil || c.closesActiveEarly() || c.isActiveExhausted(int64(batchBytes)) {
 		if err := c.rotateSegment(); err != nil {
 			return false, err

@@ -51,7 +51,12 @@ func TestF99SeparateNodesStoreTheLargeValueThatTheyReserve(t *testing.T) {
 			result := make(chan error, 1)
 			record := register.AppendRecord(nil, name, register.Tag{Counter: 1}, 0, make([]byte, byteCount))
 			testkit.RequireNoError(t, store.Commit(record, func(err error) { result <- err }))
-			return <-result
+			select {
+			case err := <-result:
+				return err
+			case <-time.After(time.Minute):
+				return fmt.Errorf("commit is blocked: %w", store.Shortage())
+			}
 		}
 		var stores []*storage.Store
 		for index := range nodeCount {

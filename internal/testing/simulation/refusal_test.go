@@ -17,6 +17,9 @@ func TestF186MemberReportsARefusalWhileItLacksTheRecord(t *testing.T) {
 		s.waitUntilServing(small)
 		s.runOperation(writer, coordinator.KindDelete, testName)
 		for index := 0; small.node.Status().Failure == ""; index++ {
+			if index == 8*smallVolumeBytes/10_000 {
+				s.t.Fatalf("the member reports no failure after %d values, which exceed its volume", index)
+			}
 			s.expectResult(nil, s.runPaddedPut(writer, strconv.Itoa(index), 10_000))
 			s.RunFor(20 * time.Millisecond)
 		}
