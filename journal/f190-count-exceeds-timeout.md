@@ -6,8 +6,11 @@
 
 **Cause.** A gateway runs one count at a time, and the timeout began only when the previous count had ended.
 
-**Fix.** A command waits for at most `--timeout`, plus the 100 ms that separate two counts.
+**Fix.** Behind a count that has failed, a command waits for at most `--timeout`, plus the 100 ms that separate two counts.
 
-**Cost.** If a count takes over half of the timeout, a command behind it can fail where it used to succeed late.
+**Failed attempt.** The first version applied that limit behind any count. A tester showed that 6 of 15 concurrent `DBSIZE`s then failed
+on a healthy cluster, with a round trip of 200 ms and `--timeout 550ms`.
 
-**Test.** `TestF190CountBehindAnotherEndsAtItsOwnTimeout`.
+**Cost.** None.
+
+**Tests.** `TestF190…`.

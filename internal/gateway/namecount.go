@@ -39,23 +39,30 @@ type countRequest struct {
 }
 
 // countNames returns a count that starts after this call, and therefore includes the caller's own writes. The wait
-// for the previous count is part of its timeout, apart from minCountInterval.
+// for a previous count that fails is part of its timeout, apart from minCountInterval.
 func (n *nameCounter) countNames() (int64, error) {
 	request := n.scheduleCount()
 	select {
 	case <-request.done:
-		return request.nameCount, request.err
 	case <-time.After(minCountInterval + n.timeout):
-		return 0, fmt.Errorf("%w: not every group has counted its names within the timeout of %v",
-			register.ErrUnavailable, n.timeout)
+		if previous := n.getLastEnded(); previous == nil || previous.err != nil {
+			return 0, fmt.Errorf("%w: not every group has counted its names within the timeout of %v",
+				register.ErrUnavailable, n.timeout)
+		}
+		<-request.done
 	}
+	return request.nameCount, request.err
+}
+
+func (n *nameCounter) getLastEnded() *countRequest {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.lastEnded
 }
 
 // getRecentCount is countNames for a caller that must stay fast while a group is unavailable.
 func (n *nameCounter) getRecentCount() (int64, error) {
-	n.mutex.Lock()
-	request := n.lastEnded
-	n.mutex.Unlock()
+	request := n.getLastEnded()
 	if request == nil {
 		return n.countNames()
 	}

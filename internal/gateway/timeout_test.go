@@ -27,6 +27,20 @@ func TestF190CountBehindAnotherEndsAtItsOwnTimeout(t *testing.T) {
 	client.ExpectReplies("-UNAVAILABLE ", "-UNAVAILABLE ", "$")
 }
 
+func TestF190CountBehindASuccessfulOneHasItsWholeTimeout(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	backend := blockedCountBackend{memoryBackend: newMemoryBackend(), resume: make(chan struct{})}
+	server := startServer(t, Config{Backend: backend, Timeout: timeout})
+	previous := server.nameCounter.scheduleCount()
+	backend.resume <- struct{}{}
+	<-previous.done
+	client := connectClient(t, server)
+	client.SendBytes("DBSIZE\n")
+	time.Sleep(2 * (minCountInterval + timeout))
+	close(backend.resume)
+	client.ExpectReplies(":0\r\n")
+}
+
 func TestF191IdleTimeUsesLittleOfAShortTimeout(t *testing.T) {
 	const timeout, requiredCount = 20 * time.Millisecond, 10
 	backend := newHoldingBackend()

@@ -46,6 +46,7 @@ var abandonedWriteCases = []abandonedWriteCase{
 	{"a", "SET a 1\nQUOREG.LOOKUP a\nSET a 2\n", "SET a 3\n", "SET a new\n", resptest.EncodeBulk("new")},
 	{"b", "QUOREG.CREATE b\n", "DEL b\n", "DEL b\n", "$-1\r\n"},
 	{"c", "DEL c\n", "DEL c\n", "QUOREG.CREATE c\n", resptest.EncodeBulk("")},
+	{"d", "DEL d\nSET d 2\n", "SET d 3\n", "SET d new\n", resptest.EncodeBulk("new")},
 }
 
 func dialSlowLinks(t *testing.T, address string) (clients []*resptest.Client) {
@@ -63,7 +64,7 @@ func expectNewerWritesToWin(t *testing.T, clients []*resptest.Client, other *res
 		closeOutput(t, clients[index])
 		other.SendBytes(testCase.newer)
 	}
-	other.ExpectReplies(resp.OK, ":", resp.OK)
+	other.ExpectReplies(resp.OK, ":", resp.OK, resp.OK)
 	for index, testCase := range abandonedWriteCases {
 		for err := error(nil); err == nil; {
 			_, err = clients[index].TryReadReply()
@@ -90,7 +91,7 @@ func TestF165DeferredWritesReplaceNoNewerWriteWhileSlowLinkHidesClose(t *testing
 				other.SendBytes(testCase.intermediate)
 			}
 			time.Sleep(120 * time.Millisecond)
-			other.ExpectReplies(resp.OK, ":", ":")
+			other.ExpectReplies(resp.OK, ":", ":", resp.OK)
 			testkit.RequireNoError(t, stalled.Resume())
 			time.Sleep(30 * time.Millisecond)
 			expectNewerWritesToWin(t, clients, other)
