@@ -14,5 +14,10 @@ were empty until that exceeded the rate of 4,000. The test thus asserted the spe
 **Failed attempt.** Counting operations in the second of their completion removed the timeout, but a model that reviewed it found that the
 test then passes with a permanent backlog, so that was undone.
 
-**Fix.** The test first requires, at the full rate, that all 128 sessions have connected to the second gateway, which it did not check before.
-It then waits for the same second as before, so a permanent backlog still fails it. Meanwhile it halves the rate every 8 s, down to 500.
+Lowering the rate after the pause until the test passed was rejected by a second review, because it changes the workload under the fault.
+
+A rate that the healthy cluster only just sustained left nothing to drain the backlog with, and two of three runs took 55 s.
+
+**Fix.** Before the pause, the test halves the rate every 8 s, from 4,000 down to 500, until the healthy cluster gives such a second at twice that
+rate, at least 4 s after the change. The rate is then fixed. The test also requires that all 128 sessions connect to the second gateway. It can still time out if the machine
+becomes much busier after the pause.

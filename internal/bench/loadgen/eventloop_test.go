@@ -38,6 +38,20 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 			t.Errorf("stream has an event loop: %v, expected %v", hasLoop, eventloop.IsSupported)
 		}
 	}
+	// A second is reported without its late operations, and the backlog of the pause drains only if the machine exceeds
+	// the rate. It must therefore sustain twice the rate without a fault. The rate is fixed from the pause on.
+	const rateStepSeconds, settleSeconds, minRate = 8, 3, 500
+	rate, rateSecond := load.Rate, int64(0)
+	run.SetRate(2 * rate)
+	testkit.WaitUntil(t, "twice the rate is sustained before the pause", func() bool {
+		if second := int64(run.getElapsedTime().Seconds()); second-rateSecond >= rateStepSeconds && rate > minRate {
+			rate, rateSecond = rate/2, second
+			run.SetRate(2 * rate)
+		}
+		return lastGoodSecond.Load() > rateSecond+settleSeconds // A backlog takes time to grow.
+	})
+	run.SetRate(rate)
+	t.Logf("the pause begins after %v, at %v operations per second", run.getElapsedTime(), rate)
 	testkit.RequireNoError(t, cluster.Gateways[0].Pause())
 	pauseSecond := int64(run.getElapsedTime().Seconds())
 	expectedLine := fmt.Sprintf("\nquoreg_gateway_connections %d\n", load.Reads.SessionCount+load.Writes.SessionCount)
@@ -45,17 +59,7 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 		metrics, _ := cluster.Gateways[1].FetchHTTP(t.Context(), "/metrics") // A failure is repeated.
 		return strings.Contains(metrics, expectedLine)
 	})
-	// A second is reported without its late operations. A busy machine drains the backlog only at a lower rate.
-	const rateStepDuration, minRate = 8 * time.Second, 500
-	rate, rateTime := load.Rate, time.Now()
-	testkit.WaitUntil(t, "a second without errors", func() bool {
-		if time.Since(rateTime) >= rateStepDuration && rate > minRate {
-			rate, rateTime = rate/2, time.Now()
-			t.Logf("the rate is now %v operations per second", rate)
-			run.SetRate(rate)
-		}
-		return lastGoodSecond.Load() > pauseSecond+1
-	})
+	testkit.WaitUntil(t, "a second without errors", func() bool { return lastGoodSecond.Load() > pauseSecond+1 })
 	if firstError := run.Stop().FirstError; !strings.Contains(firstError, "timeout") {
 		t.Errorf("first error = %q, expected a timeout", firstError)
 	}

@@ -104,8 +104,9 @@ func TestF95RefusalsEndUnderAStandingDelay(t *testing.T) {
 				if s.RunFor(5 * caller.timeout); delay > caller.timeout/4 {
 					s.RunFor(9 * caller.timeout)
 				}
-				if successCount, failureCount := s.measureLoad(running, 10*time.Second); failureCount > 0 {
-					s.t.Errorf("%d calls failed and %d succeeded, expected no failure", failureCount, successCount)
+				successCount, failureCount := s.measureLoad(running, 10*time.Second)
+				if failureCount > 0 || successCount == 0 {
+					s.t.Errorf("%d calls failed and %d succeeded, expected only successes", failureCount, successCount)
 				}
 			})
 		})
