@@ -14,11 +14,17 @@ Release 0.3.0 does not record what it has freed, so the three empty disks counte
 
 ## Fix
 
-A disk that starts without an incarnation has received no record, and counts as having freed no sweep.
+A disk that is already untrusted when it starts counts as having freed no sweep, unless it is a copy.
 
-The first fix did so for every untrusted disk but an intact copy. A tester showed that deleted names then returned in a move to new
-volumes, because 0.3.0 does not mark its copies as intact.
+| Earlier attempt | What a tester showed |
+|---|---|
+| Exempting only the copies that are marked as intact | Deleted names returned in a move to new volumes, because 0.3.0 sets no such mark. |
+| Covering only disks without an incarnation | The loss remained if the disks had kept their `metadata`. |
+
+## Cost
+
+If rolled-back disks restart before a forced recovery, a deleted name can return from a stale one.
 
 ## Test
 
-`TestF196OnlyADiskThatHasRecoveredReportsAFreedSweep` in `internal/node/replica`.
+`TestF196UntrustedDiskReportsAFreedSweepOnlyIfItIsACopy` in `internal/node/replica`.

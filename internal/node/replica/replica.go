@@ -102,7 +102,8 @@ func (r *Replica) load() error {
 	if damage != nil {
 		r.Logger.Warn("disk is untrusted", "evidence", damage)
 	}
-	r.restoreFreedSweeps(hasLostData)
+	// Release 0.3.0 notes neither a loss nor an intact copy, but the segments of a copy still show it.
+	r.restoreFreedSweeps(!hasAllSweeps && !errors.Is(damage, storage.ErrCopy))
 	// A copy of a founder's empty directory must not start as trusted (R20), so it gets another node ID.
 	needsIdentity := metadata.Manifest == nil && (metadata.NodeID == 0 || damage != nil)
 	if needsIdentity {

@@ -28,15 +28,14 @@ func (r *Replica) storeSnapshot(previous, next *Snapshot) {
 }
 
 // restoreFreedSweeps follows the replay, which restores freed records because drops are not logged. A disk that has
-// lost data may lack the marks of its sweeps, and so counts as having freed none. So does one without an incarnation,
-// which has received no record: release 0.3.0 does not note that.
+// lost data may lack the marks of its sweeps, and so counts as having freed none.
 func (r *Replica) restoreFreedSweeps(hasLostData bool) {
 	current := r.Directory()
 	if current == nil || current.GetHighestSweep() == 0 {
 		return
 	}
 	r.dropVoidRecords(nil, r.getFreedSweeps(), func() {})
-	if hasLostData || r.Snapshot().Metadata.Incarnation.IsZero() {
+	if hasLostData {
 		r.local.FreedSweeps = &sweepRuns{}
 	}
 }

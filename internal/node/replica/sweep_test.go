@@ -43,21 +43,22 @@ func TestSweptTombstoneStaysVoidAfterTheLossOfTheMetadata(t *testing.T) {
 	}
 }
 
-// Release 0.3.0 frees every sweep of its directory, also on an empty disk that has only been invited. It marks a copy
-// as untrusted, and not as intact.
-func TestF196OnlyADiskThatHasRecoveredReportsAFreedSweep(t *testing.T) {
+// Release 0.3.0 frees every sweep of its directory, also on a disk that is empty or has lost its segments. It marks
+// those and a copy alike as untrusted.
+func TestF196UntrustedDiskReportsAFreedSweepOnlyIfItIsACopy(t *testing.T) {
 	const sweep = 10
-	for incarnation, expected := range map[register.Tag]uint64{directory.InitialTag: sweep, {}: 0} {
+	for isCopy, expected := range map[bool]uint64{true: sweep, false: 0} {
 		disk := vfstest.NewMemoryDisk(1)
 		member := replicatest.Open(t, disk)
 		testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
 		testkit.RequireNoError(t, member.FreeVoidRecords(member.Directory()))
-		testkit.RequireNoError(t, member.UpdateMetadata(func(next *replica.Metadata) {
-			next.IsTrusted, next.Incarnation = false, incarnation
-		}))
+		testkit.RequireNoError(t, member.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted = false }))
 		testkit.RequireNoError(t, member.Store.Close())
+		if isCopy {
+			disk.ReplaceWithCopy()
+		}
 		if actual, _ := replicatest.Open(t, disk).GetFreedSweep(0); actual != expected {
-			t.Errorf("GetFreedSweep with the incarnation %v = %d, expected %d", incarnation, actual, expected)
+			t.Errorf("GetFreedSweep with isCopy=%t is %d, expected %d", isCopy, actual, expected)
 		}
 	}
 }
