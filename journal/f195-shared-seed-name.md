@@ -7,6 +7,9 @@ with 3, while `put` succeeded.
 
 **Fix.** Until a probe has found a cluster, they also read the directory in that way. That covers an empty first node too.
 
-**Cost.** Up to five further connections per seed name. The command still waits for the paused node until its timeout.
+**Independent check.** A second model showed that the first fix failed with the default timeout of `status`, 1 s, which the test had
+raised. The round now waits for that search.
+
+**Cost.** Up to five further connections per seed name. If all named seeds are silent, the command fails after at least 2 s. The command still waits for the paused node until its timeout.
 
 **Test.** `admin.TestF195StatusUsesEveryNodeOfASeedName`.

@@ -35,7 +35,7 @@ func TestF195StatusUsesEveryNodeOfASeedName(t *testing.T) {
 	for _, firstAddress := range []string{pausedAddress, c.addNodes(1)[0]} {
 		network := &sharedSeedNetwork{Network: c.network, addresses: []string{firstAddress, getAddresses(groups[0])[0]}}
 		client := NewClient(
-			Config{Runtime: platform.System{}, Network: network, Seeds: []string{sharedSeed}, Timeout: 5 * time.Second})
+			Config{Runtime: platform.System{}, Network: network, Seeds: []string{sharedSeed}, Timeout: time.Second})
 		status, err := client.GetStatus(t.Context())
 		client.Close()
 		if err != nil || len(status.Groups) != 1 {
