@@ -27,4 +27,5 @@ same choice earlier ([F165](f165-close-behind-receive-window.md#slow-links)).
 **Cost.** A loader holds up to 32 MiB of the input budget. A write that a library has held behind over 64 MiB counts as new (F130).
 
 **Tests.** `TestF159OpenConnectionWithLongPipelineOverwritesEarlierWrite` and `TestF159StartOfEndlessBacklogAdvances`.
-`TestF159OpenConnectionWithBacklogOverwritesEarlierWrite` is expected to fail.
+`TestF159OpenConnectionWithBacklogOverwritesEarlierWrite` and `TestF159OpenConnectionOnSaturatedLinkOverwritesConcurrentWrite` are
+expected to fail.
