@@ -14,6 +14,10 @@ existing name, and created that name. The Create was acknowledged, and the `DEL`
 **No fix for existing names.** A Create of an existing name stores nothing, and a client that gives up half-closes as `nc -N` does. The
 gateway therefore gets the same input and replies from a healthy load as from that tester. The refusal is the safe result.
 
+**Wider after a stall.** A `DEL` that the wait of [F165](f165-close-behind-receive-window.md#slow-links) has delayed is refused at any age,
+because that wait would otherwise move it behind a Create. After one stall of 70 ms, a tester's `nc -N` at 50 Mbit/s was refused 159 to 292
+of about 400 `DEL`s in 4 of 4 trials. Before, 1 of 8 trials had refusals. Some `SET`s and Creates were refused too, for an unknown reason.
+
 **Cost.** The `DEL` of an absent name stores a tombstone, which outranks a Create that is being stored at that moment, as any Delete does.
 
 **Tests.** `TestF182…` in `test/gateway`. `TestF182HalfClosingLoadDeletesExistingName` is expected to fail.
