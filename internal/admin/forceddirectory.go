@@ -98,7 +98,8 @@ func (c *Client) syncOtherGroups(plan recoveryPlan) error {
 // newFenceRegisters raises the fence of each shard of group just above its floor. That changes the placement, so R9
 // refuses the stores and chunks that were sent before the loss of the disks.
 func newFenceRegisters(current *directory.Directory, group directory.GroupID) (registers []directory.Register) {
-	for firstShard, lastShard := 0, 0; firstShard < current.Manifest.ShardCount; firstShard = lastShard + 1 {
+	var lastShard int
+	for firstShard := 0; firstShard < current.Manifest.ShardCount; firstShard = lastShard + 1 {
 		first := current.GetPlacement(firstShard)
 		for lastShard = firstShard; lastShard+1 < current.Manifest.ShardCount; lastShard++ {
 			next := current.GetPlacement(lastShard + 1)
