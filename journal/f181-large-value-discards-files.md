@@ -16,10 +16,12 @@ records above 1/24 of `--max-disk-bytes` is gone.
 blocked one size in 512. An enlargement that lost the free space went on removing files, down to the compaction reserve. It
 now keeps the spare files once another program has taken the blocks that stores leave free.
 
-**Left open.** An enlargement starts only with the free space of three files, and the store's own spare files do not count. They,
-an interrupted enlargement or [other nodes](f99-shared-volume.md) can take that space. The node then refuses a value that it has reserved, and
-cannot finish a recovery until space is freed. The test of power losses met this in 2 of 24 runs on a volume of 2 MiB, and now
-adds space before it repeats the value.
+A test that failed now and then showed a third. If the maintainer created a small file just after the files had been checked,
+the record was refused on a healthy volume. The check is now repeated directly before that decision.
+
+**Left open.** An enlargement starts only with the free space of three files, and the store's own spare files do not count. They
+or [other nodes](f99-shared-volume.md) can take that space. The node then refuses a value that it has reserved, and cannot
+finish a recovery until space is freed.
 
 **Rejected.** Keeping files of both sizes: the log is compacted in order, so no large file need be free when the large
 record's turn comes. Extending every file: 30 files of 384 KiB would take 31 MiB of a volume of 24 MiB.

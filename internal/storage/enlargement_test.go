@@ -118,8 +118,6 @@ func TestF181PowerLossDuringTheEnlargementLosesNothing(t *testing.T) {
 			h.runAfterOperations(operationCount, sync.OnceFunc(h.disk.LosePower))
 			isComplete = interruptedCase.commitLargeValue(h) == nil
 			h.disk.SetHook(nil)
-			// Known issue: an interrupted enlargement may leave less free space than its repetition needs.
-			h.disk.SetCapacity(h.disk.UsedBytes() + interruptedCase.volumeBytes)
 			h.restartStore()
 			h.requireSuccess(interruptedCase.commitLargeValue(h))
 		})
@@ -138,6 +136,23 @@ func TestF181FilesHoldTheLargestRecordWithAMark(t *testing.T) {
 		h.acknowledged["large"] = marked
 		testCase.checkProgress(h)
 	})
+}
+
+// The store has only large files and no large record, so its maintainer creates a small one while the value waits.
+func TestF181SmallFileCreatedMeanwhileRefusesNoLargeValue(t *testing.T) {
+	for range 20 { // The order of the two tasks varies.
+		synctest.Test(t, func(t *testing.T) {
+			h := newVirtualClockHarness(t, 1)
+			h.options.MinSegmentBytes, h.options.MaxSegmentBytes = 128<<10, 128<<10
+			h.restartStore()
+			h.requireSuccess(h.writeNames(120, 0, 1000))
+			synctest.Wait()
+			h.options.MaxSegmentBytes, h.options.MaxDiskBytes = 32<<10, 64<<20
+			h.runAfterOperations(0, func() {})
+			h.restartStore()
+			h.requireSuccess(h.commitWithTimeout(h.makeRecord("large", 0, 120_000)))
+		})
+	}
 }
 
 func TestF181AbortedEnlargementKeepsTheSpareFiles(t *testing.T) {

@@ -113,6 +113,9 @@ func (c *committer) commitInParts(current *commitBatch) error {
 		remaining := records[offset:]
 		part := cutPart(remaining, int(c.computePartBytes())-batchHeaderBytes)
 		hasSpace, err := c.compactForSpace(batchHeaderBytes + len(part))
+		if err == nil {
+			err = c.prepareFiles(part) // The maintainer may have created a small file since the last call.
+		}
 		if err != nil {
 			return err
 		}
@@ -125,9 +128,6 @@ func (c *committer) commitInParts(current *commitBatch) error {
 			admitted, refusedEnds = c.removeGrowth(part)
 			if len(refusedEnds) > 0 && c.store.runtime.Now() < c.usage.firstFullTime+fullVolumeDelay {
 				platform.Sleep(c.store.runtime, shortageRetryDelay)
-				if err := c.prepareFiles(part); err != nil {
-					return err
-				}
 				continue
 			}
 			for _, end := range refusedEnds {
