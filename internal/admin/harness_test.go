@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -224,12 +225,22 @@ func (c *testCluster) runUntilKilled(
 	ctx, cancel := context.WithCancel(c.t.Context())
 	defer cancel()
 	var frameCount atomic.Int64
+	var mutex sync.RWMutex
+	var hasReturned bool
 	network := filteredNetwork{c.network, func(header []byte) bool {
-		if isKilled(int(frameCount.Add(1)-1), header) {
+		mutex.RLock()
+		defer mutex.RUnlock()
+		if !hasReturned && isKilled(int(frameCount.Add(1)-1), header) {
 			cancel()
 		}
 		return ctx.Err() == nil
 	}}
+	// The calls of further seeds outlive a procedure, and the caller may then change the variables of isKilled.
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasReturned = true
+	}()
 	client := NewClient(Config{Runtime: platform.System{}, Network: network, Seeds: c.seeds, Timeout: testTimeout})
 	defer client.Close()
 	err := procedure(ctx, client)
