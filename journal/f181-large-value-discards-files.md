@@ -19,8 +19,12 @@ now keeps the spare files once another program has taken the blocks that stores 
 A test that failed now and then showed a third. If the maintainer created a small file just after the files had been checked,
 the record was refused on a healthy volume. The check is now repeated directly before that decision.
 
-**Left open.** An enlargement starts only with the free space of three files, and the store's own spare files do not count. They
-or [other nodes](f99-shared-volume.md) can take that space. The node then refuses a value that it has reserved, and cannot
+The same test still failed in 6 of 320 runs. An interrupted enlargement had left too little free space for its repetition, although
+the files were mostly garbage. The space that compaction frees now counts, once one large file fits (0 of 624 runs). Counting only
+unwritten space changed nothing (10 of 384).
+
+**Left open.** An enlargement needs the free space of one file, and of three with that garbage.
+[Other nodes](f99-shared-volume.md) can take that space. The node then refuses a value that it has reserved, and cannot
 finish a recovery until space is freed.
 
 **Rejected.** Keeping files of both sizes: the log is compacted in order, so no large file need be free when the large

@@ -124,6 +124,18 @@ func TestF181PowerLossDuringTheEnlargementLosesNothing(t *testing.T) {
 	}
 }
 
+func TestF181EnlargementUsesTheSpaceOfGarbage(t *testing.T) {
+	interruptedCase.run(t, func(h *harness) {
+		for number := range interruptedCase.nameCount / 2 {
+			h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(number), 0, 1)))
+		}
+		synctest.Wait()
+		h.disk.SetCapacity(h.disk.UsedBytes() + 3*int64(interruptedCase.largeValueBytes))
+		h.requireSuccess(interruptedCase.commitLargeValue(h))
+		h.restartStore()
+	})
+}
+
 // The batch of the large value fills its last block, and its mark adds 8 bytes.
 func TestF181FilesHoldTheLargestRecordWithAMark(t *testing.T) {
 	const valueBytes = 30*vfs.BlockBytes - batchHeaderBytes - register.RecordHeaderBytes - len("large")

@@ -63,9 +63,12 @@ func (u *usage) hasFilesFor(recordBytes int64) bool {
 	return recordBytes <= u.largestRecordBytes || computeFileBytes(recordBytes) <= u.smallestFileBytes
 }
 
-// canStartEnlargement reports whether the volume can extend the active and the prepared files for recordBytes.
+// canStartEnlargement reports whether the volume can extend the active and the prepared files for recordBytes. The
+// space that it frees by compaction counts too, once one file fits. Copies fill at least half of their files.
 func (u *usage) canStartEnlargement(recordBytes int64) bool {
-	return u.volumeFreeBytes >= (1+preparedSegmentCount)*computeFileBytes(recordBytes)+reserveFileBytes
+	spareBytes := max(u.diskBytes-2*u.table.RecordBytes-u.computeCompactionReserveBytes(), 0)
+	return u.volumeFreeBytes >= computeFileBytes(recordBytes)+reserveFileBytes &&
+		u.volumeFreeBytes+spareBytes >= (1+preparedSegmentCount)*computeFileBytes(recordBytes)+reserveFileBytes
 }
 
 // canHoldRecord reports whether the files suit a record of recordBytes, or can be enlarged for it.
