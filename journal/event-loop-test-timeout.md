@@ -19,5 +19,5 @@ Lowering the rate after the pause until the test passed was rejected by a second
 A rate that the healthy cluster only just sustained left nothing to drain the backlog with, and two of three runs took 55 s.
 
 **Fix.** Before the pause, the test halves the rate every 8 s, from 4,000 down to 500, until the healthy cluster gives such a second at twice that
-rate, at least 4 s after the change. The rate is then fixed. The test also requires that all 128 sessions connect to the second gateway. It can still time out if the machine
+rate, at least 4 s after the change. The fault then hits a new run with that rate, which on a busy machine is lower than the original 4,000. The test also requires that all 128 sessions connect to the second gateway. It can still time out if the machine
 becomes much busier after the pause.

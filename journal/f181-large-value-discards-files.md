@@ -9,7 +9,7 @@ smaller file, and relied on the free space for its replacement. The fixes of F10
 **Fix.** The files are enlarged before the record is written (`storage/enlargement.go`). They are extended in place if
 that fits the disk limit and at most doubles them. Otherwise the oldest are compacted, and removed only while the others
 still hold the compaction reserve. Until then the small files stay usable, so a node that loses the space meanwhile
-refuses this record alone. A directory of 0.3.0 with such files is converted at its first commit with room for three. The exception for
+refuses this record alone. A directory of 0.3.0 with such files is converted at its first commit with room for that. The exception for
 records above 1/24 of `--max-disk-bytes` is gone.
 
 **Regressions.** A tester found two in the first version. The files had no room for the 8 bytes of a reclamation mark, which
@@ -24,7 +24,8 @@ the files were mostly garbage. The space that compaction frees now counts, once 
 unwritten space changed nothing (10 of 384).
 
 **Left open.** An enlargement needs the free space of one file, and of three with that garbage.
-[Other nodes](f99-shared-volume.md) can take that space. The node then refuses a value that it has reserved, and cannot
+The store's own spare files, an interrupted enlargement or [other nodes](f99-shared-volume.md) can take that space. By a reviewer's reading, a
+failed attempt can compact the whole log, and is repeated without a backoff. The node then refuses a value that it has reserved, and cannot
 finish a recovery until space is freed.
 
 **Rejected.** Keeping files of both sizes: the log is compacted in order, so no large file need be free when the large

@@ -23,12 +23,13 @@ func TestF30NodesOfAnotherClusterAreRefused(t *testing.T) {
 			t.Fatalf("Connect with the seeds of two clusters = %v, expected ErrInvalidArgument", err)
 		}
 	}
+	empty := c.addNodes(1)[0] // Its address depends on the length of c.seeds.
 	c.seeds = members
 	c.requireError(getError(c.newClient().CheckStop(t.Context(), foreign[:3])), "is in cluster")
 
 	c.network.SetListenAddress("alias.test:7400", c.network.GetListenAddress(members[1]))
 	c.stopNodes(foreign[0])
-	harmless := []string{members[0], "alias.test:7400", foreign[0], c.addNodes(1)[0]}
+	harmless := []string{members[0], "alias.test:7400", foreign[0], empty}
 	c.requireSuccess(getError(cluster.Connect(t.Context(), c.newClient().pool, harmless)))
 }
 

@@ -63,13 +63,14 @@ func TestF182HalfClosingLoadDeletesExistingName(t *testing.T) {
 	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1})
 	loader := resptest.Dial(t, cluster.Gateways[0].Address)
 	loader.RunCommand("SET", "a", "1")
+	loader.RunCommand("QUOREG.CREATE", "created")
 	padding := resptest.EncodeCommand("SELECT", strings.Repeat("x", 1<<20))
-	loader.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + padding + "DEL a\n")
+	loader.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + padding + "DEL a\nDEL created\n")
 	testkit.RequireNoError(t, loader.Conn.(*net.TCPConn).CloseWrite())
 	for range countCommandCount + 1 {
 		loader.ReadReply()
 	}
-	loader.ExpectReplies(":1\r\n")
+	loader.ExpectReplies(":1\r\n", ":1\r\n")
 }
 
 func TestF77AbandonedWriteBehindBacklogYieldsToWriteThatTakesLong(t *testing.T) {

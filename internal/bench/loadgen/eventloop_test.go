@@ -50,8 +50,12 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 		}
 		return lastGoodSecond.Load() > rateSecond+settleSeconds // A backlog takes time to grow.
 	})
-	run.SetRate(rate)
-	t.Logf("the pause begins after %v, at %v operations per second", run.getElapsedTime(), rate)
+	run.Stop() // The calibration may have timed out, and moved sessions.
+	load.Rate = rate
+	lastGoodSecond.Store(0)
+	run = startRun(t, generator, store, load)
+	testkit.WaitUntil(t, "a second without errors precedes the pause", func() bool { return lastGoodSecond.Load() > 0 })
+	t.Logf("the pause begins at %v operations per second", rate)
 	testkit.RequireNoError(t, cluster.Gateways[0].Pause())
 	pauseSecond := int64(run.getElapsedTime().Seconds())
 	expectedLine := fmt.Sprintf("\nquoreg_gateway_connections %d\n", load.Reads.SessionCount+load.Writes.SessionCount)
