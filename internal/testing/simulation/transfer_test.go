@@ -71,10 +71,12 @@ func TestStaleValueSourceIsCorrectedByOtherPeers(t *testing.T) {
 }
 
 func TestValueSourceThatChangesInMidTransferStartsOver(t *testing.T) {
+	const servesAgain = "wipe and recovery" // B then serves at both of A's probes.
 	for name, stop := range map[string]func(*machine){
-		"restart":  (*machine).crash,
-		"wipe":     func(m *machine) { m.damageDisk((*disk).Wipe) },
-		"rollback": func(m *machine) { m.damageDisk((*disk).restoreImage) },
+		"restart":   (*machine).crash,
+		"wipe":      func(m *machine) { m.damageDisk((*disk).Wipe) },
+		"rollback":  func(m *machine) { m.damageDisk((*disk).restoreImage) },
+		servesAgain: func(m *machine) { m.damageDisk((*disk).Wipe) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSchedule(t, 1, func(s *schedule) {
@@ -96,6 +98,13 @@ func TestValueSourceThatChangesInMidTransferStartsOver(t *testing.T) {
 				b.start()
 				s.waitForPacket(recoveryOfB)
 				a.disk.resume()
+				if name == servesAgain {
+					probes := s.holdPackets(isFrom(a.address), isTo(b), hasKind(wire.Probe.Kind), negate(isReply))
+					s.RunFor(settleDuration)
+					recoveryOfB.Release()
+					s.waitUntilServing(b)
+					probes.Release()
+				}
 
 				if !s.RunUntil(time.Second, func() bool { return areServing(a) }) {
 					fromC.Release()
