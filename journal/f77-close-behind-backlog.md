@@ -50,3 +50,6 @@ longer, and a long pipeline of `DEL`s must not half-close. Queued input is copie
 
 **Tests.** `TestF77…` in `test/gateway` and `internal/gateway`, and the mutation `gateway-ignores-backlog`.
 `TestF77AbandonedWriteBehindBacklogYieldsToWriteThatTakesLong` is expected to fail.
+
+Since backlogged input waits for a close, that mutation survives the test on real processes, and a unit test of the rule catches it. A
+test whose client keeps sending caught it with a delay of 700 ms but not of 2 s, for an unknown reason, and was not kept.
