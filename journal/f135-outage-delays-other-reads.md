@@ -1,4 +1,4 @@
-# F135: a group without a quorum delays other reads (open)
+# F135: a group without a quorum delays other reads (partly open)
 
 **Found.** From the manual and earlier journal entries. The delay was up to 1.5 s at 300,000 operations per second.
 
@@ -7,13 +7,24 @@ until the first timeout and 1,092 ms after it. An idle second gateway had at mos
 saturated before the outage, and a fourth printed no result.
 
 **Cause.** See [gateway throttling](gateway-throttling.md). Nothing is throttled before its first timeout, so waiting commands grow the
-heap, and from 300,000 names on they hold the memory that large commands need.
+heap, and from 300,000 names on they held the memory that large commands need. The gateway cannot take that back without failing a
+command that P3 lets succeed if the quorum returns.
 
-**Fix.** Open. The gateway reserves memory before it knows the group of a name, and cannot take it back without failing a command that
-P3 lets succeed if the quorum returns.
+**Fix of the wait for memory.** Above five eighths of the budget, a large command first reads one name of each of its groups. It may
+use the sixth eighth only if all answer. With 60 connections that each kept reading 9,000 names of a failed group, a healthy `MGET`
+took up to 2.3 s before and 0.45 s after, in one run each at a load average of 27.
 
-**Attempt.** A command that waited for memory read one name of each of its groups, and could use a further eighth of the budget if
-all answered. The test below then passed. The change is not included, because no time was left for an independent test. It would not
-have changed the delays that the heap and the smaller batches cause.
+| First version | Flaw that its review found |
+|---|---|
+| Probed commands got a seventh eighth. | In a healthy overload, that halved the memory that is reserved for small requests. |
+| A probe that found no memory was never repeated. | Its command waited for the whole timeout. |
+| A connection whose wait had expired was refused without a probe. | It lost every large command while others used the probed memory. |
 
-**Test.** `TestF135ReadsOfFailedGroupDoNotDelayOtherReads` is expected to fail. It shows the wait for memory, 5 s of a timeout of 6 s.
+**Still open.** Small commands need no probe, which would cost as much as they do. Their 45 names on each of about 1,100 further
+connections therefore still use up the memory of large ones. So do probes, and commands whose group fails just after their probe or
+only stalls its disks. The delays that the heap and the smaller batches cause are unchanged.
+
+**Cost.** From about 240,000 names in progress, a large command takes one more round trip, and its probe counts as `EXISTS` operations in
+the metrics. Pipelined large commands then wait for memory for `--timeout` each, and no longer together.
+
+**Tests.** `TestF135…` in `test/gateway` and `internal/gateway`. `TestF135SmallReadsOfFailedGroupDoNotDelayLargeOnes` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,9 @@ type Backend interface {
 	Submit(call *coordinator.Call)
 	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
 	CountNames(ctx context.Context) (int64, error)
+	// SelectNamePerGroup returns copies of at most one of names for each group that they need. It returns none if the
+	// command would fail without a wait.
+	SelectNamePerGroup(names [][]byte) []string
 }
 
 // ClusterBackend is the Backend of a gateway that may start before its cluster. Operations fail with
@@ -116,6 +120,28 @@ func (b *ClusterBackend) CountNames(ctx context.Context) (int64, error) {
 		return connected.CountNames(ctx)
 	}
 	return 0, errNotConnected
+}
+
+// SelectNamePerGroup implements Backend.
+func (b *ClusterBackend) SelectNamePerGroup(names [][]byte) (selected []string) {
+	connected := b.connected.Load()
+	if connected == nil {
+		return nil
+	}
+	current, isCovered := connected.Cluster().Directory(), make(map[directory.GroupID]bool)
+	for _, name := range names {
+		if register.ValidateNameLength(len(name)) != nil {
+			return nil
+		}
+		groups := current.GetPlacement(current.GetShardOfName(string(name))).Groups
+		if slices.ContainsFunc(groups, func(group directory.GroupID) bool { return !isCovered[group] }) {
+			selected = append(selected, string(name))
+		}
+		for _, group := range groups {
+			isCovered[group] = true
+		}
+	}
+	return selected
 }
 
 // Stats returns the counters of the coordinator, and counts the operations that failed before it existed.

@@ -130,6 +130,9 @@ func (b *memoryBackend) CountNames(context.Context) (int64, error) {
 	return int64(len(b.values)), nil
 }
 
+// SelectNamePerGroup lets every command pass its probe.
+func (b *memoryBackend) SelectNamePerGroup([][]byte) []string { return nil }
+
 func startServer(t testing.TB, config Config) *Server {
 	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})

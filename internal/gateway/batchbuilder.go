@@ -24,6 +24,7 @@ type batchBuilder struct {
 	// command uses yet.
 	reservedBytes, spareBytes int
 	waitStartTime             time.Duration // waitStartTime is the state of turnClock.waitForMemory.
+	probe                     *quorumProbe  // probe is that of the command that waits for memory, or nil.
 }
 
 func (b *batchBuilder) hasCapacity() bool {
@@ -32,8 +33,10 @@ func (b *batchBuilder) hasCapacity() bool {
 
 // reserveCommand reserves the memory for the next command, which takes the first encodedBytes of unparsedBytes of
 // input. If mustWait is true, the caller repeats the call in a later turn. If err is not nil, the command must not
-// run, and err is its reply.
-func (b *batchBuilder) reserveCommand(argumentCount, encodedBytes, unparsedBytes int) (mustWait bool, err error) {
+// run, and err is its reply. startProbe is called at most once per command.
+func (b *batchBuilder) reserveCommand(
+	argumentCount, encodedBytes, unparsedBytes int, startProbe func() *quorumProbe,
+) (mustWait bool, err error) {
 	commandBytes := encodedBytes + max(argumentCount, 1)*argumentOverheadBytes
 	switch {
 	case b.clock.isPastStopTime():
@@ -44,7 +47,15 @@ func (b *batchBuilder) reserveCommand(argumentCount, encodedBytes, unparsedBytes
 		b.spareBytes -= commandBytes
 		b.throttle.spendTokens(commandBytes)
 		return false, nil
-	case b.batches.count > 0 || b.openBatch != nil || b.clock.waitForMemory(&b.waitStartTime):
+	case b.batches.count > 0 || b.openBatch != nil:
+		return true, nil
+	case b.probe == nil && b.budget.hasRoom(priorityNormal):
+		if !b.clock.waitForMemory(&b.waitStartTime) {
+			b.waitStartTime = b.clock.now // The expired wait of an earlier command must not refuse this one.
+		}
+		b.probe = startProbe()
+		return true, nil
+	case b.clock.waitForMemory(&b.waitStartTime):
 		return true, nil
 	default:
 		return false, b.budget.newError()
@@ -62,7 +73,11 @@ func (b *batchBuilder) extendReservation(minBytes int) bool {
 	case b.openBatch == nil:
 		level = priorityNormal
 	}
-	if !b.budget.tryReserve(addedBytes, level) {
+	limitBytes := b.budget.getLimit(level)
+	if level == priorityNormal && (b.probe == nil || !b.probe.hasSucceeded.Load()) {
+		limitBytes = unprobedCommandBudgetBytes
+	}
+	if !b.budget.tryReserveUpTo(addedBytes, limitBytes) {
 		return false
 	}
 	b.reservedBytes += addedBytes

@@ -57,7 +57,11 @@ func (b *budget) getLimit(level priority) int64 {
 }
 
 func (b *budget) tryReserve(byteCount int, level priority) bool {
-	if b.usedBytes.Add(int64(byteCount)) <= b.getLimit(level) {
+	return b.tryReserveUpTo(byteCount, b.getLimit(level))
+}
+
+func (b *budget) tryReserveUpTo(byteCount int, limitBytes int64) bool {
+	if b.usedBytes.Add(int64(byteCount)) <= limitBytes {
 		return true
 	}
 	b.addUsage(-byteCount)

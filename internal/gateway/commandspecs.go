@@ -30,6 +30,14 @@ type commandSpec struct {
 	reply      replyKind
 }
 
+// getNames returns the arguments that are names. It requires a data command with at least one argument.
+func (s *commandSpec) getNames(arguments [][]byte) [][]byte {
+	if s.kind == coordinator.KindPut || s.kind.IsTimestamped() {
+		return arguments[:1]
+	}
+	return arguments
+}
+
 // commandSpecs is searched in order, so the most frequent commands are first.
 var commandSpecs [commandSpecCount]commandSpec
 

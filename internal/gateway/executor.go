@@ -36,13 +36,18 @@ func (e *executor) getParserLimits() *resp.Limits {
 // executeCommand handles a command, or returns false if the command has to wait for memory or tokens. unparsedBytes is
 // the size of the input from the start of the command on, and includes encodedBytes.
 func (e *executor) executeCommand(arguments [][]byte, encodedBytes, unparsedBytes int) bool {
-	mustWait, err := e.builder.reserveCommand(len(arguments)-1, encodedBytes, unparsedBytes)
+	mustWait, err := e.builder.reserveCommand(len(arguments)-1, encodedBytes, unparsedBytes,
+		func() *quorumProbe { return e.startProbe(arguments[0], arguments[1:]) })
+	if mustWait {
+		return false
+	}
+	e.builder.probe = nil
 	if err != nil {
 		e.rejectCommand(arguments[0], err)
-	} else if !mustWait {
+	} else {
 		e.handleCommand(arguments[0], arguments[1:])
 	}
-	return !mustWait
+	return true
 }
 
 func (e *executor) handleParseError(err error) {
@@ -120,17 +125,15 @@ func (e *executor) startCommand(spec *commandSpec, name []byte, arguments [][]by
 }
 
 func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) (err error) {
-	names, value, timestamp := arguments, []byte(nil), uint64(0)
+	names, value, timestamp := spec.getNames(arguments), []byte(nil), uint64(0)
 	switch spec.kind {
 	case coordinator.KindPut:
 		if len(arguments) > 2 {
 			return refuseExtraArguments(spec, arguments[2:])
 		}
-		names, value = arguments[:1], arguments[1]
+		value = arguments[1]
 	case coordinator.KindPutAt:
-		names, value = arguments[:1], arguments[2]
-	case coordinator.KindDeleteAt:
-		names = arguments[:1]
+		value = arguments[2]
 	}
 	if spec.kind.IsTimestamped() {
 		timestamp, err = parseTimestamp(arguments[1])

@@ -53,6 +53,9 @@ const (
 	// commandBudgetBytes is for parsed commands. It admits 400,000 names at argumentOverheadBytes each, which is 200 ms
 	// of 2 million operations per second.
 	commandBudgetBytes = 512 << 20
+	// unprobedCommandBudgetBytes is the usage above which a command of priorityNormal needs a quorumProbe. The
+	// remaining eighth of that priority holds four MGETs of the most names.
+	unprobedCommandBudgetBytes = commandBudgetBytes / 8 * 5
 	// resultBudgetBytes is for the results above maxSmallValueBytes.
 	resultBudgetBytes = 256 << 20
 	// listingBudgetBytes is for the SCANs that are building a reply, and again for CLIENT LIST and SLOWLOG.

@@ -13,9 +13,9 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-func TestF135ReadsOfFailedGroupDoNotDelayOtherReads(t *testing.T) {
-	// The waiting names exceed the 300,000 above which a large command waits for memory.
-	const timeout, connectionCount, nameCount = 6 * time.Second, 35, 9000
+func TestF135SmallReadsOfFailedGroupDoNotDelayLargeOnes(t *testing.T) {
+	// Small commands need no probe, so together with the large ones they hold over 300,000 names.
+	const timeout, largeCommandCount, smallCommandCount, nameCount = 9 * time.Second, 27, 1200, 9000
 	cluster := localcluster.StartForTest(t,
 		localcluster.Options{GroupCount: 2, GatewayCount: 1, GatewayFlags: []string{"--timeout", timeout.String()}})
 	address := cluster.Gateways[0].Address
@@ -37,10 +37,12 @@ func TestF135ReadsOfFailedGroupDoNotDelayOtherReads(t *testing.T) {
 			testkit.RequireNoError(t, node.Pause())
 		}
 	}
-	for range connectionCount {
-		resptest.Dial(t, address).SendBytes("MGET" + strings.Repeat(" "+names[true], nameCount) + "\n")
+	for _, load := range [][2]int{{largeCommandCount, nameCount}, {smallCommandCount, 45}} {
+		for range load[0] {
+			resptest.Dial(t, address).SendBytes("MGET" + strings.Repeat(" "+names[true], load[1]) + "\n")
+		}
+		time.Sleep(time.Second)
 	}
-	time.Sleep(time.Second)
 	startTime := time.Now()
 	reply := client.RunCommand(strings.Fields("MGET" + strings.Repeat(" "+names[false], nameCount))...)
 	if elapsed := time.Since(startTime); elapsed > timeout/3 || reply[0] != '*' {

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+)
+
+// probedBackend takes the first name of a command for the representative of its only group.
+type probedBackend struct{ *memoryBackend }
+
+func (probedBackend) SelectNamePerGroup(names [][]byte) []string { return []string{string(names[0])} }
+
+func TestF135OnlyCommandsThatPassAProbeUseTheLastMemoryOfLargeOnes(t *testing.T) {
+	server := startServer(t, Config{Backend: probedBackend{newMemoryBackend()}, Timeout: 500 * time.Millisecond})
+	server.budgets.commands.addUsage(unprobedCommandBudgetBytes)
+	client := connectClient(t, server)
+	failing := "MGET" + strings.Repeat(" unavailable", 1000) + "\n"
+	// Neither the result of a probe nor an expired wait applies to the next command.
+	client.SendBytes(failing + "MGET" + strings.Repeat(" a", 1000) + "\n" + failing +
+		resptest.EncodeCommand("ECHO", largeValue) + "GET a\n")
+	client.ExpectReplies("-OVERLOADED ", "*1000\r\n", "-OVERLOADED ", "$1048576\r\n", "$-1\r\n")
+	client.SendBytes(resptest.EncodeCommand("SET", "a", largeValue))
+	client.ExpectReplies(resp.OK)
+	server.budgets.commands.addUsage(-unprobedCommandBudgetBytes)
+	waitUntilMemoryIsReleased(t, server)
+}
+
+func TestF135ProbeOfClosedConnectionReleasesItsMemory(t *testing.T) {
+	backend := newHoldingBackend()
+	server := startServer(t, Config{Backend: probedBackend{backend}, Timeout: time.Hour})
+	server.budgets.commands.addUsage(unprobedCommandBudgetBytes)
+	connectClient(t, server).SendBytes("MGET" + strings.Repeat(" a", 1000) + "\n")
+	probe := backend.expectCall(t, "get a")
+	server.listConnections()[0].abort()
+	waitUntilDisconnected(t, server)
+	backend.executeCall(probe)
+	server.budgets.commands.addUsage(-unprobedCommandBudgetBytes)
+	waitUntilMemoryIsReleased(t, server)
+}
