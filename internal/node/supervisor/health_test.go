@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"log/slog"
 	"net"
 	"testing"
 
@@ -17,8 +18,10 @@ func TestF121SupervisorReachesANodeWhoseListenAddressHasNoHost(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(t, err)
 	child := Child{DataDirectory: t.TempDir(), ListenAddress: hostport.Format("", listener.Addr().(*net.TCPAddr).Port)}
-	server, err := nodeserver.Start(listener, nil,
-		node.Config{Address: listener.Addr().String(), Storage: storage.Options{Directory: child.DataDirectory}})
+	server, err := nodeserver.Start(listener, nil, node.Config{
+		Address: listener.Addr().String(), Storage: storage.Options{Directory: child.DataDirectory},
+		Logger: slog.New(slog.DiscardHandler),
+	})
 	testkit.RequireNoError(t, err)
 	defer func() { testkit.RequireNoError(t, server.Shutdown()) }()
 	s, err := New(Config{Children: []Child{child}, Network: transport.Dialer{}})
