@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
@@ -24,10 +23,15 @@ func TestF151ForcedRecoveryRefusesMixedReleases(t *testing.T) {
 }
 
 func TestF193ForcedRecoveryRefusesRetiredNodeOfOlderRelease(t *testing.T) {
-	sources := slices.Repeat([]wire.NodeStatus{{RecoveryProgress: 1}}, quorum.MemberCount)
-	if err := checkForcedReleases(append(sources, wire.NodeStatus{Version: "0.3.0"})); err == nil {
-		t.Error("checkForcedReleases accepts a retired node of release 0.3.0, expected a refusal")
-	}
+	c, groups := startTestCluster(t, 1)
+	c.wipeNodes(getAddresses(groups[0])[:quorum.Size]...)
+	client := c.newClient()
+	plan, err := client.planRecovery(t.Context(), RecoverOptions{Group: groups[0].Group})
+	c.requireSuccess(err)
+	retired := wire.NodeStatus{Version: "0.3.0"}
+	retired.Address = "retired.test:7400"
+	plan.sources = append(plan.sources, retired)
+	c.requireError(client.prepareForcedRecovery(t.Context(), plan), `retired.test:7400 runs the older version "0.3.0"`)
 }
 
 func TestF153ForcedRecoveryExpiresNoTimestamp(t *testing.T) {

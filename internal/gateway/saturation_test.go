@@ -77,6 +77,28 @@ func TestF165SegmentsOfASmallerPathMTUAreFullUnlessTheyEndACommand(t *testing.T)
 	}
 }
 
+func TestF165FullSegmentHasTheAdvertisedMSSOrFitsAnEthernetFrame(t *testing.T) {
+	const segmentBytes = maxEthernetSegmentBytes + 1
+	for counters, expected := range map[segmentCounters]bool{
+		{advertisedMSS: segmentBytes}: true, {receiveMSS: segmentBytes}: false,
+	} {
+		if actual := counters.hasOnlyFullSegments(3*segmentBytes, nil); actual != expected {
+			t.Errorf("hasOnlyFullSegments with %+v = %t, expected %t", counters, actual, expected)
+		}
+	}
+}
+
+func TestF165SaturationIsNotPersistentAfterItsEnd(t *testing.T) {
+	var detector saturationDetector
+	detector.endTime.Store(int64(time.Minute))
+	detector.isPersistent.Store(true)
+	detector.recordSample(segmentCounters{receivedBytes: 1448, sendMSS: 1448}, nil, false,
+		&turnClock{now: time.Hour, timeout: time.Minute})
+	if detector.isPersistent.Load() {
+		t.Error("isPersistent = true for a new saturation, expected false")
+	}
+}
+
 func TestF165OnlyPlainWritesBehindAStallWaitForAClose(t *testing.T) {
 	backend := newHoldingBackend()
 	server := startServer(t, Config{Backend: backend, Timeout: time.Hour})

@@ -2,8 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // blockedCountBackend stands for a count that began earlier and waits for a group without a quorum.
@@ -25,6 +29,19 @@ func TestF190CountBehindAnotherEndsAtItsOwnTimeout(t *testing.T) {
 	client := connectClient(t, server)
 	client.SendBytes("DBSIZE\nINFO keyspace\nINFO\n")
 	client.ExpectReplies("-UNAVAILABLE ", "-UNAVAILABLE ", "$")
+}
+
+func TestF190CountBehindAFailedOneEndsAtItsOwnTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := blockedCountBackend{resume: make(chan struct{})}
+		time.AfterFunc(time.Minute, func() { close(backend.resume) })
+		counter := nameCounter{backend: backend, timeout: time.Second}
+		counter.lastEnded = &countRequest{err: register.ErrUnavailable}
+		if _, err := counter.countNames(); !errors.Is(err, register.ErrUnavailable) {
+			t.Errorf("countNames behind a failed count = %v, expected %v", err, register.ErrUnavailable)
+		}
+		<-backend.resume
+	})
 }
 
 func TestF190CountBehindASuccessfulOneHasItsWholeTimeout(t *testing.T) {

@@ -70,3 +70,29 @@ func TestEventLoopsTimeOutAndMoveToTheNextGateway(t *testing.T) {
 	store.Addresses = store.Addresses[1:]
 	testkit.RequireNoError(t, generator.Verify(t.Context(), store).Err())
 }
+
+// The test above lowers its rate on a busy machine. This one keeps the rate, and omits only the assertion that depends
+// on the machine's speed.
+func TestEventLoopsMoveToTheNextGatewayAtTheFullRate(t *testing.T) {
+	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 2, TLS: true})
+	store := target.RESP{
+		Addresses: localcluster.GetAddresses(cluster.Gateways), TLS: cluster.GatewayTLS, Timeout: 2 * time.Second,
+		PrefersFirstAddress: true,
+	}
+	dataset, load := NewDataset(1000), newTestLoad(4000, 0)
+	dataset.MaxSizeRecordCount = 1
+	load.Reads.SingleShare, load.RotateSessions = 1, true
+	generator := preloadTarget(t, dataset, store)
+	run := startRun(t, generator, store, load)
+	testkit.RequireNoError(t, cluster.Gateways[0].Pause())
+	expectedLine := fmt.Sprintf("\nquoreg_gateway_connections %d\n", load.Reads.SessionCount+load.Writes.SessionCount)
+	testkit.PollUntil(t, 100*time.Millisecond, "every session has moved", func() bool {
+		metrics, _ := cluster.Gateways[1].FetchHTTP(t.Context(), "/metrics") // A failure is repeated.
+		return strings.Contains(metrics, expectedLine)
+	})
+	if firstError := run.Stop().FirstError; !strings.Contains(firstError, "timeout") {
+		t.Errorf("first error = %q, expected a timeout", firstError)
+	}
+	store.Addresses = store.Addresses[1:]
+	testkit.RequireNoError(t, generator.Verify(t.Context(), store).Err())
+}
