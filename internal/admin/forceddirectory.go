@@ -118,11 +118,9 @@ func newFenceRegisters(current *directory.Directory, group directory.GroupID) (r
 // newReturnTargets returns each unfinished move to group to its owner. A command that has copied the records to the
 // lost disks can still make group the owner, but the former owner then remains a target, and keeps its records.
 func newReturnTargets(current *directory.Directory, group directory.GroupID) (registers []directory.Register) {
-	logicalTime := current.GetLogicalTime()
 	for shard := range current.Manifest.ShardCount {
 		if placement := current.GetPlacement(shard); placement.Contains(group) && placement.Owner.Group != group {
-			owner := placement.Owner.Group
-			target := directory.NewMoveTarget(placement.HighestTag.Counter+1, logicalTime, owner, owner)
+			target := current.NewMoveTarget(placement, placement.HighestTag.Counter+1, placement.Owner.Group)
 			registers = append(registers, directory.NewTargetRegister(shard, target))
 		}
 	}

@@ -90,8 +90,7 @@ func (m *mover) addTarget(
 	for shard := run.FirstShard; shard <= run.LastShard; shard++ {
 		counter = max(counter, snapshot.GetPlacement(shard).HighestTag.Counter+1)
 	}
-	source := snapshot.GetPlacement(run.FirstShard).Owner.Group
-	target := directory.NewMoveTarget(counter, snapshot.GetLogicalTime(), source, run.Destination)
+	target := snapshot.NewMoveTarget(snapshot.GetPlacement(run.FirstShard), counter, run.Destination)
 	registers := newShardRegisters(run, directory.NewTargetRegister, target)
 	return snapshot.Merge(registers).GetPlacement(run.FirstShard), m.storeRegisters(ctx, registers, run.Destination)
 }

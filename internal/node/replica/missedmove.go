@@ -45,6 +45,9 @@ func isContested(
 	}
 	// The sweep of another owner can arrive before the retaining target does.
 	isForeign := cycle.Origin != own && cycle.Origin != owner.Group
+	if own == owner.Group && isForeign && mayBeFromOtherBranch(cycle, owner) {
+		return true
+	}
 	return slices.ContainsFunc(forced, func(group directory.Group) bool {
 		// A sweep of release 0.3.0 has no origin. A target that trusted it could restore what it has once dropped.
 		mayBeOrigin := cycle.Origin == group.ID || (cycle.Origin == 0 && own == owner.Group)
@@ -57,6 +60,16 @@ func isContested(
 		}
 		return isForeign && isSuccessor && cycle.Origin != group.ID // It may have missed a move to the origin.
 	})
+}
+
+// mayBeFromOtherBranch reports whether a fork may separate owner from the origin of cycle, which is another group.
+// Either the cycle knew of a recovery that the move to owner did not, or that move follows a fork and a recovery that
+// the cycle did not know of.
+func mayBeFromOtherBranch(cycle directory.Cycle, owner directory.Assignment) bool {
+	if cycle.Origin == 0 || owner.IsMoveFrom(cycle.Origin) {
+		return false
+	}
+	return cycle.LogicalTime > owner.GetLogicalTime() || (cycle.LogicalTime < owner.GetLogicalTime() && owner.HasFork())
 }
 
 // newRetainingTargets returns a target for each shard that received gives to another group, in a move that may not
@@ -96,7 +109,8 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 					slices.Contains(previous.Targets, move)
 			})
 		isConcurrent := func(move directory.Assignment) bool {
-			return move.IsMoveBefore(own) || (isOwn(previous.Owner) && areConcurrentMoves(previous.Owner, move, forced))
+			return move.IsMoveBefore(own) || (isOwn(previous.Owner) &&
+				(areConcurrentMoves(previous.Owner, move, forced) || haveDifferentForks(previous.Owner, move)))
 		}
 		switch {
 		case slices.ContainsFunc(unseen, isConcurrent):
@@ -104,8 +118,7 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 		case isOwn(previous.Owner) && slices.Contains(unseen, placement.Owner) &&
 			mayBeConcurrentMoves(previous.Owner, placement.Owner, forced):
 			// This node may only have missed some moves, so its records must not outlast a sweep of the owner.
-			target := directory.NewMoveTarget(
-				placement.HighestTag.Counter+1, next.GetLogicalTime(), placement.Owner.Group, own.ID)
+			target := next.NewMoveTarget(placement, placement.HighestTag.Counter+1, own.ID)
 			targets = append(targets, directory.NewTargetRegister(shard, target))
 		}
 	}
@@ -134,4 +147,11 @@ func areConcurrentMoves(previous, next directory.Assignment, forced []directory.
 			(next.HasLogicalTimeOf(group) && next.Tag.Counter <= previous.Tag.Counter+1)
 	}
 	return mayBeConcurrentMoves(previous, next, forced) && slices.ContainsFunc(forced, isEvidence)
+}
+
+// haveDifferentForks reports whether the forks of the two moves show that next does not follow from previous. A move of
+// release 0.3.0 inherits no forks, so a fork that only previous has counts only if next has a lower logical time.
+func haveDifferentForks(previous, next directory.Assignment) bool {
+	return !next.IsMoveFrom(previous.Group) && (next.HasForkUnknownTo(previous) ||
+		(previous.HasForkUnknownTo(next) && next.GetLogicalTime() < previous.GetLogicalTime()))
 }

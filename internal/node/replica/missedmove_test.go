@@ -23,9 +23,12 @@ func TestF192MoveAfterALoweredRecoveryTimeRetainsNoShard(t *testing.T) {
 		testkit.RequireNoError(t, member.MergeDirectory([]directory.Register{
 			newMember(1, recoveryTime, directory.ForcedSequence), newMember(2, recoveryTime+10, directory.ForcedSequence),
 		}))
+		author := directory.New(member.Directory().Manifest).Merge([]directory.Register{
+			newMember(1, logicalTime-1, directory.ForcedSequence),
+		})
 		testkit.RequireNoError(t, member.MergeDirectory([]directory.Register{
 			newMember(2, recoveryTime+20, 1),
-			directory.NewOwnerRegister(0, directory.NewMoveTarget(2, logicalTime, own.ID, destination)),
+			directory.NewOwnerRegister(0, author.NewMoveTarget(author.GetPlacement(0), 2, destination)),
 		}))
 		if targets := member.Directory().GetPlacement(0).Targets; len(targets) != expectedTargetCount {
 			t.Errorf("targets after a move at %d = %v, expected %d", logicalTime, targets, expectedTargetCount)

@@ -52,13 +52,14 @@ func (d *Directory) GetLogicalTime() (logicalTime uint64) {
 	return logicalTime + 1
 }
 
-// NewMoveTarget returns the target of a move from source to destination that begins at logicalTime. Its sequence is
-// that time in nanoseconds, where release 0.3.0 puts its clock.
-func NewMoveTarget(counter, logicalTime uint64, source, destination GroupID) Assignment {
-	return Assignment{Group: destination, Tag: register.Tag{
-		Counter: counter, Sequence: logicalTime * uint64(time.Microsecond),
-		WriterID: computeMoveID(source, destination),
+// NewMoveTarget returns the target of a move of the shards with placement to destination. Its sequence is the logical
+// time of d in nanoseconds, where release 0.3.0 puts its clock.
+func (d *Directory) NewMoveTarget(placement *Placement, counter uint64, destination GroupID) Assignment {
+	target := Assignment{Group: destination, Tag: register.Tag{
+		Counter: counter, Sequence: d.GetLogicalTime() * uint64(time.Microsecond),
+		WriterID: computeMoveID(placement.Owner.Group, destination),
 	}}
+	return target.withForks(d.computeForks(placement, counter))
 }
 
 // computeMoveID returns an even writer ID. Concurrent moves to different groups thus have different tags.
@@ -68,24 +69,31 @@ func computeMoveID(source, destination GroupID) uint64 {
 
 // IsMoveFrom reports whether a is known to be from a move away from source.
 func (a Assignment) IsMoveFrom(source GroupID) bool {
-	return a.Tag.WriterID == computeMoveID(source, a.Group)
+	expected := a
+	expected.Tag.WriterID = computeMoveID(source, a.Group)
+	return a == expected.withForks(a.getForks(a.Tag.Counter))
+}
+
+// GetLogicalTime returns the logical time of the move of a, or its clock if release 0.3.0 began it.
+func (a Assignment) GetLogicalTime() uint64 {
+	return (a.Tag.Sequence &^ forkFlag) / uint64(time.Microsecond)
 }
 
 // IsMoveBefore reports whether a is from a move that did not know of the latest forced recovery of group.
 func (a Assignment) IsMoveBefore(group Group) bool {
-	return a.Tag != InitialTag && a.Tag.Sequence/uint64(time.Microsecond) < group.GetForcedRecoveryTime()
+	return a.Tag != InitialTag && a.GetLogicalTime() < group.GetForcedRecoveryTime()
 }
 
 // HasLogicalTimeOf reports whether the latest forced recovery that the move of a knew of is that of group.
 func (a Assignment) HasLogicalTimeOf(group Group) bool {
-	return a.Tag.Sequence == (group.GetForcedRecoveryTime()+1)*uint64(time.Microsecond)
+	return a.Tag.Sequence&^forkFlag == (group.GetForcedRecoveryTime()+1)*uint64(time.Microsecond)
 }
 
 // NewRetainingTarget returns the target by which group keeps the records that the owner of p may lack. Its writer ID
 // is odd.
 func (p *Placement) NewRetainingTarget(group GroupID) Assignment {
 	return Assignment{Group: group, Tag: register.Tag{
-		Counter: p.HighestTag.Counter + 1, Sequence: p.Owner.Tag.Sequence, WriterID: uint64(group)<<1 | 1,
+		Counter: p.HighestTag.Counter + 1, Sequence: p.Owner.Tag.Sequence &^ forkFlag, WriterID: uint64(group)<<1 | 1,
 	}}
 }
 

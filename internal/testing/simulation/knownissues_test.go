@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,10 +92,14 @@ func TestF157ComparisonWithSlowMemberEndsWithinTwoGracePeriods(t *testing.T) {
 	})
 }
 
-// A member of the added group cannot tell this from moves that only it has missed.
-func TestF80ThreeMovesAndACycleEraseNoWriteOfTheOwner(t *testing.T) {
+// The last move has not inherited the fork, so a member of the added group takes it for moves that it has missed.
+func TestF80ThirtyThreeMovesAndACycleEraseNoWriteOfTheOwner(t *testing.T) {
 	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
-		s.reclaimInIsolation(s.moveThreeTimes(), s.names[2])
+		third := s.moveThreeTimes()
+		for _, destination := range slices.Repeat([][]*machine{s.recovered, third}, 15) {
+			s.runCommand(newMove(s.getShard(s.names[0]), getGroupID(destination)))
+		}
+		s.reclaimInIsolation(third, s.names[2])
 		s.partition.Discard()
 		s.RunFor(gossipDuration)
 		s.readAllNames()

@@ -225,3 +225,12 @@ func TestF80ThreeMovesFromRecoveredGroupDropNoWriteOfTheOwner(t *testing.T) {
 		s.readAndRebalance()
 	})
 }
+
+func TestF80ThreeMovesAndACycleEraseNoWriteOfTheOwner(t *testing.T) {
+	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
+		s.reclaimInIsolation(s.moveThreeTimes(), s.names[2])
+		s.partition.Discard()
+		s.RunFor(gossipDuration)
+		s.readAllNames()
+	})
+}
