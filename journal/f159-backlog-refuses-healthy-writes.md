@@ -28,4 +28,5 @@ same choice earlier ([F165](f165-close-behind-receive-window.md#slow-links)).
 
 **Tests.** `TestF159OpenConnectionWithLongPipelineOverwritesEarlierWrite` and `TestF159StartOfEndlessBacklogAdvances`.
 `TestF159OpenConnectionWithBacklogOverwritesEarlierWrite` and `TestF159OpenConnectionOnSaturatedLinkOverwritesConcurrentWrite` are
-expected to fail.
+expected to fail. The first passed while its pipeline ended with the `SET`, because the backlog was then over before that ran. It now
+keeps sending.

@@ -16,8 +16,14 @@ gateway therefore gets the same input and replies from a healthy load as from th
 
 **Wider after a stall.** A `DEL` that the wait of [F165](f165-close-behind-receive-window.md#slow-links) has delayed is refused at any age,
 because that wait would otherwise move it behind a Create. After one stall of 70 ms, a tester's `nc -N` at 50 Mbit/s was refused 159 to 292
-of about 400 `DEL`s in 4 of 4 trials. Before, 1 of 8 trials had refusals. Some `SET`s and Creates were refused too, for an unknown reason.
+of about 400 `DEL`s in 4 of 4 trials. Before, 1 of 8 trials had refusals.
+
+**The refused `SET`s** were queued behind such a `DEL` of their name. In a trace, it was deferred at an age of 19 to 38 ms, and waited for
+the close until 283 to 358 ms. The `SET` then found no later write, but its client had closed and it was over 200 ms old, which R24
+refuses. Restarting that age after a deferral would apply it. That was not built, because the limit also protects a newer write whose
+clock is behind, which no query recognizes as later.
 
 **Cost.** The `DEL` of an absent name stores a tombstone, which outranks a Create that is being stored at that moment, as any Delete does.
 
-**Tests.** `TestF182…` in `test/gateway`. `TestF182HalfClosingLoadDeletesExistingName` is expected to fail.
+**Tests.** `TestF182…` in `test/gateway`. `TestF182HalfClosingLoadDeletesExistingName` and
+`TestF182HalfClosingLoadOnSlowLinkSucceedsAfterShortStall` are expected to fail.

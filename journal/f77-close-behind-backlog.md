@@ -51,5 +51,6 @@ longer, and a long pipeline of `DEL`s must not half-close. Queued input is copie
 **Tests.** `TestF77…` in `test/gateway` and `internal/gateway`, and the mutation `gateway-ignores-backlog`.
 `TestF77AbandonedWriteBehindBacklogYieldsToWriteThatTakesLong` is expected to fail.
 
-Since backlogged input waits for a close, that mutation survives the test on real processes, and a unit test of the rule catches it. A
-test whose client keeps sending caught it with a delay of 700 ms but not of 2 s, for an unknown reason, and was not kept.
+A unit test catches that mutation. On real processes, the mutant usually takes the link for saturated, and refuses the write after half
+of `--timeout`. The rule is still needed if the last reads before the backlog had short segments: with paced writes of 30 KB, the mutant
+lost an acknowledged write in 1 of 4 runs, and the product in 0 of 2. That test was too unreliable to keep, and a variant never failed.

@@ -4,6 +4,7 @@ package knownissues_test
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -51,7 +52,8 @@ func TestF159OpenConnectionWithBacklogOverwritesEarlierWrite(t *testing.T) {
 	loader.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + strings.Repeat(padding, paddingCount))
 	time.Sleep(100 * time.Millisecond)
 	other.RunCommand("SET", "a", "old")
-	loader.SendBytes("SET a new\n")
+	// Without further input, the backlog would end before the SET runs.
+	go func() { _, _ = io.WriteString(loader, "SET a new\n"+strings.Repeat(padding, 2*paddingCount)) }()
 	for range countCommandCount + paddingCount {
 		loader.ReadReply()
 	}
