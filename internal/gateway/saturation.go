@@ -21,8 +21,10 @@ type segmentCounters struct {
 func (c segmentCounters) hasOnlyFullSegments(addedBytes uint64, data []byte) bool {
 	isMultipleOf := func(mss uint64) bool { return mss != 0 && addedBytes%mss == 0 }
 	return isMultipleOf(c.sendMSS) || isMultipleOf(c.advertisedMSS) ||
-		(c.receiveMSS <= maxEthernetSegmentBytes && isMultipleOf(c.receiveMSS) && !bytes.HasSuffix(data, []byte{'\n'}))
+		(c.receiveMSS <= maxEthernetSegmentBytes && isMultipleOf(c.receiveMSS) && !endsWithNewline(data))
 }
+
+func endsWithNewline(data []byte) bool { return bytes.HasSuffix(data, []byte{'\n'}) }
 
 // inputBurst is the input from one read with a short segment to the next.
 type inputBurst struct {
@@ -63,8 +65,8 @@ func (d *saturationDetector) needsSample(byteCount int) bool {
 	return byteCount >= minFullSegmentBytes || byteCount == 0 || d.getEndTime() != 0
 }
 
-// recordSample follows a read of data. A large sample that covers a stall of the gateway is short if any of its
-// segments was, so it does not describe the last ones.
+// recordSample follows a read of data. A sample that covers a stall of the gateway is short if any of its segments
+// was. It therefore does not describe the last ones if it is large, or ends within a command.
 func (d *saturationDetector) recordSample(sample segmentCounters, data []byte, coversStall bool, clock *turnClock) {
 	addedBytes := sample.receivedBytes - d.receivedBytes
 	if addedBytes == 0 {
@@ -89,7 +91,7 @@ func (d *saturationDetector) recordSample(sample segmentCounters, data []byte, c
 	}
 	d.shortSampleCount++
 	switch {
-	case coversStall && addedBytes >= minReceiveWindowBytes:
+	case coversStall && (addedBytes >= minReceiveWindowBytes || !endsWithNewline(data)):
 		d.shortSampleCount = 0
 		d.endTime.Store(int64(clock.now + idleTime))
 	case clock.now >= d.getEndTime(), d.shortSampleCount > maxShortSampleCount,

@@ -24,13 +24,14 @@ func TestF165OnlyFullSegmentsShowASaturatedLink(t *testing.T) {
 		{"reads without new input", []uint64{mss, short, 0, 0, 0, 0, 0}, false, now + catchUpTime},
 		{"sender that has caught up", []uint64{mss, short, short, short, short, short}, false, 0},
 		{"much input during a stall", []uint64{short}, true, now + catchUpTime},
-		{"little input during a stall", []uint64{1000}, true, 0},
+		{"few complete commands during a stall", []uint64{1000}, true, 0},
 	} {
 		detector := saturationDetector{inputTime: now}
 		sample := segmentCounters{sendMSS: mss}
 		for _, addedBytes := range testCase.addedBytes {
 			sample.receivedBytes += addedBytes
-			detector.recordSample(sample, nil, testCase.coversStall, &turnClock{now: now, timeout: time.Minute})
+			detector.recordSample(sample, []byte("PING\n"), testCase.coversStall,
+				&turnClock{now: now, timeout: time.Minute})
 		}
 		if actual := detector.getEndTime(); actual != testCase.expected {
 			t.Errorf("%s: endTime = %v, expected %v", testCase.name, actual, testCase.expected)
@@ -128,4 +129,13 @@ func TestF165OnlyPlainWritesBehindAStallWaitForAClose(t *testing.T) {
 		backend.executeCall(write)
 	}
 	client.ExpectReplies(":1\r\n", resp.OK)
+}
+
+func TestF165StalledReadThatEndsWithinACommandShowsNoEmptyBuffer(t *testing.T) {
+	var detector saturationDetector
+	detector.recordSample(segmentCounters{receivedBytes: 3000, sendMSS: 1448}, []byte("SET a xx"), true,
+		&turnClock{now: time.Hour, timeout: time.Minute})
+	if detector.getEndTime() == 0 {
+		t.Error("endTime = 0, expected a saturated link")
+	}
 }

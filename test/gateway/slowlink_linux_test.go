@@ -133,3 +133,22 @@ func TestF165WriteBehindFullWindowYieldsToWriteInFlightWhileSlowLinkHidesClose(t
 	discardReplies(abandoned, 2)
 	expectWriteInFlightToWin(pair.other, "a", startTime)
 }
+
+func TestF165StallThatCoversLittleInputHidesNoClose(t *testing.T) {
+	pair := startGatewayPair(t)
+	abandoned := dialSlowLink(t, pair.paused.Address, slowLinkRate/4)
+	abandoned.RunCommand("SELECT", strings.Repeat("x", 15<<10)) // The kernel does not pace the first ten segments.
+	for range 6 {
+		abandoned.RunCommand("GET", "a") // These short segments end the saturation.
+	}
+	pair.other.RunCommand("GET", "a")
+	testkit.RequireNoError(t, pair.paused.Pause())
+	abandoned.SendBytes("SET a old\n")
+	abandoned.SendBytes(resptest.EncodeCommand("SELECT", strings.Repeat("x", 25<<10)))
+	closeOutput(t, abandoned)
+	pair.other.SendBytes("SET a new\n")
+	time.Sleep(120 * time.Millisecond)
+	pair.other.ExpectReplies(resp.OK)
+	testkit.RequireNoError(t, pair.paused.Resume())
+	expectNewerValue(t, pair.other, "a", abandoned.ReadReply())
+}
