@@ -3,6 +3,8 @@ package storage
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -180,4 +182,102 @@ func TestF181AbortedEnlargementKeepsTheSpareFiles(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestF181ValueIsStoredWithTheLeastFreeSpaceThatReservesIt(t *testing.T) {
+	for nameCount := 14; nameCount < 60; nameCount += 2 {
+		for _, largeValueBytes := range []int{180_000, 520_000} {
+			testCase := enlargementCase{2 << 20, 0, nameCount, largeValueBytes}
+			testCase.run(t, func(h *harness) {
+				h.overwriteRandomNames(nameCount, 2*nameCount)
+				synctest.Wait()
+				for freeBytes := int64(reserveFileBytes); ; freeBytes += 4 * vfs.BlockBytes {
+					h.disk.SetCapacity(h.disk.UsedBytes() + freeBytes)
+					time.Sleep(2 * volumePollInterval)
+					if h.store.ReserveGrowth(int64(largeValueBytes)) {
+						break
+					} else if freeBytes > 6*int64(largeValueBytes) {
+						h.Fatalf("%+v: ReserveGrowth() = false with %d free bytes, expected true", testCase, freeBytes)
+					}
+				}
+				if err := testCase.commitLargeValue(h); err != nil {
+					h.Errorf("%+v: the value was reserved, and its commit failed: %v", testCase, err)
+				}
+			})
+		}
+	}
+}
+
+func (h *harness) overwriteRandomNames(nameCount, overwriteCount int) {
+	for range overwriteCount {
+		h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(h.random.IntN(nameCount)), 0, smallValueBytes)))
+	}
+}
+
+// A member with the same volume and less garbage accepts the value, so a recovery has to store it.
+func TestF181EnlargementStartsWithoutTheFreeSpaceOfAFile(t *testing.T) {
+	testCase := enlargementCase{4 << 20, 0, 80, 150_000}
+	testCase.run(t, func(h *harness) {
+		h.overwriteRandomNames(testCase.nameCount, 3*testCase.nameCount)
+		synctest.Wait()
+		h.disk.SetCapacity(h.disk.UsedBytes() + int64(testCase.largeValueBytes))
+		h.requireSuccess(testCase.commitLargeValue(h))
+		h.keepVolumeFull(0)
+		testCase.checkProgress(h)
+	})
+}
+
+// unallocatableFileSystem reports free space, but allocates no file above maxFileBytes.
+type unallocatableFileSystem struct {
+	vfs.FileSystem
+	maxFileBytes *atomic.Int64
+}
+
+type unallocatableFile struct {
+	vfs.File
+	maxFileBytes *atomic.Int64
+}
+
+func (s unallocatableFileSystem) Open(path string) (vfs.File, error) {
+	file, err := s.FileSystem.Open(path)
+	return unallocatableFile{file, s.maxFileBytes}, err
+}
+
+func (s unallocatableFileSystem) Create(path string) (vfs.File, error) {
+	file, err := s.FileSystem.Create(path)
+	return unallocatableFile{file, s.maxFileBytes}, err
+}
+
+func (f unallocatableFile) Allocate(fileBytes int64) error {
+	if fileBytes > f.maxFileBytes.Load() {
+		return syscall.ENOSPC
+	}
+	return f.File.Allocate(fileBytes)
+}
+
+func TestF181FailedEnlargementIsRepeatedAfterABackoff(t *testing.T) {
+	testCase := enlargementCase{1 << 40, 2 << 20, 20, 200_000}
+	testCase.run(t, func(h *harness) {
+		var maxFileBytes atomic.Int64
+		maxFileBytes.Store(int64(testCase.largeValueBytes))
+		h.options.FileSystem = unallocatableFileSystem{h.disk.Mount(), &maxFileBytes}
+		h.restartStore()
+		const duration, maxAttemptCount = time.Minute, 7
+		attemptCount := 0
+		for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second) {
+			previousSequence := h.store.CommitSequence()
+			if err := testCase.commitLargeValue(h); !errors.Is(err, register.ErrNoSpace) {
+				h.Fatalf("commit of the large value = %v, expected ErrNoSpace", err)
+			}
+			if h.store.CommitSequence() > previousSequence {
+				attemptCount++
+			}
+		}
+		if attemptCount > maxAttemptCount {
+			h.Errorf("%d refusals in %v compacted the log, expected at most %d", attemptCount, duration, maxAttemptCount)
+		}
+		maxFileBytes.Store(unlimitedBytes)
+		time.Sleep(maxEnlargementDelay)
+		h.requireSuccess(testCase.commitLargeValue(h))
+	})
 }

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"time"
+
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -71,9 +73,30 @@ func (u *usage) canStartEnlargement(recordBytes int64) bool {
 		u.volumeFreeBytes+spareBytes >= (1+preparedSegmentCount)*computeFileBytes(recordBytes)+reserveFileBytes
 }
 
-// canHoldRecord reports whether the files suit a record of recordBytes, or can be enlarged for it.
-func (u *usage) canHoldRecord(recordBytes int64) bool {
-	return u.hasFilesFor(recordBytes) || u.canStartEnlargement(recordBytes)
+// hasVolumeFor reports whether compaction has its reserve on the volume once the store holds a further record of
+// recordBytes, in files of that size. The result does not depend on the part of the volume that the files occupy, so
+// only other programs change it during an enlargement.
+func (u *usage) hasVolumeFor(recordBytes int64) bool {
+	enlarged := *u
+	enlarged.table.RecordBytes += recordBytes
+	enlarged.largestRecordBytes, enlarged.largestFileBytes = recordBytes, computeFileBytes(recordBytes)
+	return !u.isVolumeContended() && enlarged.computeCopyableBytes() >= 0
+}
+
+// isVolumeContended reports whether another program has taken the space that stores leave for their small files. It
+// would also take that of a removed file.
+func (u *usage) isVolumeContended() bool { return u.volumeFreeBytes < reserveFileBytes/2 }
+
+// canHoldRecord reports whether the files suit the records of growthBytes, or an enlargement at now would succeed.
+// Files that have only been extended are partly unusable until they are recycled, so canStartEnlargement suffices
+// only if there is next to nothing to copy.
+func (u *usage) canHoldRecord(growthBytes int64, now time.Duration) bool {
+	recordBytes := min(growthBytes, maxRecordBytes)
+	if u.hasFilesFor(recordBytes) {
+		return true
+	}
+	return !u.enlargementBackoff.isDelayed(recordBytes, now) &&
+		(u.hasVolumeFor(recordBytes) || (u.table.RecordBytes < u.segmentBytes && u.canStartEnlargement(recordBytes)))
 }
 
 // computeTargetDiskBytes returns the size that the files should have at least. Even a large volume can be filled at

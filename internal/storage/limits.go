@@ -2,6 +2,8 @@ package storage
 
 import (
 	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // Limits of the commit queue.
@@ -77,6 +79,13 @@ const (
 	shortageRetryDelay = 50 * time.Millisecond
 	// fullVolumeDelay is the time for which a volume must have been full before the committer refuses queued growth.
 	fullVolumeDelay = 10 * shortageRetryDelay
+	// maxRecordBytes is the size of the largest record without its mark.
+	maxRecordBytes = register.RecordHeaderBytes + register.MaxNameBytes + register.MaxValueBytes
+	// maxEnlargementRoundCount bounds the copies of the live records for one enlargement of the files.
+	maxEnlargementRoundCount = 5
+	// The delay before the repetition of a failed enlargement doubles within these bounds.
+	minEnlargementDelay = time.Second
+	maxEnlargementDelay = 32 * time.Second
 	// volumePollInterval is the period at which a store checks its files and measures the free space of the volume.
 	volumePollInterval = time.Second
 	// spaceWarningInterval is the least time between two log records about space limits.

@@ -25,6 +25,7 @@ type usage struct {
 	smallestFileBytes, largestFileBytes, largestRecordBytes int64
 	// pendingRecordBytes is the size of the record for which the files are being enlarged, or 0.
 	pendingRecordBytes int64
+	enlargementBackoff enlargementBackoff
 	// writtenBytes is the part of diskBytes that is in use once the current batch has been written.
 	writtenBytes int64
 	// droppedBytes is the result of table.CountDroppedBytes.
@@ -138,8 +139,9 @@ func (s *Store) ReserveGrowth(growthBytes int64) bool {
 	}
 	// One write needs no margin for its copies, because the margin is for the writes that only other members reserve.
 	pendingBytes := s.reservedBytes*100/reservablePercent + s.queue.growthBytes + growthBytes
-	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes()*reservablePercent/100 &&
-		pendingBytes <= s.usage.computeCopyableBytes() && s.usage.canHoldRecord(growthBytes)
+	share := s.computeVolumeShare()
+	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes(&share)*reservablePercent/100 &&
+		pendingBytes <= s.usage.computeCopyableBytes() && share.canHoldRecord(growthBytes, now)
 	if isGranted {
 		s.reservedBytes += growthBytes
 	}
@@ -199,14 +201,19 @@ func (s *Store) computeAvailableBytes() int64 {
 	return min(memoryBytes, volumeBytes) - s.queue.growthBytes
 }
 
-// computeReservableBytes is computeAvailableBytes for reservations, which allocate nothing. Whatever else occupies the
-// volume may be other nodes that reserve for the same writes, so the node counts on the free space only in proportion
-// to its files. The caller holds mutex.
-func (s *Store) computeReservableBytes() int64 {
+// computeReservableBytes is computeAvailableBytes within share. The caller holds mutex.
+func (s *Store) computeReservableBytes(share *usage) int64 {
+	volumeBytes := share.recordCapacityBytes() - share.table.RecordBytes - s.queue.growthBytes
+	return min(s.computeAvailableBytes(), volumeBytes)
+}
+
+// computeVolumeShare returns the usage for reservations, which allocate nothing. Whatever else occupies the volume may
+// be other nodes that reserve for the same writes, so the node counts on the free space only in proportion to its
+// files. The caller holds mutex.
+func (s *Store) computeVolumeShare() usage {
 	share := s.usage
 	maxSharerCount := max(maxAssumedSharerCount, int64(s.options.CountHostNodes()))
 	sharerCount := min(share.volumeUsedBytes/max(share.diskBytes, 1), maxSharerCount)
 	share.volumeFreeBytes /= max(sharerCount/int64(max(s.options.NodesPerDisk, 1)), 1)
-	volumeBytes := share.recordCapacityBytes() - share.table.RecordBytes - s.queue.growthBytes
-	return min(s.computeAvailableBytes(), volumeBytes)
+	return share
 }

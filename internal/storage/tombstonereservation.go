@@ -11,7 +11,8 @@ func (s *Store) ReserveTombstones(growthBytes int64) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes()*tombstoneReservablePercent/100
+	share := s.computeVolumeShare()
+	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes(&share)*tombstoneReservablePercent/100
 	if isGranted {
 		s.reservedBytes += growthBytes
 	}
