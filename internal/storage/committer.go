@@ -10,7 +10,8 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// committer is the task that writes batches, one at a time. Other tasks use only its signal and stallTime.
+// committer is the task that writes batches, one at a time. Other tasks use only its signal, stallTime and
+// isSlow.
 type committer struct {
 	store     *Store
 	signal    platform.Signal
@@ -20,6 +21,8 @@ type committer struct {
 	policy    pacing.CommitPolicy
 	// stallTime is the time from which the current commit counts as stalled, or 0 between commits.
 	stallTime atomic.Int64
+	// isSlow is set if the last commit that wrote a batch, or a later probeDisk, ended after its stallTime.
+	isSlow atomic.Bool
 	// active is the segment of the last batch, or nil before the first.
 	active *segment
 	// nextBulkTime is the earliest start of the next bulk batch.
@@ -87,6 +90,8 @@ func (c *committer) waitForBatch() *commitBatch {
 		switch {
 		case next != nil || isClosed:
 			return next
+		case dueTime == platform.NoTimeout && c.isSlow.Load() && store.Err() == nil:
+			store.recordFailure(c.probeDisk())
 		case dueTime == platform.NoTimeout:
 			c.signal.Wait(platform.NoTimeout)
 		default:
@@ -242,6 +247,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		}
 		written.endTime = store.runtime.Now()
 		written.syncDuration = written.endTime - startTime
+		c.isSlow.Store(c.isStalled())
 		written.requested, written.generation = requested, c.active.tableGeneration
 	}
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {

@@ -26,19 +26,36 @@ func isShortage(err error) bool {
 }
 
 // Shortage returns the error of a file operation that is being repeated for lack of descriptors, space or memory, or
-// an error for a commit that has run for commitStallThreshold.
+// an error if the current or the last commit has run for commitStallThreshold.
 // Otherwise it returns the ErrNoSpace of a commit that was refused within spaceWarningInterval, or nil.
 func (s *Store) Shortage() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch stallTime := time.Duration(s.committer.stallTime.Load()); {
+	switch {
 	case s.retryingTaskCount > 0:
 		return s.lastShortage
-	case stallTime != 0 && s.runtime.Now() >= stallTime:
+	case s.committer.isStalled() || s.committer.isSlow.Load():
 		return fmt.Errorf("the disk has not finished a commit within %v", commitStallThreshold)
 	case s.runtime.Now()-s.lastRefusalTime < spaceWarningInterval:
 		return s.lastRefusal
 	}
+	return nil
+}
+
+func (c *committer) isStalled() bool {
+	stallTime := time.Duration(c.stallTime.Load())
+	return stallTime != 0 && c.store.runtime.Now() >= stallTime
+}
+
+// probeDisk measures the two durable writes of a commit, so that an idle store notices when its disk has recovered.
+func (c *committer) probeDisk() error {
+	startTime := c.store.runtime.Now()
+	for range 2 {
+		if err := c.writeMarker(c.store.CommitSequence()); err != nil {
+			return err
+		}
+	}
+	c.isSlow.Store(c.store.runtime.Now()-startTime >= commitStallThreshold)
 	return nil
 }
 

@@ -75,3 +75,37 @@ func TestF39ShortageIsReportedAndDoesNotBlockClose(t *testing.T) {
 		}
 	})
 }
+
+func TestF200SlowDiskIsReportedUntilItRecovers(t *testing.T) {
+	for name, writeInterval := range map[string]time.Duration{"continuous": time.Second, "rare": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const sampleInterval = 100 * time.Millisecond
+				h := newVirtualClockHarness(t, 1)
+				h.restartStore()
+				synctest.Wait()
+				h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
+					if kind == vfstest.OperationSync {
+						time.Sleep(commitStallThreshold * 4 / 5)
+					}
+					return nil
+				})
+				h.requireSuccess(h.commitWithTimeout(h.makeRecord("name", 0, 100)))
+				for elapsed := sampleInterval; elapsed < 2*time.Minute; elapsed += sampleInterval {
+					time.Sleep(sampleInterval)
+					if h.store.Shortage() == nil {
+						t.Fatalf("Shortage() = nil after %v, expected the slow commit", elapsed)
+					}
+					if elapsed%writeInterval == 0 {
+						h.requireSuccess(h.store.Commit(h.makeRecord("name", 0, 100), func(error) {}))
+					}
+				}
+				h.disk.SetHook(nil)
+				time.Sleep(2 * commitStallThreshold)
+				h.requireSuccess(h.store.Shortage())
+				h.disk.LosePower()
+				h.restartStore()
+			})
+		})
+	}
+}
