@@ -28,6 +28,9 @@ func FetchRecords(endpoint rpc.Endpoint, request wire.TransferRequest) (rpc.Repl
 			if reply.Stamp.Incarnation != previous.Stamp.Incarnation {
 				return reply, wire.StatusNotServing.Refuse("the member restarted between two pages of a chunk")
 			}
+			if reply.Message.FreedSweep != previous.Message.FreedSweep {
+				return reply, wire.StatusNotServing.Refuse("the member freed a sweep between two pages of a chunk")
+			}
 			reply.Payload = append(previous.Payload, reply.Payload...)
 		}
 		if len(reply.Message.LastName) == 0 {

@@ -63,6 +63,9 @@ func (r *round) markContestedRecords(swept *directory.Directory, shards []int, t
 	if err != nil || peers == nil {
 		return err
 	}
+	if err := r.sendSweeps(peers); err != nil {
+		return err
+	}
 	r.Replica.Logger.Warn("marking the records that a reclamation cycle has left out because of group recover",
 		"shard_count", len(shards))
 	var runs []directory.Move

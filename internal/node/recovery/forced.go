@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -36,11 +37,12 @@ func AppendDiskReply(
 	records []byte, source *replica.Replica, request wire.TransferRequest,
 ) (_ []byte, reply wire.TransferReply) {
 	table, layout := source.Store.Table(), source.Directory()
-	table.RLock()
-	records, reply = replication.AppendRange(records, table, request)
-	table.RUnlock()
-	// The sweep is read after the records, so it covers every record that they lack.
-	sweep, lastShard := source.GetFreedSweep(layout.GetShard(request.Hashes.First))
+	length := len(records)
+	sweep, lastShard := source.ReadUnderFreedSweep(layout.GetShard(request.Hashes.First), func() {
+		table.RLock()
+		defer table.RUnlock()
+		records, reply = replication.AppendRange(records[:length], table, request)
+	})
 	reply.LastHash, reply.FreedSweep = min(reply.LastHash, layout.GetHashRange(lastShard, lastShard).Last), sweep
 	return records, reply
 }
@@ -64,7 +66,20 @@ func (r *round) markRecords() error {
 	for _, peer := range r.sources {
 		peers = append(peers, diskSource{source: peer})
 	}
+	if err := r.sendSweeps(peers); err != nil {
+		return err
+	}
 	return r.markRange(register.HashRange{Last: math.MaxUint64}, peers, r.selectForcedMark)
+}
+
+// sendSweeps precedes markRange. A peer that lacked a sweep could acknowledge a void record after its disk was read.
+func (r *round) sendSweeps(peers []diskSource) error {
+	for _, peer := range peers {
+		if _, err := rpc.SyncDirectory(peer.getRoutedEndpoint(), r.Replica); err != nil {
+			return fmt.Errorf("send the sweeps to source %d: %w", peer.index, err)
+		}
+	}
+	return nil
 }
 
 // selectForcedMark raises no mark in a shard that is moving to the group. Its owner holds every value, so a record that

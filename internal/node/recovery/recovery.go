@@ -2,6 +2,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -231,8 +232,7 @@ func (a *attempt) checkRollback(observed wire.Progress) error {
 	}
 	a.Replica.Logger.Warn("disk is untrusted", "evidence", "a peer has seen a later commit",
 		"disk", held, "peer", observed)
-	if err := a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted = false }); err != nil {
-		return err
-	}
-	return ErrInterrupted
+	// The disk shows no damage, so it is a complete earlier state, with the marks of each sweep that it has freed.
+	err := a.Replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted, next.IsIntactCopy = false, true })
+	return cmp.Or(err, ErrInterrupted)
 }

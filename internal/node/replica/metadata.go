@@ -26,7 +26,7 @@ type Metadata struct {
 	// Incarnation is zero from an untrusted join until step 2 of R16.
 	Incarnation register.Tag `json:"incarnation"`
 	IsTrusted   bool         `json:"is_trusted"`
-	// IsIntactCopy reports that the latest damage was a complete copy of a trusted data directory.
+	// IsIntactCopy reports that the latest damage was a complete copy or earlier state of a trusted data directory.
 	IsIntactCopy bool `json:"is_intact_copy,omitempty"`
 	// IsReplacing lets the next incarnation supersede one that has another address and is at most ReplacedIncarnation.
 	IsReplacing         bool         `json:"is_replacing"`

@@ -88,7 +88,7 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 			}
 		}
 	}
-	if len(shards) == 0 || !current.IsTrusted || own.State != directory.GroupActive {
+	if len(shards) == 0 || !current.IsTrusted || own.State == directory.GroupRemoved {
 		return nil
 	}
 	next := current.Directory.Merge(received)

@@ -56,6 +56,18 @@ func (r *Replica) GetFreedSweep(firstShard int) (sweep uint64, lastShard int) {
 	return run.Sweep, min(run.LastShard, r.Directory().Manifest.ShardCount-1)
 }
 
+// ReadUnderFreedSweep calls read until GetFreedSweep returns the same before and after it, and returns that result. The
+// records that read has found then have the marks of that sweep, and it covers every record that they lack.
+func (r *Replica) ReadUnderFreedSweep(firstShard int, read func()) (sweep uint64, lastShard int) {
+	for {
+		previousSweep, previousLastShard := r.GetFreedSweep(firstShard)
+		read()
+		if sweep, lastShard = r.GetFreedSweep(firstShard); sweep == previousSweep && lastShard == previousLastShard {
+			return sweep, lastShard
+		}
+	}
+}
+
 // RetainsVoidRecords reports whether the directory has a sweep that FreeVoidRecords has not covered.
 func (r *Replica) RetainsVoidRecords() bool {
 	r.mutex.Lock()

@@ -62,3 +62,22 @@ func TestF196UntrustedDiskReportsAFreedSweepOnlyIfItIsACopy(t *testing.T) {
 		}
 	}
 }
+
+// Another task marks the value and frees the sweep just after the first read. A peer would omit the unmarked value.
+func TestF80RecordsAreReadAgainIfTheirSweepIsFreedMeanwhile(t *testing.T) {
+	const name, sweep = "driver/1", 10
+	member := replicatest.Open(t, vfstest.NewMemoryDisk(1))
+	value := register.Record(register.AppendRecord(nil, name, register.Tag{Counter: sweep - 1}, 0, nil))
+	testkit.RequireNoError(t, member.Commit(value, nil))
+	testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
+	var readMark uint64
+	freedSweep, _ := member.ReadUnderFreedSweep(0, func() {
+		readMark = value.Mark()
+		value = value.WithMark(sweep)
+		testkit.RequireNoError(t, member.Commit(value, nil))
+		testkit.RequireNoError(t, member.FreeVoidRecords(member.Directory()))
+	})
+	if freedSweep != sweep || readMark != sweep {
+		t.Errorf("read mark=%d with freed sweep=%d, expected %d for both", readMark, freedSweep, sweep)
+	}
+}
