@@ -20,11 +20,15 @@ took up to 2.3 s before and 0.45 s after, in one run each at a load average of 2
 | A probe that found no memory was never repeated. | Its command waited for the whole timeout. |
 | A connection whose wait had expired was refused without a probe. | It lost every large command while others used the probed memory. |
 
+A model acting as an independent tester found two flaws in the second version. A probe that a full queue had refused was not repeated, so
+a write waited 11.5 s for another group's outage. An expired wait was restarted for each pipelined command, so six of them took six
+timeouts. A failed probe is now repeated every 50 ms, and after an expired wait a command waits only for one attempt.
+
 **Still open.** Small commands need no probe, which would cost as much as they do. Their 45 names on each of about 1,100 further
 connections therefore still use up the memory of large ones. So do probes, and commands whose group fails just after their probe or
 only stalls its disks. The delays that the heap and the smaller batches cause are unchanged.
 
 **Cost.** From about 240,000 names in progress, a large command takes one more round trip, and its probe counts as `EXISTS` operations in
-the metrics. Pipelined large commands then wait for memory for `--timeout` each, and no longer together.
+the metrics. Pipelined large commands for a failed group then wait for `--timeout` each, as they do when they get memory.
 
 **Tests.** `TestF135…` in `test/gateway` and `internal/gateway`. `TestF135SmallReadsOfFailedGroupDoNotDelayLargeOnes` is expected to fail.

@@ -33,11 +33,12 @@ func (b *batchBuilder) hasCapacity() bool {
 
 // reserveCommand reserves the memory for the next command, which takes the first encodedBytes of unparsedBytes of
 // input. If mustWait is true, the caller repeats the call in a later turn. If err is not nil, the command must not
-// run, and err is its reply. startProbe is called at most once per command.
+// run, and err is its reply. newProbe is called at most once per command.
 func (b *batchBuilder) reserveCommand(
-	argumentCount, encodedBytes, unparsedBytes int, startProbe func() *quorumProbe,
+	argumentCount, encodedBytes, unparsedBytes int, newProbe func() *quorumProbe,
 ) (mustWait bool, err error) {
 	commandBytes := encodedBytes + max(argumentCount, 1)*argumentOverheadBytes
+	wasProbeRunning := b.probe != nil && b.probe.isRunning.Load() // The probe may end after the reservation has failed.
 	switch {
 	case b.clock.isPastStopTime():
 		return false, errShuttingDown
@@ -47,19 +48,31 @@ func (b *batchBuilder) reserveCommand(
 		b.spareBytes -= commandBytes
 		b.throttle.spendTokens(commandBytes)
 		return false, nil
-	case b.batches.count > 0 || b.openBatch != nil:
-		return true, nil
-	case b.probe == nil && b.budget.hasRoom(priorityNormal):
-		if !b.clock.waitForMemory(&b.waitStartTime) {
-			b.waitStartTime = b.clock.now // The expired wait of an earlier command must not refuse this one.
-		}
-		b.probe = startProbe()
-		return true, nil
-	case b.clock.waitForMemory(&b.waitStartTime):
+	case b.batches.count > 0 || b.openBatch != nil || b.waitForMemory(wasProbeRunning, newProbe):
 		return true, nil
 	default:
 		return false, b.budget.newError()
 	}
+}
+
+// waitForMemory follows a failed reservation of the connection's only command, and reports whether it is repeated.
+// An expired wait also applies to the next commands, which then wait only for one attempt of their probes.
+func (b *batchBuilder) waitForMemory(wasProbeRunning bool, newProbe func() *quorumProbe) bool {
+	canWait := b.clock.waitForMemory(&b.waitStartTime)
+	deadline := b.clock.computeDeadline()
+	if canWait {
+		deadline = b.waitStartTime + b.clock.timeout
+	}
+	switch {
+	case wasProbeRunning || !b.budget.hasRoom(priorityNormal):
+	case b.probe == nil:
+		b.probe = newProbe()
+		b.probe.startAttempt(b.clock.now, deadline)
+		return true
+	case canWait && !b.probe.hasSucceeded.Load() && b.clock.now >= b.probe.startTime+retryInterval:
+		b.probe.startAttempt(b.clock.now, deadline) // A full queue may have refused the last attempt.
+	}
+	return canWait || wasProbeRunning
 }
 
 // extendReservation at least doubles the reservation of the open batch, so that few commands access the shared budget.

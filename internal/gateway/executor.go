@@ -37,7 +37,7 @@ func (e *executor) getParserLimits() *resp.Limits {
 // the size of the input from the start of the command on, and includes encodedBytes.
 func (e *executor) executeCommand(arguments [][]byte, encodedBytes, unparsedBytes int) bool {
 	mustWait, err := e.builder.reserveCommand(len(arguments)-1, encodedBytes, unparsedBytes,
-		func() *quorumProbe { return e.startProbe(arguments[0], arguments[1:]) })
+		func() *quorumProbe { return e.newProbe(arguments[0], arguments[1:]) })
 	if mustWait {
 		return false
 	}

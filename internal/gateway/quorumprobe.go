@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 )
@@ -10,33 +11,47 @@ import (
 // quorumProbe tells whether all groups of a command that waits for memory have a quorum. Commands for a group without
 // one keep their memory for a whole timeout, so a part of the command budget is only for those that pass a probe.
 type quorumProbe struct {
-	call         coordinator.Call
-	hasSucceeded atomic.Bool
+	backend  Backend
+	budget   *budget // budget is the command budget.
+	notifier *notifier
+
+	call      coordinator.Call
+	startTime time.Duration // startTime is that of the last attempt.
+	// hasSucceeded changes only while isRunning is true.
+	isRunning, hasSucceeded atomic.Bool
 }
 
-// startProbe starts the probe of a command, whose end causes a turn. A command that needs no group passes it at once.
-func (e *executor) startProbe(name []byte, arguments [][]byte) *quorumProbe {
-	probe, backend, commandBudget := new(quorumProbe), e.server.config.Backend, e.builder.budget
+// newProbe returns the probe of a command. It has no operation if the command needs no group.
+func (e *executor) newProbe(name []byte, arguments [][]byte) *quorumProbe {
+	probe := &quorumProbe{backend: e.server.config.Backend, budget: e.builder.budget, notifier: e.notifier}
+	probe.call.Done = probe.finishAttempt
 	spec := findCommandSpec(name)
 	if spec != nil && spec.handle == nil && e.session.isAuthenticated && len(arguments) > 0 {
-		for _, selected := range backend.SelectNamePerGroup(spec.getNames(arguments)) {
+		for _, selected := range probe.backend.SelectNamePerGroup(spec.getNames(arguments)) {
 			operation := coordinator.Operation{Kind: coordinator.KindExists, Name: selected}
 			probe.call.Operations = append(probe.call.Operations, operation)
 		}
 	}
-	probeBytes := len(probe.call.Operations) * argumentOverheadBytes
-	commandBudget.addUsage(probeBytes)
-	probe.call.Done = func() {
-		hasError := func(ended coordinator.Operation) bool { return ended.Err != nil }
-		probe.hasSucceeded.Store(!slices.ContainsFunc(probe.call.Operations, hasError))
-		commandBudget.addUsage(-probeBytes)
-		e.notifier.notify(eventProgress)
-	}
-	if len(probe.call.Operations) == 0 {
-		probe.call.Done()
-	} else {
-		probe.call.Deadline = e.builder.clock.computeDeadline()
-		backend.Submit(&probe.call)
-	}
 	return probe
+}
+
+// startAttempt reads one name of each group. The end of the attempt causes a turn.
+func (p *quorumProbe) startAttempt(now, deadline time.Duration) {
+	p.startTime, p.call.Deadline = now, deadline
+	p.isRunning.Store(true)
+	p.budget.addUsage(len(p.call.Operations) * argumentOverheadBytes)
+	if len(p.call.Operations) == 0 {
+		p.finishAttempt()
+	} else {
+		p.backend.Submit(&p.call)
+	}
+}
+
+// finishAttempt is the coordinator.Call.Done of p.
+func (p *quorumProbe) finishAttempt() {
+	hasError := func(ended coordinator.Operation) bool { return ended.Err != nil }
+	p.hasSucceeded.Store(!slices.ContainsFunc(p.call.Operations, hasError))
+	p.budget.addUsage(-len(p.call.Operations) * argumentOverheadBytes)
+	p.isRunning.Store(false)
+	p.notifier.notify(eventProgress)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // probedBackend takes the first name of a command for the representative of its only group.
@@ -27,6 +28,37 @@ func TestF135OnlyCommandsThatPassAProbeUseTheLastMemoryOfLargeOnes(t *testing.T)
 	client.ExpectReplies(resp.OK)
 	server.budgets.commands.addUsage(-unprobedCommandBudgetBytes)
 	waitUntilMemoryIsReleased(t, server)
+}
+
+func TestF135RefusedProbeIsRepeated(t *testing.T) {
+	backend := newHoldingBackend()
+	server := startServer(t, Config{Backend: probedBackend{backend}, Timeout: time.Hour})
+	server.budgets.commands.addUsage(unprobedCommandBudgetBytes)
+	client := connectClient(t, server)
+	client.SendBytes("MGET" + strings.Repeat(" a", 1000) + "\n")
+	refused := backend.expectCall(t, "get a")
+	refused.Operations[0].Err = register.ErrOverloaded
+	refused.Done()
+	backend.executeCall(backend.expectCall(t, "get a"))
+	backend.executeCall(backend.expectCall(t, "get a")) // This is the MGET.
+	client.ExpectReplies("*1000\r\n")
+	server.budgets.commands.addUsage(-unprobedCommandBudgetBytes)
+	waitUntilMemoryIsReleased(t, server)
+}
+
+func TestF135PipelinedCommandsShareOneWaitForMemory(t *testing.T) {
+	const commandCount, timeout = 30, 500 * time.Millisecond
+	server := startServer(t, Config{Backend: probedBackend{newMemoryBackend()}, Timeout: timeout})
+	occupyBudget(t, &server.budgets.commands, priorityNormal)
+	server.budgets.commands.addUsage(-smallRequestBytes) // Only the probes fit.
+	client, startTime := connectClient(t, server), time.Now()
+	client.SendBytes(strings.Repeat("MGET"+strings.Repeat(" a", 100)+"\n", commandCount))
+	for range commandCount {
+		client.ExpectReplies("-OVERLOADED ")
+	}
+	if elapsed := time.Since(startTime); elapsed >= commandCount*timeout {
+		t.Errorf("%d commands were refused after %v, expected less than a timeout each", commandCount, elapsed)
+	}
 }
 
 func TestF135ProbeOfClosedConnectionReleasesItsMemory(t *testing.T) {
