@@ -23,6 +23,9 @@ type localState struct {
 	Reserved [quorum.MemberCount]register.Tag `json:"reserved,omitzero"`
 	// FreedSweeps holds the sweeps whose void records the node has freed (R28). Nil means all sweeps of its directory.
 	FreedSweeps *sweepRuns `json:"freed_sweeps,omitempty"`
+	// DepartureIncarnation is the latest incarnation in which the directory has shown that every one of
+	// Metadata.AddressPredecessors has left the node's address.
+	DepartureIncarnation register.Tag `json:"departure_incarnation,omitzero"`
 
 	tag register.Tag
 }
@@ -129,4 +132,19 @@ func (r *Replica) GetReservedIncarnations() [quorum.MemberCount]register.Tag {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.local.Reserved
+}
+
+// recordPredecessorDeparture persists DepartureIncarnation in the background, if current shows that departure. A member
+// that the directory lists at the node's address from then on has arrived after this incarnation began.
+func (r *Replica) recordPredecessorDeparture(current *Snapshot) {
+	incarnation := current.Metadata.Incarnation
+	if len(current.Metadata.AddressPredecessors) == 0 || incarnation == current.departureIncarnation ||
+		incarnation != current.Group.View[current.Target.MemberIndex] ||
+		len(current.ListOtherMembers(current.GetRecordedAddress())) > 0 {
+		return
+	}
+	record, err := r.updateLocal(func(local *localState) { local.DepartureIncarnation = incarnation })
+	if record != nil && err == nil {
+		r.Runtime.Go(func() { _ = r.Commit(record, nil) }) // The next version of the local record includes it too.
+	}
 }

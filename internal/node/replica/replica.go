@@ -141,6 +141,7 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 	previous = r.Snapshot()
 	next = new(*previous)
 	update(next)
+	next.departureIncarnation = r.local.DepartureIncarnation
 	next.derive(r.Member.Address)
 	// A node whose contested records read as absent recovers again (R28).
 	if next.isRecovered && len(r.listContestedShards(next)) > 0 {
@@ -213,6 +214,7 @@ func (r *Replica) StartDirectoryMerge(registers []directory.Register, done func(
 	return startCommit(directory.AppendRegisters(nil, registers), func() {
 		previous, next := r.publish(func(next *Snapshot) { next.Directory = next.Directory.Merge(registers) })
 		r.logDirectoryChanges(previous, next)
+		r.recordPredecessorDeparture(next)
 		if !next.Directory.SharesPlacements(previous.Directory, next.Target.Group) {
 			r.DropForeignShards()
 		}

@@ -30,6 +30,8 @@ type Snapshot struct {
 	isRecovered bool // R16 has finished under Metadata.Incarnation.
 	// transferIncarnation is the incarnation that step 2 of R16 has persisted in this process, or zero.
 	transferIncarnation register.Tag
+	// departureIncarnation is localState.DepartureIncarnation.
+	departureIncarnation register.Tag
 }
 
 // AppliesLiveStores reports whether a recovering node commits the stores that it refuses. It does so only after step 2
@@ -63,7 +65,8 @@ func (s *Snapshot) ListOtherMembers(address string) (members []wire.Target) {
 func (s *Snapshot) IsRecordedAddressTaken() bool {
 	return s.Metadata.Incarnation == s.Group.View[s.Target.MemberIndex] &&
 		slices.ContainsFunc(s.ListOtherMembers(s.GetRecordedAddress()), func(member wire.Target) bool {
-			return !slices.Contains(s.Metadata.AddressPredecessors, member)
+			return s.departureIncarnation == s.Metadata.Incarnation ||
+				!slices.Contains(s.Metadata.AddressPredecessors, member)
 		})
 }
 
