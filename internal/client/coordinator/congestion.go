@@ -74,11 +74,13 @@ func (c *congestion) isSlow(phase abd.Phase) bool {
 	return c.getReplyDelay(getRequestKind(phase)).Mean() > maxRetryDelay
 }
 
-// recordQuorumReply records the round trip of a reply that a quorum needed.
+// recordQuorumReply records the round trip of a reply that a quorum needed. It is slow if it has waited in a queue.
+// A loop that starts during an overload takes that queue for the baseline, so only half of the timeout counts as that.
 func (q *groupQueue) recordQuorumReply(kind wire.Kind, roundTrip time.Duration) {
 	state := &q.congestion
 	state.recordRoundTrip(kind, roundTrip, q.now)
-	if roundTrip > maxRetryDelay && state.getReplyDelay(kind).Mean() > maxRetryDelay {
+	slowRoundTrip := min(state.baseline, q.config.Timeout/2) + maxRetryDelay
+	if roundTrip > slowRoundTrip && state.getReplyDelay(kind).Mean() > maxRetryDelay {
 		*state.getSlowReplyTime(kind) = q.now
 		q.detectOverload()
 	}
@@ -150,8 +152,9 @@ func (q *groupQueue) getLimitedBytes() int {
 	return q.queuedBytes
 }
 
-// raiseLimit applies the end of an operation, whatever its result. Per round trip, the limit doubles while operations
-// need at most an eighth of their timeouts, grows by a quarter up to half of them, and by a sixteenth beyond that.
+// raiseLimit applies the end of an operation, whatever its result. While operations need at most an eighth of their
+// timeouts, a round trip raises the limit by the bytes that their rate completes in that eighth, so a caller that sends
+// in bursts needs few of them. The limit grows by a quarter up to half of the timeouts, and by a sixteenth beyond that.
 func (q *groupQueue) raiseLimit(t *task, queuedBytes int) {
 	state, latency, timeout := &q.congestion, q.now-t.call.submitTime, t.call.getTimeout()
 	if (t.operation.Kind.IsRead() && !state.limitsReads) || latency >= timeout {
@@ -161,7 +164,8 @@ func (q *groupQueue) raiseLimit(t *task, queuedBytes int) {
 	switch {
 	case state.limitBytes == 0 || state.isExempt(t.operation):
 	case latency <= timeout/8:
-		state.limitBytes += queuedBytes
+		roundTripCount := min(timeout, q.config.Timeout) / 8 / max(latency, time.Millisecond)
+		state.limitBytes += queuedBytes * max(int(roundTripCount), 1)
 	case latency <= timeout/2:
 		state.limitBytes += queuedBytes / 4
 	default:
