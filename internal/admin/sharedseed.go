@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -20,10 +19,7 @@ func (s *prober) startSharedSeedSearch(ctx context.Context) {
 		return
 	}
 	s.hasSearched = true
-	namedSeeds := slices.DeleteFunc(slices.Clone(s.config.Seeds), func(address string) bool {
-		_, err := netip.ParseAddrPort(address)
-		return err == nil
-	})
+	namedSeeds := slices.DeleteFunc(slices.Clone(s.config.Seeds), cluster.IsIPAddress)
 	if len(namedSeeds) == 0 {
 		return
 	}

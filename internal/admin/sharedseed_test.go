@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
 const sharedSeed = "nodes.test:7400"
@@ -43,3 +45,21 @@ func TestF195StatusUsesEveryNodeOfASeedName(t *testing.T) {
 		}
 	}
 }
+
+// connectToTwoClusters connects to a seed name that denotes firstCount nodes of one cluster, and then those of another.
+func connectToTwoClusters(t *testing.T, firstCount int) {
+	c, groups := startTestCluster(t, 2)
+	otherAddresses := c.addNodes(quorum.MemberCount)
+	network := &sharedSeedNetwork{
+		Network:   c.network,
+		addresses: append(append(getAddresses(groups[0]), getAddresses(groups[1])...)[:firstCount], otherAddresses...),
+	}
+	client := NewClient(Config{Runtime: platform.System{}, Network: network, Timeout: time.Minute})
+	defer client.Close()
+	_, err := client.Init(t.Context(), InitOptions{Addresses: otherAddresses, ShardCount: testShardCount})
+	c.requireSuccess(err)
+	_, err = cluster.Connect(t.Context(), client.pool, []string{sharedSeed})
+	c.requireError(err, "but a seed is in cluster")
+}
+
+func TestF202SeedNameOfTwoClustersIsRefused(t *testing.T) { connectToTwoClusters(t, 2) }

@@ -35,10 +35,16 @@ type connectResult struct {
 	err    error
 }
 
+// IsIPAddress reports whether address has an IP address in place of a host name, and so denotes one node.
+func IsIPAddress(address string) bool {
+	_, err := netip.ParseAddrPort(address)
+	return err == nil
+}
+
 // connectToSeed reads the directory from any of the nodes that address denotes.
 func connectToSeed(pool *rpc.Pool, seeds []string, address string, timeout time.Duration) (result connectResult) {
 	runtime, dialLimit := pool.Runtime, maxSeedDials
-	if _, err := netip.ParseAddrPort(address); err == nil {
+	if IsIPAddress(address) {
 		dialLimit = 1
 	}
 	results, deadline := platform.NewInbox[connectResult](runtime), runtime.Now()+timeout
@@ -92,6 +98,7 @@ func CheckSameCluster(current *directory.Directory, address string, node wire.No
 // checkSeeds fails if a seed answers for another cluster. It asks the seeds from firstIndex on. Another
 // cluster may have taken over the addresses of members, so it also asks some that the directory lists. For those it
 // waits only as long as readDuration, in which a seed returned the directory, so that a paused member costs little.
+// The same holds for the further nodes that the host name of an unlisted seed may denote.
 func (c *Client) checkSeeds(ctx context.Context, firstIndex int, readDuration time.Duration) error {
 	current, runtime := c.Directory(), c.Pool.Runtime
 	isMember := make(map[string]bool)
@@ -112,12 +119,21 @@ func (c *Client) checkSeeds(ctx context.Context, firstIndex int, readDuration ti
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, max(time.Until(deadline)/2, time.Millisecond))
 	}
-	results, pendingCount := platform.NewInbox[error](runtime), len(listed)+len(unlisted)
-	for _, address := range slices.Concat(listed, unlisted) {
+	addresses, named := slices.Concat(listed, unlisted), slices.DeleteFunc(slices.Clone(unlisted), IsIPAddress)
+	pooledCount := len(addresses)
+	for index := 0; index < maxSeedDials && len(named) > 0; index++ {
+		addresses = append(addresses, named[index%len(named)])
+	}
+	results, pendingCount := platform.NewInbox[error](runtime), len(addresses)
+	for index, address := range addresses {
 		runtime.Go(func() {
 			endpoint := rpc.Endpoint{Peer: c.Pool.GetPeer(address), Timeout: timeout}
-			if isMember[address] {
+			if isMember[address] || index >= pooledCount {
 				endpoint.Timeout = min(timeout, max(readDuration, minMemberCheckTimeout))
+			}
+			if index >= pooledCount {
+				endpoint.Peer = rpc.NewPeer(runtime, c.Pool.Network, address, nil)
+				defer endpoint.Peer.Close()
 			}
 			reply, _ := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil) // A seed may be stopped.
 			results.Put(CheckSameCluster(current, address, reply.Message))

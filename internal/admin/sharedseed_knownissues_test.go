@@ -1,0 +1,7 @@
+//go:build knownissues
+
+package admin
+
+import "testing"
+
+func TestF202SeedNameWhoseLastAddressesHaveAnotherClusterIsRefused(t *testing.T) { connectToTwoClusters(t, 10) }

@@ -1,0 +1,13 @@
+# F201: one caller's short deadline made a client refuse the others
+
+**Found.** By a model acting as an independent tester. The round trip exceeded 100 ms, and one caller's deadline was
+below two of them. About 70% of the other callers' writes then got `ErrOverloaded`, from an idle cluster.
+
+**Cause.** The fix of F95 took every reply after 100 ms for a queue, so each of those timeouts was an overload event.
+
+**Fix.** Such a reply must exceed the round trip without a queue by 100 ms. At most half of the timeout counts as that
+round trip, because a new client can measure it during an overload.
+
+**Cost.** On a long route, an overload is noticed only from a queue of 100 ms on.
+
+**Test.** `simulation.TestF201CallsThatAreTooShortForTheRouteRefuseNoOthers`.
