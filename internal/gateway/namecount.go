@@ -33,25 +33,29 @@ type nameCounter struct {
 type countRequest struct {
 	// startTime is zero while the request waits for its predecessor. nameCounter.mutex guards it.
 	startTime time.Time
+	started   chan struct{} // started is closed when startTime is set.
 	done      chan struct{} // done is closed when nameCount and err are set.
 	nameCount int64
 	err       error
 }
 
-// countNames returns a count that starts after this call, and therefore includes the caller's own writes. The wait
-// for a previous count that fails is part of its timeout, apart from minCountInterval.
+// countNames returns a count that starts after this call, and therefore includes the caller's own writes. A count
+// limits each of its round trips itself. Only if the previous count fails during this call, the wait for that one and
+// the new count together have one timeout, apart from minCountInterval.
 func (n *nameCounter) countNames() (int64, error) {
+	endedBeforeCall, timeout := n.getLastEnded(), time.After(minCountInterval+n.timeout)
 	request := n.scheduleCount()
+	<-request.started
+	if ended := n.getLastEnded(); ended == endedBeforeCall || ended.err == nil {
+		timeout = nil
+	}
 	select {
 	case <-request.done:
-	case <-time.After(minCountInterval + n.timeout):
-		if previous := n.getLastEnded(); previous == nil || previous.err != nil {
-			return 0, fmt.Errorf("%w: not every group has counted its names within the timeout of %v",
-				register.ErrUnavailable, n.timeout)
-		}
-		<-request.done
+		return request.nameCount, request.err
+	case <-timeout:
+		return 0, fmt.Errorf("%w: not every group has counted its names within the timeout of %v",
+			register.ErrUnavailable, n.timeout)
 	}
-	return request.nameCount, request.err
 }
 
 func (n *nameCounter) getLastEnded() *countRequest {
@@ -83,7 +87,7 @@ func (n *nameCounter) scheduleCount() *countRequest {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if previous := n.latest; previous == nil || !previous.startTime.IsZero() {
-		n.latest = &countRequest{done: make(chan struct{})}
+		n.latest = &countRequest{started: make(chan struct{}), done: make(chan struct{})}
 		go n.runCount(n.latest, previous)
 	}
 	return n.latest
@@ -98,6 +102,7 @@ func (n *nameCounter) runCount(request, previous *countRequest) {
 	n.mutex.Lock()
 	request.startTime = time.Now()
 	n.mutex.Unlock()
+	close(request.started)
 	request.nameCount, request.err = n.backend.CountNames(context.Background())
 	n.mutex.Lock()
 	n.lastEnded = request

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// blockedCountBackend stands for a count that began earlier and waits for a group without a quorum.
+// blockedCountBackend ends each count when the test resumes it.
 type blockedCountBackend struct {
 	*memoryBackend
 	resume chan struct{}
@@ -21,27 +22,69 @@ func (b blockedCountBackend) CountNames(context.Context) (int64, error) {
 	return 0, nil
 }
 
-func TestF190CountBehindAnotherEndsAtItsOwnTimeout(t *testing.T) {
-	backend := blockedCountBackend{memoryBackend: newMemoryBackend(), resume: make(chan struct{})}
-	server := startServer(t, Config{Backend: backend, Timeout: 50 * time.Millisecond})
-	defer close(backend.resume)
-	server.nameCounter.scheduleCount()
+// slowCountBackend ends each count with err after duration. Without a quorum, that is the timeout.
+type slowCountBackend struct {
+	*memoryBackend
+	duration time.Duration
+	err      error
+}
+
+func (b slowCountBackend) CountNames(context.Context) (int64, error) {
+	time.Sleep(b.duration)
+	return 0, b.err
+}
+
+func TestF190CommandsReportAFailedCount(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	backend := slowCountBackend{memoryBackend: newMemoryBackend(), duration: timeout, err: register.ErrUnavailable}
+	server := startServer(t, Config{Backend: backend, Timeout: timeout})
 	client := connectClient(t, server)
 	client.SendBytes("DBSIZE\nINFO keyspace\nINFO\n")
 	client.ExpectReplies("-UNAVAILABLE ", "-UNAVAILABLE ", "$")
+	<-server.nameCounter.scheduleCount().done
 }
 
-func TestF190CountBehindAFailedOneEndsAtItsOwnTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		backend := blockedCountBackend{resume: make(chan struct{})}
-		time.AfterFunc(time.Minute, func() { close(backend.resume) })
-		counter := nameCounter{backend: backend, timeout: time.Second}
-		counter.lastEnded = &countRequest{err: register.ErrUnavailable}
-		if _, err := counter.countNames(); !errors.Is(err, register.ErrUnavailable) {
-			t.Errorf("countNames behind a failed count = %v, expected %v", err, register.ErrUnavailable)
-		}
-		<-backend.resume
-	})
+// lastEndedCounts holds each state of nameCounter.lastEnded.
+var lastEndedCounts = map[string]*countRequest{"none": nil, "successful": {}, "failed": {err: register.ErrUnavailable}}
+
+func TestF190CountBehindAFailingOneEndsAtItsOwnTimeout(t *testing.T) {
+	const timeout = time.Second
+	for name, lastEnded := range lastEndedCounts {
+		synctest.Test(t, func(t *testing.T) {
+			backend := slowCountBackend{duration: timeout, err: register.ErrUnavailable}
+			counter := nameCounter{backend: backend, timeout: timeout, lastEnded: lastEnded}
+			<-counter.scheduleCount().started
+			startTime := time.Now()
+			_, err := counter.countNames()
+			elapsed := time.Since(startTime)
+			if !errors.Is(err, register.ErrUnavailable) || elapsed > timeout+minCountInterval {
+				t.Errorf("last count %s: countNames = %v after %v, expected %v within the timeout",
+					name, err, elapsed, register.ErrUnavailable)
+			}
+			<-counter.latest.done
+		})
+	}
+}
+
+func TestF190SlowCountsOfAHealthyClusterSucceed(t *testing.T) {
+	const timeout = time.Second
+	for name, lastEnded := range lastEndedCounts {
+		synctest.Test(t, func(t *testing.T) {
+			backend := slowCountBackend{duration: 3 * timeout}
+			counter := nameCounter{backend: backend, timeout: timeout, lastEnded: lastEnded}
+			var callers sync.WaitGroup
+			for index := range 2 {
+				callers.Go(func() {
+					if _, err := counter.countNames(); err != nil {
+						t.Errorf("last count %s: count %d = %v, expected no error", name, index, err)
+					}
+				})
+				synctest.Wait()
+			}
+			callers.Wait()
+			<-counter.latest.done
+		})
+	}
 }
 
 func TestF190CountBehindASuccessfulOneHasItsWholeTimeout(t *testing.T) {
