@@ -44,8 +44,6 @@ type ClusterBackend struct {
 	stopTask  context.CancelFunc
 	task      sync.WaitGroup
 	connected atomic.Pointer[coordinator.Coordinator]
-	// unconnectedErrorCount counts the operations that failed with errNotConnected.
-	unconnectedErrorCount atomic.Uint64
 
 	probeMutex      sync.Mutex // probeMutex guards the remaining fields.
 	probeEndTime    time.Time
@@ -102,7 +100,6 @@ func (b *ClusterBackend) Submit(call *coordinator.Call) {
 	for index := range call.Operations {
 		call.Operations[index].Err = errNotConnected
 	}
-	b.unconnectedErrorCount.Add(uint64(len(call.Operations)))
 	call.Done()
 }
 
@@ -144,14 +141,12 @@ func (b *ClusterBackend) SelectNamePerGroup(names [][]byte) (selected []string) 
 	return selected
 }
 
-// Stats returns the counters of the coordinator, and counts the operations that failed before it existed.
+// Stats returns the counters of the coordinator.
 func (b *ClusterBackend) Stats() coordinator.Stats {
-	var stats coordinator.Stats
 	if connected := b.connected.Load(); connected != nil {
-		stats = connected.Stats()
+		return connected.Stats()
 	}
-	stats.ErrorCount += b.unconnectedErrorCount.Load()
-	return stats
+	return coordinator.Stats{}
 }
 
 // Close closes the connections to the nodes.

@@ -120,7 +120,9 @@ func (b *batchBuilder) openNewBatch(class sizeClass) {
 func (b *batchBuilder) addCommand(added command) {
 	open := b.openBatch
 	accesses := open.accesses[len(open.accesses)-added.accessCount:]
-	b.timing.delayed.refuseDelayedWrites(accesses)
+	for range b.timing.delayed.refuseDelayedWrites(accesses) {
+		b.scheduler.countFailure(errDelayed)
+	}
 	open.commands = append(reserveCapacity(open.commands, 1), added)
 	if max(len(open.commands), len(open.accesses)) >= maxBatchLength {
 		b.submitBatch()

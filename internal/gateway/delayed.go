@@ -97,16 +97,18 @@ func (d *delayedInput) deactivate(hasIncompleteCommand bool) {
 }
 
 // refuseDelayedWrites fails the accesses of the command that was just parsed, if it is a delayed SET, DEL or CREATE.
-func (d *delayedInput) refuseDelayedWrites(accesses []access) {
+func (d *delayedInput) refuseDelayedWrites(accesses []access) (refusedCount int) {
 	if !d.isActive && !d.includesNextCommand {
-		return
+		return 0
 	}
 	d.includesNextCommand = false
 	for index := range accesses {
 		if current := &accesses[index]; current.kind.IsPlainWrite() {
 			current.isDone, current.err = true, errDelayed
+			refusedCount++
 		}
 	}
+	return refusedCount
 }
 
 // checkAbandoned is the coordinator.Call.IsAbandoned of c. It runs on a goroutine of the coordinator.

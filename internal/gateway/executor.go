@@ -73,6 +73,9 @@ func (e *executor) submitCommands() { e.builder.submitBatch() }
 // addResult adds a command whose reply is err, or reply if err is nil. spec is nil for a rejected command, which does
 // not count as a call.
 func (e *executor) addResult(spec *commandSpec, reply []byte, err error) {
+	if errors.Is(err, register.ErrUnavailable) || errors.Is(err, register.ErrOverloaded) {
+		e.builder.scheduler.countFailure(err)
+	}
 	if err != nil {
 		reply = e.server.appendError(nil, err, false)
 	}

@@ -94,8 +94,10 @@ func (s *scheduler) applyResults() {
 
 // discardResults replaces applyResults once the connection is closed. It reports whether all calls have ended.
 func (s *scheduler) discardResults() (isIdle bool) {
-	for ended := s.calls.takeEndedCalls(); ended != nil; {
-		ended = s.calls.releaseCall(ended)
+	for ended := s.calls.takeEndedCalls(); ended != nil; ended = s.calls.releaseCall(ended) {
+		for index := range ended.Operations {
+			s.countFailure(ended.Operations[index].Err)
+		}
 	}
 	return s.calls.submittedCount == 0
 }
@@ -169,11 +171,19 @@ func (s *scheduler) finishRunWithoutSpace(ended run, operation *coordinator.Oper
 }
 
 func (s *scheduler) finishRun(ended run, operation *coordinator.Operation) {
+	s.countFailure(operation.Err)
 	ended.setResults(operation)
 	if operation.Kind == coordinator.KindGet {
 		s.results.recordResult(ended.last)
 	}
 	s.startSuccessor(ended.last)
+}
+
+// countFailure takes the result of an operation that is not repeated.
+func (s *scheduler) countFailure(err error) {
+	if err != nil && !errors.Is(err, register.ErrSuperseded) && !errors.Is(err, coordinator.ErrResultLimit) {
+		s.calls.server.failedOperationCount.Add(1)
+	}
 }
 
 // startSuccessor starts the access that waited for done, if there is one.

@@ -66,6 +66,7 @@ type Stats struct {
 	RefusedConnectionCount     uint64 // RefusedConnectionCount counts the refusals at Config.MaxConnectionCount.
 	CommandCount               uint64
 	ErrorReplyCount            uint64
+	FailedOperationCount       uint64 // FailedOperationCount counts final failures, and no attempt that is repeated.
 	ProtocolErrorCount         uint64
 	AuthenticationFailureCount uint64 // AuthenticationFailureCount counts wrong passwords and failed TLS handshakes.
 	PermissionRefusalCount     uint64 // PermissionRefusalCount counts the commands refused with NOPERM.
@@ -95,6 +96,7 @@ type Server struct {
 
 	acceptedConnectionCount, refusedConnectionCount, commandCount, errorReplyCount atomic.Uint64
 	protocolErrorCount, authenticationFailureCount, outputLimitCount               atomic.Uint64
+	failedOperationCount                                                           atomic.Uint64
 }
 
 // Serve accepts connections on listener in the background until Shutdown.
@@ -167,6 +169,7 @@ func (s *Server) Stats() Stats {
 		RefusedConnectionCount:     s.refusedConnectionCount.Load(),
 		CommandCount:               s.commandCount.Load(),
 		ErrorReplyCount:            s.errorReplyCount.Load(),
+		FailedOperationCount:       s.failedOperationCount.Load(),
 		ProtocolErrorCount:         s.protocolErrorCount.Load(),
 		AuthenticationFailureCount: s.authenticationFailureCount.Load(),
 		PermissionRefusalCount:     s.permissionRefusalCount.Load(),

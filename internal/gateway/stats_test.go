@@ -2,20 +2,61 @@ package gateway
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"testing"
+	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestF124UnconnectedBackendCountsErrors(t *testing.T) {
-	var backend ClusterBackend
-	client := connectClient(t, startServer(t, Config{Backend: &backend}))
+	server := startServer(t, Config{Backend: new(ClusterBackend)})
+	client := connectClient(t, server)
 	client.SendBytes("GET a\nGET b\n")
 	client.ExpectReplies("-UNAVAILABLE ", "-UNAVAILABLE ")
-	if actual := backend.Stats().ErrorCount; actual != 2 {
-		t.Errorf("ErrorCount = %d, expected 2", actual)
+	if actual := server.Stats().FailedOperationCount; actual != 2 {
+		t.Errorf("FailedOperationCount = %d, expected 2", actual)
 	}
+}
+
+func TestF203FailedOperationCountHasOnlyFinalFailures(t *testing.T) {
+	backend := newHoldingBackend()
+	server := startServer(t, Config{Backend: backend, Timeout: time.Hour})
+	client := connectClient(t, server)
+	expectCount := func(description string, expected uint64) {
+		t.Helper()
+		if actual := server.Stats().FailedOperationCount; actual != expected {
+			t.Errorf("FailedOperationCount after %s = %d, expected %d", description, actual, expected)
+		}
+	}
+	client.SendBytes("GET a\nGET b\nSET a 1\nUNKNOWN\n")
+	first := backend.expectCall(t, "get a", "get b")
+	first.Operations[0].Err, first.Operations[1].Err = register.ErrUnavailable, nil
+	first.Done()
+	backend.executeCall(backend.expectCall(t, "get a"))
+	backend.executeCall(backend.expectCall(t, "put a 1"))
+	client.ExpectReplies("$-1\r\n", "$", resp.OK, "-ERR ")
+	expectCount("a repeated read and an unknown command", 0)
+
+	client.SendBytes("SCAN 0 MATCH unavailable*\n")
+	client.ExpectReplies("-UNAVAILABLE ")
+	expectCount("a failed SCAN", 1)
+
+	client.SendBytes(fmt.Sprintln("QUOREG.SETAT unknown", testTimestamp, "1"))
+	backend.executeCall(backend.expectCall(t, "put unknown 1"))
+	client.ExpectReplies("-UNKNOWNOUTCOME ")
+	expectCount("a failed timestamped write", 2)
+
+	client.SendBytes("GET unavailable\n")
+	unanswered := backend.expectCall(t, "get unavailable")
+	server.listConnections()[0].abort()
+	waitUntilDisconnected(t, server)
+	backend.executeCall(unanswered)
+	waitUntilMemoryIsReleased(t, server)
+	expectCount("a failed read of a closed connection", 3)
 }
 
 func TestF124HealthCheckIsNoAuthenticationFailure(t *testing.T) {

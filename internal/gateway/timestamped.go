@@ -48,6 +48,7 @@ func (s *scheduler) finishTimestampedRun(ended run, operation *coordinator.Opera
 	case err == nil || isSuperseded:
 		ended.setTimestampedResults()
 	case isFirstOperation || errors.Is(err, register.ErrUnknownOutcome) || errors.Is(err, register.ErrUnavailable):
+		s.countFailure(err)
 		ended.setResults(&coordinator.Operation{Err: err})
 	default: // Nothing was stored, and the error, such as a timestamp in the future, may concern only one PutAt.
 		s.startRun(ended.first, s.clock.computeDeadline())

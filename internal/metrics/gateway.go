@@ -25,6 +25,8 @@ func (s scrape) addGatewayStats(stats gateway.Stats) {
 		float64(stats.RefusedConnectionCount))
 	s.addCounter("gateway_commands_total", "Commands received.", float64(stats.CommandCount))
 	s.addCounter("gateway_error_replies_total", "Commands answered with an error.", float64(stats.ErrorReplyCount))
+	// The coordinator's own count lacks the refusals of the gateway, and includes the attempts that it repeats.
+	s.addCounter("coordinator_errors_total", "Failed operations.", float64(stats.FailedOperationCount))
 	s.addCounter("gateway_protocol_errors_total", "Connections closed for malformed or oversized input.",
 		float64(stats.ProtocolErrorCount))
 	s.addCounter("gateway_permission_refusals_total", "Commands refused because their user lacks a right.",
@@ -48,7 +50,6 @@ func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
 		float64(stats.SupersededCount))
 	s.addCounter("coordinator_expired_writes_total", "Timestamped writes refused as older than the last reclamation.",
 		float64(stats.ExpiredCount))
-	s.addCounter("coordinator_errors_total", "Failed operations.", float64(stats.ErrorCount))
 	s.addCounter("coordinator_overloads_total", "Operations refused because a queue was full.",
 		float64(stats.OverloadCount))
 	s.addCounter("coordinator_batches_total", "Query and store batches.", float64(stats.BatchCount))
