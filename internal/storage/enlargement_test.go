@@ -190,22 +190,26 @@ func TestF181ValueIsStoredWithTheLeastFreeSpaceThatReservesIt(t *testing.T) {
 			testCase := enlargementCase{2 << 20, 0, nameCount, largeValueBytes}
 			testCase.run(t, func(h *harness) {
 				h.overwriteRandomNames(nameCount, 2*nameCount)
-				synctest.Wait()
-				for freeBytes := int64(reserveFileBytes); ; freeBytes += 4 * vfs.BlockBytes {
-					h.disk.SetCapacity(h.disk.UsedBytes() + freeBytes)
-					time.Sleep(2 * volumePollInterval)
-					if h.store.ReserveGrowth(int64(largeValueBytes)) {
-						break
-					} else if freeBytes > 6*int64(largeValueBytes) {
-						h.Fatalf("%+v: ReserveGrowth() = false with %d free bytes, expected true", testCase, freeBytes)
-					}
-				}
+				testCase.reserveWithLeastFreeSpace(h)
 				if err := testCase.commitLargeValue(h); err != nil {
 					h.Errorf("%+v: the value was reserved, and its commit failed: %v", testCase, err)
 				}
 			})
 		}
 	}
+}
+
+// reserveWithLeastFreeSpace raises the free space until the store reserves the large value.
+func (c enlargementCase) reserveWithLeastFreeSpace(h *harness) {
+	synctest.Wait()
+	for freeBytes := reserveFileBytes; freeBytes < 6*c.largeValueBytes; freeBytes += 4 * vfs.BlockBytes {
+		h.disk.SetCapacity(h.disk.UsedBytes() + int64(freeBytes))
+		time.Sleep(2 * volumePollInterval)
+		if h.store.ReserveGrowth(int64(c.largeValueBytes)) {
+			return
+		}
+	}
+	h.Fatalf("%+v: ReserveGrowth() = false with the free space of 6 values, expected true", c)
 }
 
 func (h *harness) overwriteRandomNames(nameCount, overwriteCount int) {

@@ -63,3 +63,38 @@ func TestF99StoresOnOneVolumeSustainLargeOverwritesAtTheirLimit(t *testing.T) {
 		commitAtEveryNode(1, register.FlagTombstone, 0)
 	})
 }
+
+// checkReservedValueOnSharedVolume passes a value above their files to five stores, if all of them reserve it.
+func checkReservedValueOnSharedVolume(t *testing.T, freeBytes int64) {
+	synctest.Test(t, func(t *testing.T) {
+		const volumeBytes, nodeCount, nameCount, valueBytes = 32 << 20, 5, 130, 700_000
+		var nodes []*harness
+		for index := range nodeCount {
+			h := newVirtualClockHarness(t, uint64(index))
+			nodes = append(nodes, h)
+			h.disk, h.options.Directory, h.options.MaxSegmentBytes = nodes[0].disk, fmt.Sprint("/", index), 0
+			h.disk.SetCapacity(volumeBytes)
+			h.restartStore()
+			for number := range nameCount {
+				h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(number), 0, smallValueBytes)))
+			}
+		}
+		synctest.Wait()
+		nodes[0].disk.SetCapacity(nodes[0].disk.UsedBytes() + freeBytes)
+		time.Sleep(2 * volumePollInterval)
+		for _, h := range nodes {
+			if !h.store.ReserveGrowth(valueBytes) {
+				return // Refusing the write in its query is correct too.
+			}
+		}
+		for index, h := range nodes {
+			if err := h.commitWithTimeout(h.makeRecord("large", 0, valueBytes)); err != nil {
+				t.Fatalf("freeBytes=%d: node %d has reserved the value, and its commit failed: %v", freeBytes, index, err)
+			}
+		}
+	})
+}
+
+func TestF99ReservationOfALargeValueCountsOnlyOnTheNodesShare(t *testing.T) {
+	checkReservedValueOnSharedVolume(t, 10<<20)
+}
