@@ -223,9 +223,8 @@ func (c *committer) restartStallTimer() {
 func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	store, written := c.store, writtenBatch{commitBatch: current}
 	c.restartStallTimer()
-	if store.table.MayCombine(current.records()) { // The log holds the merged tag and mark (R28).
-		c.applier.waitUntilIdle()
-		store.table.VisitCombined(current.records(), func(record register.Record) { current.appendRecords(record) })
+	if err := c.logCombinedRecords(current); err != nil {
+		return written, err
 	}
 	requestBytes := len(current.records())
 	if err := c.selectSegment(current); err != nil {

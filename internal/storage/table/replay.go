@@ -28,6 +28,10 @@ func (t *Table) MayCombine(records []byte) bool {
 	return lowestMark <= t.highestRaisedMark && t.highestRaisedMark > 0 || len(t.unloggedRecords) > 0
 }
 
+// HasUnloggedRecords reports whether the next VisitCombined includes results of FinishReplay. The task that writes the
+// log calls it.
+func (t *Table) HasUnloggedRecords() bool { return len(t.unloggedRecords) > 0 }
+
 // VisitCombined calls visit with each combined record that Merge(records) would store, so that the caller can add it
 // to the batch of records. It follows MayCombine, once every earlier batch has been merged. It takes the lock.
 func (t *Table) VisitCombined(records []byte, visit func(register.Record)) {
