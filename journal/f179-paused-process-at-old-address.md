@@ -19,6 +19,9 @@ The wait ends if the directory lists another member at the recorded address, and
 That incarnation's process listened there without interruption, so it has ended if the other member came later. To know the order,
 each incarnation notes in the metadata the members that the directory already listed at its address.
 
+A second tester exchanged the addresses twice. A member from that note had then left and returned, and was still ignored. The node now
+records in its local record when the directory shows that all of them have left, and counts every member from then on.
+
 ## Why the rest has no fix with that of F81
 
 1. The volumes of C, D and E move to the former addresses of E, A and B. A and B move to those of C and D, and are paused at once.
@@ -32,4 +35,4 @@ The fix reduces the exposure from any pause of the successor to one in its first
 
 ## Tests
 
-`TestF179*` in `test/recovery`. `TestF179MovedMemberServesWhileItsOldAddressHasAPausedPeer` is the expected failure.
+`TestF179*` in `test/recovery` and `internal/node/replica`. `TestF179MovedMemberServesWhileItsOldAddressHasAPausedPeer` is the expected failure.

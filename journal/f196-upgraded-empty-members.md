@@ -14,17 +14,16 @@ Release 0.3.0 does not record what it has freed, so the three empty disks counte
 
 ## Fix
 
-A disk that is already untrusted when it starts counts as having freed no sweep, unless it is a copy.
+A disk that is already untrusted when it starts counts as having freed no sweep, unless it is a copy or its only evidence is a
+rollback that a peer has seen. Such a disk is a complete earlier state.
 
 | Earlier attempt | What a tester showed |
 |---|---|
 | Exempting only the copies that are marked as intact | Deleted names returned in a move to new volumes, because 0.3.0 sets no such mark. |
+| Exempting no rolled-back disk | In the simulator, a deleted name returned from a stale disk if those restarted before `group recover`. |
 | Covering only disks without an incarnation | The loss remained if the disks had kept their `metadata`. |
-
-## Cost
-
-If rolled-back disks restart before a forced recovery, a deleted name can return from a stale one.
 
 ## Test
 
-`TestF196UntrustedDiskReportsAFreedSweepOnlyIfItIsACopy` in `internal/node/replica`.
+`TestF196UntrustedDiskReportsAFreedSweepOnlyIfItIsACopy` in `internal/node/replica`, and
+`TestF196RolledBackDisksThatRestartBringNoDeletedNameBack` in the simulator.

@@ -32,6 +32,14 @@ tester found the second and third on real processes:
 | A cycle of one group voided the values of the other. They were marked a second later, and a read or move in between missed them. | A sweep names the group that its cycle scanned. A member that receives another group's sweep of such a shard stops serving in the same instant, and recovers. |
 | A void value was kept only if three members held it, which a stopped member or a lost disk prevented. Void tombstones were not kept, so deleted names returned. | That recovery marks the newest record of each name on any three trusted disks. Each disk reports the sweep that it has freed, which separates reclaimed names from unmarked ones without counting holders. No other path frees those records, even for space. |
 | A cycle that had scanned one group swept after `rebalance` had merged both. | That move first reads the shard by R27, which marks every value. |
+| After three moves of the recovered side, an owner took the tags for moves that it had only missed, so a cycle erased its values. Real processes lost 181 of 181. A second forced recovery did the same after one move. | A move away from a group that was recovered while it owned the shard is a **fork**. Each tag inherits the forks of the 31 counters before it. If two owners disagree on a fork that both could know of, the loser retains the shard. |
+| A sweep reached the winning owner before the loser's retaining target, after two moves on either side. | The owner contests a sweep from neither itself nor its source if the two differ in logical time, as two branches do. |
+| The owner was draining, and added no retaining target. | Only a removed group adds none. |
+| A member read its peers' disks before they knew of the sweep, and a Create completed in between. | It first sends them its directory. |
+| A peer could mark and free a sweep between reading its records and reporting that sweep, also between two pages. | It reads the sweep before and after the records, and all pages must have one sweep. |
+
+The last five rows are from a fixer's review, in which the simulator ran 216 combinations of moves, cycles and recoveries on both sides. The
+last one was shown only in unit tests.
 
 | Rejected | Reason |
 |---|---|
@@ -40,6 +48,8 @@ tester found the second and third on real processes:
 | No cycles after a forced recovery | A cluster of one group could never reclaim again. |
 | Refusing the names of undecided void values, and counting holders as before | With two members down, one holder in three stays undecided, also after an ordinary delete. |
 | Marking its own records when a member receives the sweep | A member that has missed a cycle of its own group would bring deleted names back. |
+| Contesting the sweep of every ordinary target | After moves that one member had missed, it brought 222 of 222 deleted names back in a cluster that had lost no disk (F192). |
+| The distance to the latest fork, in place of a set | A second forced recovery hides the first fork. |
 | Ignoring a sweep from an earlier owner | After an ordinary move, that sweep must still void the records of stale disks. |
 
 ## What stays open
@@ -59,11 +69,10 @@ owner holds values of both. After the sweep, both groups have the same state in 
 The owner could refrain from cycles while any other group is silent. That was rejected: it covers one direction, and one failed group
 would fill all others.
 
-One loss remains, and has not been shown to be unavoidable. If the recovered side moves one shard three times before the groups
-meet, the tags look to a member of the owner like moves that only it has missed. Its group becomes an ordinary target, so a cycle of
-the other side still erases its values. Contesting that sweep was built, and failed: after moves that one member had missed, it brought
-222 of 222 deleted names back in a cluster that had lost no disk (F192). Telling the two apart needs a durable record at each member of
-the shards that it has handed over, which was not attempted.
+One loss remains, and has not been shown to be unavoidable. If the recovered side moves one shard over 32 times before the groups
+meet, its tag has lost the fork. A member of the owner then adds an ordinary target, so a cycle of the other side still erases its values.
+A tag of fixed size always has such a limit. Removing it needs a history that grows with the moves, which was not attempted: release 0.3.0
+refuses new kinds of directory registers.
 
 Release 0.3.0 has none of these rules. Its moves carry its clock, and a group with fewer than three upgraded members frees the void
 values.
@@ -77,7 +86,8 @@ one by release 0.3.0, after a forced recovery can add a needless ordinary target
 
 ## Tests
 
-`TestF80*` in the simulator, and the mutations `missed-move-drops-shard`, `concurrent-owner-drops-shard`, `contested-values-freed`,
-`recovery-frees-contested-values` and `retained-values-not-marked`. The expected failures are
+`TestF80*` in the simulator, `internal/node/replica` and `internal/client/transfer`, and the mutations `missed-move-drops-shard`, `concurrent-owner-drops-shard`, `contested-values-freed`,
+`recovery-frees-contested-values`, `retained-values-not-marked`, `forks-not-inherited`, `later-fork-retains-shard`,
+`other-branch-not-contested`, `marking-precedes-sweep` and `freed-sweep-read-once`. The expected failures are
 `TestF80RecoveredGroupServesNoShardOfSilentUnknownGroup`, `TestF80NameThatOneOwnerHasReclaimedStaysDeleted` and
-`TestF80ThreeMovesAndACycleEraseNoWriteOfTheOwner`.
+`TestF80ThirtyThreeMovesAndACycleEraseNoWriteOfTheOwner`.
