@@ -152,12 +152,18 @@ func (s *session) killClients(filters []string) (killedCount int, _ error) {
 // selectClients returns the clients that match all filters. SKIPME overrides skipsCaller.
 func (s *session) selectClients(filters []string, skipsCaller bool) ([]clientSnapshot, error) {
 	const maxFilterCount = 8
-	if len(filters)%2 != 0 || len(filters) > 2*maxFilterCount {
-		return nil, fmt.Errorf("syntax error, expected up to %d pairs of a filter and its value", maxFilterCount)
-	}
 	clients := s.server.listClients()
-	for pair := range slices.Chunk(filters, 2) {
-		filter, value := strings.ToUpper(pair[0]), pair[1]
+	for filterCount := 0; len(filters) > 0; filterCount++ {
+		if len(filters) == 1 || filterCount == maxFilterCount {
+			return nil, fmt.Errorf("syntax error, expected up to %d pairs of a filter and its value", maxFilterCount)
+		}
+		filter, value := strings.ToUpper(filters[0]), filters[1]
+		if ids, idCount := parseClientIDs(filters[1:]); filter == "ID" && idCount > 0 {
+			clients = slices.DeleteFunc(clients, func(client clientSnapshot) bool { return !ids[client.session.id] })
+			filters = filters[1+idCount:]
+			continue
+		}
+		filters = filters[2:]
 		if filter == "SKIPME" && (strings.EqualFold(value, "yes") || strings.EqualFold(value, "no")) {
 			skipsCaller = strings.EqualFold(value, "yes")
 			continue
@@ -172,10 +178,21 @@ func (s *session) selectClients(filters []string, skipsCaller bool) ([]clientSna
 	return slices.DeleteFunc(clients, isSkipped), nil
 }
 
+// parseClientIDs returns the set of the numbers with which arguments begin, and the count of those arguments.
+func parseClientIDs(arguments []string) (ids map[uint64]bool, idCount int) {
+	ids = make(map[uint64]bool)
+	for ; idCount < len(arguments); idCount++ {
+		id, err := strconv.ParseUint(arguments[idCount], 10, 64)
+		if err != nil {
+			break
+		}
+		ids[id] = true
+	}
+	return ids, idCount
+}
+
 func parseClientFilter(filter, value string) (isExcluded func(clientSnapshot) bool, _ error) {
 	switch number, err := strconv.ParseUint(value, 10, 64); {
-	case filter == "ID" && err == nil:
-		return func(client clientSnapshot) bool { return client.session.id != number }, nil
 	case filter == "ADDR":
 		return func(client clientSnapshot) bool { return client.session.remoteAddress.String() != value }, nil
 	case filter == "LADDR":
@@ -189,7 +206,7 @@ func parseClientFilter(filter, value string) (isExcluded func(clientSnapshot) bo
 	case filter == "TYPE":
 		return func(clientSnapshot) bool { return !strings.EqualFold(value, "normal") }, nil
 	default:
-		return nil, fmt.Errorf("syntax error at %.64q %.64q, expected ID number, ADDR ip:port, LADDR ip:port, "+
+		return nil, fmt.Errorf("syntax error at %.64q %.64q, expected ID number..., ADDR ip:port, LADDR ip:port, "+
 			"USER name, MAXAGE seconds, TYPE type or SKIPME yes|no", filter, value)
 	}
 }

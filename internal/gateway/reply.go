@@ -75,19 +75,23 @@ func mayHaveWritten(accesses []access) bool {
 // appendError encodes and counts an error reply. Every code but UNKNOWNOUTCOME promises that nothing was written.
 func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []byte {
 	s.errorReplyCount.Add(1)
-	code := "ERR "
+	code, suffix := "ERR ", ""
 	switch _, hasCode := errors.AsType[codedError](err); {
 	case hasCode:
 		code = ""
 	case isOutcomeUnknown:
 		code = "UNKNOWNOUTCOME "
-	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed), errors.Is(err, errAbandoned),
-		errors.Is(err, register.ErrUnknownOutcome): // The last is a read in the run of a failed write.
+		if !errors.Is(err, register.ErrUnknownOutcome) {
+			suffix = " (this concerns only one name; the command may have deleted others)"
+		}
+	case errors.Is(err, register.ErrUnknownOutcome):
+		code, suffix = "UNAVAILABLE ", " (this concerns the write that preceded this read)"
+	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed), errors.Is(err, errAbandoned):
 		code = "UNAVAILABLE "
 	case errors.Is(err, register.ErrOverloaded):
 		code = "OVERLOADED "
 	case errors.Is(err, register.ErrExpired):
 		code = "EXPIRED "
 	}
-	return resp.AppendError(buffer, code+err.Error())
+	return resp.AppendError(buffer, code+err.Error()+suffix)
 }
