@@ -18,6 +18,10 @@ cannot tell them apart before it has read the sender's whole buffer, and a loade
 some length of pipeline therefore forces a choice between a refusal and the lost write of F77, so there is no fix. A slow link forces the
 same choice earlier ([F165](f165-close-behind-receive-window.md#slow-links)).
 
+A model acting as an independent tester showed the same on an idle link, for a client that cuts its commands into equal writes of 512 to
+1,460 bytes: about 70 of 260 `SET`s were refused, with a stall of 70 ms every 420 ms. Those segments are the input of a saturated path
+with a small MTU, on which ignoring them lost 7 of 16 writes.
+
 | Option, rejected by reasoning | Flaw |
 |---|---|
 | At a conflict, read on until the client is known to be connected | Each conflict adds a send buffer to the queue, and advances it by only 8 batches. |
@@ -27,6 +31,6 @@ same choice earlier ([F165](f165-close-behind-receive-window.md#slow-links)).
 **Cost.** A loader holds up to 32 MiB of the input budget. A write that a library has held behind over 64 MiB counts as new (F130).
 
 **Tests.** `TestF159OpenConnectionWithLongPipelineOverwritesEarlierWrite` and `TestF159StartOfEndlessBacklogAdvances`.
-`TestF159OpenConnectionWithBacklogOverwritesEarlierWrite` and `TestF159OpenConnectionOnSaturatedLinkOverwritesConcurrentWrite` are
-expected to fail. The first passed while its pipeline ended with the `SET`, because the backlog was then over before that ran. It now
+`TestF159…` in `test/knownissues` are expected to fail. The one with a backlog passed
+while its pipeline ended with the `SET`, because the backlog was then over before that ran. It now
 keeps sending.

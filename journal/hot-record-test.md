@@ -10,4 +10,5 @@ for stops of 50 ms, 1 of 3 for 100 ms, and all 3 for 250 ms. The refusals that w
 gateway had logged. A stop counts together with the following wait for a processor.
 
 **Fix:** None. The product behaves as documented. Repeating a run after a pause was reverted, because a test must not be
-rerun until it passes. Run it on a machine that is not saturated.
+rerun until it passes. Tolerating a refusal would hide a pause that the gateway causes or imagines. CI therefore runs this test
+alone, where no other package's cluster takes the processors. A machine that stalls for 200 ms by itself still fails it.

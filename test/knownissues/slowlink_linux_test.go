@@ -149,6 +149,19 @@ func TestF165QueuedWriteReplacesNoNewerWriteIfLinkLooksIdle(t *testing.T) {
 	}
 }
 
+func TestF159OpenConnectionWithEqualSegmentsOverwritesConcurrentWrite(t *testing.T) {
+	const countCommandCount = 4 // Each DBSIZE after the first delays the SET by 100 ms.
+	address := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1}).Gateways[0].Address
+	loader := resptest.Dial(t, startPacingProxy(t, address, 1024, 10*time.Millisecond))
+	loader.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + "SET a 1\n" + encodePadding(250<<10))
+	loader.ReadReply()
+	resptest.Dial(t, address).RunCommand("SET", "a", "2")
+	for range countCommandCount - 1 {
+		loader.ReadReply()
+	}
+	loader.ExpectReplies(resp.OK)
+}
+
 func TestF165RecentDeleteOfClosedConnectionDoesNotUndoCreate(t *testing.T) {
 	const trialCount = 10
 	address := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1}).Gateways[0].Address
