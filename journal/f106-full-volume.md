@@ -54,7 +54,8 @@ Records above 1/24 of `--max-disk-bytes` used to get no larger files: see [F181]
 
 A store replaces oversized files on the strength of free space that it has measured. If another program takes that space in those
 moments, compaction has no room (`storage.TestF106VolumeThatFillsWhileFilesAreReplacedBlocksNoCommit`, an expected failure). That
-blocked 6 of 300 random cases. The same happened once to a new store whose volume was filled before it had its third file.
+blocked 6 of 300 random cases. The same happens to a new store whose volume is filled before it has its files
+(`storage.TestF106VolumeThatFillsDuringTheFirstStartBlocksNoOverwrite`): with one file, there is nowhere to compact to.
 
 An attempt closed and removed such files only while the others held the compaction reserve, and none of 300 further cases blocked. A
 tester then showed that under a disk limit of 512 KiB it kept an oversized file for ever, because the limit allowed no replacement.

@@ -18,10 +18,12 @@ Found by a model acting as an independent tester.
   29 idle neighbors and 29 times its size in static files give the same `statfs` and the same directory. Any rule that reads only
   those either overcommits the first volume or refuses ordinary bursts on the second. With no bound on the divisor, a new node
   with 3 MiB of files, beside 100 GiB of static files and 100 GiB of free space, could reserve about 2 MiB.
-- **Also open, and not attempted.** A tester found that separate nodes all count on the same free space to enlarge their files for a
-  large value ([F181](f181-large-value-discards-files.md)). With about 10 MiB free, the last ones refuse a value that they have reserved, and
-  cannot finish a recovery (`knownissues.TestF99SeparateNodesStoreTheLargeValueThatTheyReserve`). The reservation would have to apply
-  the node's share to that space too.
+- **Large values, narrowed.** A tester found that separate nodes all count on the same free space to enlarge their files for a
+  large value ([F181](f181-large-value-discards-files.md)). The reservation now applies the node's share to that space. But the first
+  nodes take more than their shares, because they may double their files and add spare ones. The last can still refuse a value that
+  it has reserved, and cannot finish a recovery (`storage.TestF99SeparateNodesStoreTheLargeValueThatTheyReserve`). The tester's script
+  still shows it. Reserving for that whole growth was rejected: a query gives only the sum of its writes, so ordinary bursts of small
+  values would be refused too.
 - **Rejected.** Allocating each reservation needs file operations in a query, which must not wait for the disk. Counting the nodes
   through locks on the mount point misses containers too.
 - **Cost.** Nodes on a volume with other files accept bursts of as little as a fifth of the earlier size, which is about 9% of its

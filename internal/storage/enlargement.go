@@ -107,7 +107,8 @@ func (c *committer) replaceSmallFiles(request enlargementRequest) (isFinished bo
 	}
 	for {
 		request.isLastAttempt = len(compactor.full) == 0 || compactor.full[0].generation > lastGeneration
-		isFinished = !c.requestEnlargement(request) || computeFileBytes(request.recordBytes) <= c.usage.smallestFileBytes
+		canContinue := c.requestEnlargement(request)
+		isFinished = !canContinue || computeFileBytes(request.recordBytes) <= c.usage.smallestFileBytes
 		if err := c.store.Err(); isFinished || request.isLastAttempt || err != nil {
 			return isFinished, err
 		}

@@ -278,7 +278,7 @@ func TestF181FailedEnlargementIsRepeatedAfterABackoff(t *testing.T) {
 			}
 		}
 		if attemptCount > maxAttemptCount {
-			h.Errorf("%d refusals in %v compacted the log, expected at most %d", attemptCount, duration, maxAttemptCount)
+			h.Errorf("%d refusals compacted the log, expected at most %d", attemptCount, maxAttemptCount)
 		}
 		maxFileBytes.Store(unlimitedBytes)
 		time.Sleep(maxEnlargementDelay)

@@ -3,11 +3,14 @@
 package storage
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
 // The files are oversized for the remaining free space, so the store closes them early and replaces them.
@@ -75,6 +78,64 @@ func TestF181ValueAboveAFifthOfTheVolumeBlocksNoOverwrite(t *testing.T) {
 	runOnNearlyEmptyStores(t, func(h *harness, testCase enlargementCase) {
 		for round := 0; round < 3 && testCase.commitLargeValue(h) == nil; round++ {
 			h.overwriteRandomNames(testCase.nameCount, 80)
+		}
+	})
+}
+
+// quotaFileSystem turns the capacity of a disk into a user's quota, which its free space does not show.
+type quotaFileSystem struct{ vfs.FileSystem }
+
+type quotaFile struct{ vfs.File }
+
+func (quotaFileSystem) FreeBytes(string) (int64, error) { return 1 << 40, nil }
+
+func (s quotaFileSystem) Create(path string) (vfs.File, error) {
+	file, err := s.FileSystem.Create(path)
+	return quotaFile{file}, err
+}
+
+func (f quotaFile) Allocate(fileBytes int64) error {
+	if err := f.File.Allocate(fileBytes); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return syscall.EDQUOT
+}
+
+// runUpToQuota passes test stores that have added values until they refused one, and that refusal if it followed a
+// reservation.
+func runUpToQuota(t *testing.T, test func(h *harness, nameCount int, refusal error)) {
+	for quotaMebibytes := int64(20); quotaMebibytes <= 30; quotaMebibytes++ {
+		synctest.Test(t, func(t *testing.T) {
+			h := newVirtualClockHarness(t, 1)
+			h.options.MaxSegmentBytes, h.options.FileSystem = 0, quotaFileSystem{h.disk.Mount()}
+			h.disk.SetCapacity(quotaMebibytes << 20)
+			h.restartStore()
+			var refusal error
+			for refusal == nil && !h.store.IsNearLimit() && h.store.ReserveGrowth(quotaValueBytes) {
+				refusal = h.commitWithTimeout(h.makeRecord(formatName(len(h.acknowledged)), 0, quotaValueBytes))
+				time.Sleep(20 * time.Millisecond)
+			}
+			time.Sleep(3 * volumePollInterval)
+			test(h, len(h.acknowledged), refusal)
+		})
+	}
+}
+
+const quotaValueBytes = 300_000
+
+func TestF205StoreUnderAQuotaStoresWhatItReserves(t *testing.T) {
+	runUpToQuota(t, func(h *harness, _ int, refusal error) { h.requireSuccess(refusal) })
+}
+
+func TestF205OverwritesContinueAtAQuotaAfterARestart(t *testing.T) {
+	runUpToQuota(t, func(h *harness, nameCount int, _ error) {
+		for number := range 60 {
+			if number%20 == 10 {
+				h.restartStore()
+			}
+			record := h.makeRecord(formatName(h.random.IntN(nameCount)), 0, quotaValueBytes)
+			h.requireSuccess(h.commitWithTimeout(record))
+			time.Sleep(volumePollInterval / 5)
 		}
 	})
 }

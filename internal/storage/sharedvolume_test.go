@@ -89,7 +89,7 @@ func checkReservedValueOnSharedVolume(t *testing.T, freeBytes int64) {
 		}
 		for index, h := range nodes {
 			if err := h.commitWithTimeout(h.makeRecord("large", 0, valueBytes)); err != nil {
-				t.Fatalf("freeBytes=%d: node %d has reserved the value, and its commit failed: %v", freeBytes, index, err)
+				t.Fatalf("freeBytes=%d: node %d refused the value that it reserved: %v", freeBytes, index, err)
 			}
 		}
 	})
