@@ -30,6 +30,7 @@ type restoreResult struct {
 func (c *restoreCommand) Run(ctx context.Context) error {
 	file, err := backup.Open(ctx, c.Path)
 	if err != nil {
+		printInvalidLine(c.Print)
 		return err
 	}
 	defer file.Close()

@@ -74,6 +74,13 @@ func TestImportAppliesRepeatedNamesInOrder(t *testing.T) {
 	c.requireRecords("", map[string]string{"driver/1": "h"})
 }
 
+func TestF206ImportRefusesTheOutputOfARestoreWithoutItsFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{SkipInit: true})
+	output := c.runWithStdin(1, "not a backup", "restore", "-", "--print").Stdout
+	c.runWithStdin(2, output, "import", "-", "--dry-run")
+}
+
 func TestF33BackupWritesToPipesAndThroughLinks(t *testing.T) {
 	t.Parallel()
 	c, directory := startCluster(t, localcluster.Options{}), t.TempDir()
@@ -85,8 +92,8 @@ func TestF33BackupWritesToPipesAndThroughLinks(t *testing.T) {
 			t.Errorf("restore %s --print = %q, expected %q", path, actual, expected)
 		}
 	}
-	if actual := c.runWithStdin(1, content[:len(content)-1], "restore", "-", "--print").Stdout; actual != "" {
-		t.Errorf("a truncated backup printed %q, expected nothing", actual)
+	if actual := c.runWithStdin(1, content[:len(content)-1], "restore", "-", "--print").Stdout; actual != "{\n" {
+		t.Errorf("a truncated backup printed %q, expected only an invalid line", actual)
 	}
 
 	linkPath := filepath.Join(directory, "latest")
