@@ -59,7 +59,7 @@ func (r *Result) Add(other Result) {
 // Run reclaims the tombstones of shards whose marks are below bound, which no F exceeds (R29). shards is sorted. It
 // changes nothing if there is no such tombstone and no unfinished cycle.
 func Run(cluster Cluster, shards []int, bound uint64) (total Result, err error) {
-	unfinished := make(map[uint64][]int)
+	unfinished, isSwept := make(map[uint64][]int), make(map[int]bool)
 	for _, shard := range shards {
 		if placement := cluster.Directory().GetPlacement(shard); placement.Sweep < placement.Floor {
 			unfinished[placement.Floor] = append(unfinished[placement.Floor], shard)
@@ -70,14 +70,15 @@ func Run(cluster Cluster, shards []int, bound uint64) (total Result, err error) 
 		if floor >= bound {
 			break
 		}
-		result, err := runCycles(cycle{cluster: cluster, bound: floor + 1, isRepetition: true}, unfinished[floor])
+		repetition := cycle{cluster: cluster, bound: floor + 1, isRepetition: true, isSwept: isSwept}
+		result, err := runCycles(repetition, unfinished[floor])
 		result.RecentCount, result.DeferredCount = 0, 0 // The last cycles count the tombstones that remain.
 		total.Add(result)
 		if err != nil {
 			return total, err
 		}
 	}
-	result, err := runCycles(cycle{cluster: cluster, bound: bound}, shards)
+	result, err := runCycles(cycle{cluster: cluster, bound: bound, isSwept: isSwept}, shards)
 	total.Add(result)
 	return total, err
 }
@@ -106,7 +107,9 @@ type cycle struct {
 	remembered map[uint64]struct{}
 	// counts holds the number of those tombstones by block.
 	counts map[int]int64
-	result Result
+	// isSwept is shared by the cycles of one Run, which count a shard only once.
+	isSwept map[int]bool
+	result  Result
 }
 
 // run performs the steps of R29 on a prefix of shards, and returns the other shards.
@@ -131,8 +134,12 @@ func (c *cycle) run(shards []int) (remaining []int, err error) {
 	for _, shard := range shards {
 		c.result.ReclaimedCount += c.counts[c.getBlock(shard)]
 		delete(c.counts, c.getBlock(shard))
+		if !c.isSwept[shard] {
+			c.isSwept[shard] = true
+			c.result.SweptShardCount++
+		}
 	}
-	c.result.CycleCount, c.result.SweptShardCount = min(len(shards), 1), len(shards)
+	c.result.CycleCount = min(len(shards), 1)
 	c.result.DeferredCount = int64(len(c.remembered)) - c.result.ReclaimedCount
 	return remaining, nil
 }

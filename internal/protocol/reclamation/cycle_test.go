@@ -99,6 +99,13 @@ func TestCycleDoesNotFragmentThePlacements(t *testing.T) {
 	}
 }
 
+func TestF207ShardOfTwoCyclesCountsOnce(t *testing.T) {
+	c := newQuietCluster()
+	c.directory = c.directory.Merge(directory.NewThresholdRegisters(directory.KindFloor, 3, 3, 10))
+	c.table.Merge(c.encodeTombstone(3, testThreshold-1), 0)
+	c.runCycles(t, reclamation.Result{CycleCount: 2, SweptShardCount: 1, ReclaimedCount: 1})
+}
+
 func TestManyTombstonesTakeSeveralCycles(t *testing.T) {
 	const tombstoneCount = 1_000_000
 	c := newQuietCluster()
