@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"bufio"
 	"fmt"
 	"regexp"
 	"strings"
@@ -44,5 +45,47 @@ func TestF128IngestExamplesContinueAfterARefusedReport(t *testing.T) {
 		if !expected.MatchString(output) {
 			t.Errorf("%s printed %q, expected %q", script, output, expected)
 		}
+	}
+}
+
+func TestF208IngestExamplesRepeatAReportAfterATransientError(t *testing.T) {
+	t.Parallel()
+	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1})
+	gateway, quorumNodes := cluster.Gateways[0], cluster.Nodes[:3]
+	for interpreter, script := range listIngestScripts(t) {
+		command := newCommand(t, interpreter, script, "--gateway", "redis://"+gateway.Address)
+		stdin, err := command.StdinPipe()
+		testkit.RequireNoError(t, err)
+		stdout, err := command.StdoutPipe()
+		testkit.RequireNoError(t, err)
+		startProcess(t, command)
+		results := bufio.NewReader(stdout)
+		storeReport := func(endFault func()) {
+			_, err := fmt.Fprintf(stdin, `{"home_city":"espoo","driver":1,"reported_at":%f}`+"\n",
+				float64(time.Now().UnixMicro())/1e6)
+			testkit.RequireNoError(t, err)
+			endFault()
+			if actual, err := results.ReadString('\n'); actual != "stored\n" {
+				t.Fatalf("%s printed %q, %v, expected stored", script, actual, err)
+			}
+		}
+		storeReport(func() {})
+
+		testkit.RequireNoError(t, gateway.Pause())
+		storeReport(func() {
+			time.Sleep(200 * time.Millisecond) // The command reaches the gateway's socket.
+			testkit.RequireNoError(t, gateway.Kill())
+			testkit.RequireNoError(t, gateway.Restart(t.Context()))
+		})
+
+		for _, node := range quorumNodes {
+			testkit.RequireNoError(t, node.Pause())
+		}
+		storeReport(func() {
+			time.Sleep(2500 * time.Millisecond) // The gateway's timeout ends.
+			for _, node := range quorumNodes {
+				testkit.RequireNoError(t, node.Resume())
+			}
+		})
 	}
 }
