@@ -91,6 +91,7 @@ func (c *groupRecoverCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
 		return newUsageError("group recover may lose acknowledged writes, and needs --accept-data-loss")
 	}
+	c.Seeds = append(c.Seeds, c.RetiredNodes...) // They may hold the only directory.
 	result, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.RecoverResult, error) {
 		return client.RecoverGroup(ctx, admin.RecoverOptions{
 			Group: c.Group, EmptyAddresses: slices.Concat(c.EmptyNodes, c.MovedNodes),

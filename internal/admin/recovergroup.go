@@ -193,13 +193,19 @@ func (c *Client) restartMembers(
 	if err != nil {
 		return err
 	}
-	return c.runConcurrently(len(members), func(memberIndex int) error {
+	err = c.runConcurrently(len(members), func(memberIndex int) error {
 		// A replacement that was waiting for a quorum can now supersede a member. The group has recovered all the same.
 		if err := c.waitForRecovery(ctx, members[memberIndex].Address); !errors.Is(err, errRetired) {
 			return err
 		}
 		return nil
 	})
+	if isForced && errors.Is(err, register.ErrUnavailable) {
+		for _, retired := range sources[quorum.MemberCount:] {
+			err = fmt.Errorf("%w\nthe members also need the retired node %s", err, retired.Address)
+		}
+	}
+	return err
 }
 
 // findGroupManifest returns the manifest of group, or a substitute without node IDs if no disk holds it any more.

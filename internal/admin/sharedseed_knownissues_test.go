@@ -4,4 +4,6 @@ package admin
 
 import "testing"
 
-func TestF202SeedNameWhoseLastAddressesHaveAnotherClusterIsRefused(t *testing.T) { connectToTwoClusters(t, 10) }
+func TestF202SeedNameWhoseLastAddressesHaveAnotherClusterIsRefused(t *testing.T) {
+	connectToTwoClusters(t, 10)
+}

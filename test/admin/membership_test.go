@@ -76,3 +76,29 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	}
 	l.finishAndCheck()
 }
+
+func TestF209RecoverGroupFromARetiredNodeAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	group, retired := c.getStatus().Groups[0].Group.String(), c.Nodes[0]
+	c.killNodes(c.Nodes[3:]...) // The retired node then holds every record.
+	c.putRecords(100)
+	for _, node := range c.Nodes[3:] {
+		c.requireSuccess(node.Restart(t.Context()))
+		c.requireSuccess(node.WaitUntilReady(t.Context()))
+	}
+	replacement := c.addNodes(1)[0]
+	c.requireSuccess(retired.Pause())
+	c.requireExit(0, "serves", "replace", retired.Address, replacement.Address)
+	c.requireSuccess(retired.Resume())
+	c.waitForLogRecord(retired, "node is retired")
+	members := c.Nodes[1:]
+	c.killNodes(members...)
+	for _, node := range members {
+		c.requireSuccess(node.Wipe())
+		c.requireSuccess(node.Restart(t.Context()))
+	}
+	c.requireExit(0, "serves the records", "group", "recover", group, "--accept-data-loss",
+		"--seeds", joinAddresses(members...), "--retired-nodes", retired.Address)
+	c.checkRecords()
+}
