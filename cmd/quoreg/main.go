@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -138,6 +139,9 @@ func runCommand(arguments []string) (exitCode int) {
 	}
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	if err := parsed.Run(logging.NewLogger(stderr, commands.LogLevel, commands.LogFormat == "json")); err != nil {
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			err = fmt.Errorf("interrupted by a signal: %w", err)
+		}
 		return reportError(stderr, err)
 	}
 	return 0
