@@ -22,7 +22,8 @@ took up to 2.3 s before and 0.45 s after, in one run each at a load average of 2
 
 A model acting as an independent tester found two flaws in the second version. A probe that a full queue had refused was not repeated, so
 a write waited 11.5 s for another group's outage. An expired wait was restarted for each pipelined command, so six of them took six
-timeouts. A failed probe is now repeated every 50 ms, and after an expired wait a command waits only for one attempt.
+timeouts. A failed probe is now repeated every 50 ms, and after an expired wait a command waits only for one attempt. The tester then
+showed that such a wait also refused a command that arrived seconds later. It now applies only to input that was read before it expired.
 
 **Still open.** Small commands need no probe, which would cost as much as they do. Their 45 names on each of about 1,100 further
 connections therefore still use up the memory of large ones. So do probes, and commands whose group fails just after their probe or

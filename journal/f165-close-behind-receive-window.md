@@ -62,11 +62,11 @@ trial, 0 of 12 were. Undrained input delays the next write on the link, and a sh
 
 ## Short delays (open)
 
-A pause of 5 ms loses an acknowledged write on a saturated link, and one of 40 ms lost 13 of 18. The second escapes the limit of 25 ms,
+A pause of 5 ms loses an acknowledged write on a saturated link, and one of 40 ms lost 7 of 18. The second escapes the limit of 25 ms,
 because arriving input renews the kernel's timestamp, and an idle gateway knows only to within 25 ms when the socket was empty.
 
-**Failed attempt.** Every write counted as late, and every read that ended within a command as saturation. That lost 0 of 32 writes with
-pauses of 4 to 37 ms. But with no fault, a connected loader at 1 MB/s was refused 13 to 17 of its 40 writes of a shared name, in 6 of 6
+**Failed attempt.** Every write counted as late, and every read that ended within a command as saturation. That lost 0 of 12 writes with
+pauses of 19 to 37 ms, and passed the expected failure. But with no fault, a connected loader at 1 MB/s was refused 13 to 17 of its 40 writes of a shared name, in 6 of 6
 runs. On that busy machine, the product had such refusals in 3 of 6 runs, which is F159.
 
 **Why no limit is right.** Let a write find a later one while its sender keeps the link full. The other write is either concurrent with

@@ -56,9 +56,9 @@ func (b *batchBuilder) reserveCommand(
 }
 
 // waitForMemory follows a failed reservation of the connection's only command, and reports whether it is repeated.
-// An expired wait also applies to the next commands, which then wait only for one attempt of their probes.
+// After an expired wait, a pipelined command waits only for one attempt of its probe.
 func (b *batchBuilder) waitForMemory(wasProbeRunning bool, newProbe func() *quorumProbe) bool {
-	canWait := b.clock.waitForMemory(&b.waitStartTime)
+	canWait := b.clock.waitForMemory(&b.waitStartTime, b.timing.inputTime)
 	deadline := b.clock.computeDeadline()
 	if canWait {
 		deadline = b.waitStartTime + b.clock.timeout

@@ -73,3 +73,25 @@ func TestF135ProbeOfClosedConnectionReleasesItsMemory(t *testing.T) {
 	server.budgets.commands.addUsage(-unprobedCommandBudgetBytes)
 	waitUntilMemoryIsReleased(t, server)
 }
+
+func TestF135ExpiredWaitForMemoryDoesNotApplyToLaterInput(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	for request, selectBudget := range map[string]func(*budgets) *budget{
+		"MGET" + strings.Repeat(" a", 1000) + "\n": func(all *budgets) *budget { return &all.commands },
+		"GET large\n": func(all *budgets) *budget { return &all.results },
+	} {
+		backend := newMemoryBackend()
+		backend.values["large"] = largeValue
+		server := startServer(t, Config{Backend: backend, Timeout: timeout})
+		occupyBudget(t, selectBudget(server.budgets), priorityNormal)
+		client := connectClient(t, server)
+		for index := range 2 {
+			startTime := time.Now()
+			client.SendBytes(request)
+			client.ExpectReplies("-OVERLOADED ")
+			if elapsed := time.Since(startTime); elapsed < timeout/2 {
+				t.Errorf("%.10q number %d was refused after %v, expected %v", request, index, elapsed, timeout)
+			}
+		}
+	}
+}

@@ -47,9 +47,10 @@ func (c *turnClock) scheduleTurn(turnTime time.Duration) {
 }
 
 // waitForMemory follows a failed reservation, and reports whether the connection repeats it in a later turn.
-// waitStartTime is the time of the first failure, which the caller resets to 0 after a success.
-func (c *turnClock) waitForMemory(waitStartTime *time.Duration) bool {
-	if *waitStartTime == 0 {
+// waitStartTime is the time of the first failure, which the caller resets to 0 after a success. An expired wait
+// also ends that of the next commands, unless their inputTime is later.
+func (c *turnClock) waitForMemory(waitStartTime *time.Duration, inputTime time.Duration) bool {
+	if *waitStartTime == 0 || inputTime > *waitStartTime+c.timeout {
 		*waitStartTime = c.now
 	}
 	c.scheduleRetry()
