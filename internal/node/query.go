@@ -66,11 +66,14 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	if scratch.mirror != nil {
 		n.countForwardedQueries(entryCount)
 	}
-	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
-		if r.header.Flags&wire.FlagOnlyDeletes != 0 {
-			r.lacksSpace = !n.replica.Store.ReserveTombstones(int64(growthBytes))
+	// One of the writes can be much larger than the growth of all, and than the files.
+	hasOnlyDeletes, writeBytes := r.header.Flags&wire.FlagOnlyDeletes != 0, int64(r.header.WriteBytes)
+	r.lacksSpace = writeBytes > 0 && !hasOnlyDeletes && !n.replica.Store.CanHoldRecord(writeBytes)
+	if growthBytes := writeBytes - int64(scratch.replacedBytes); growthBytes > 0 && !r.lacksSpace {
+		if hasOnlyDeletes {
+			r.lacksSpace = !n.replica.Store.ReserveTombstones(growthBytes)
 		} else {
-			r.lacksSpace = !n.replica.Store.ReserveGrowth(int64(growthBytes))
+			r.lacksSpace = !n.replica.Store.ReserveGrowth(growthBytes)
 		}
 		if scratch.mirror != nil && !r.lacksSpace && scratch.mirror.NeedsReservation() &&
 			n.replica.Store.ReserveGrowth(mirrorReservationBytes) {

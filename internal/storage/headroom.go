@@ -87,11 +87,11 @@ func (u *usage) hasVolumeFor(recordBytes int64) bool {
 // would also take that of a removed file.
 func (u *usage) isVolumeContended() bool { return u.volumeFreeBytes < reserveFileBytes/2 }
 
-// canHoldRecord reports whether the files suit the records of growthBytes, or an enlargement at now would succeed.
+// canHoldRecord reports whether the files suit a record of up to maxBytes, or an enlargement at now would succeed.
 // Files that have only been extended are partly unusable until they are recycled, so canStartEnlargement suffices
 // only if there is next to nothing to copy.
-func (u *usage) canHoldRecord(growthBytes int64, now time.Duration) bool {
-	recordBytes := min(growthBytes, maxRecordBytes)
+func (u *usage) canHoldRecord(maxBytes int64, now time.Duration) bool {
+	recordBytes := min(maxBytes, maxRecordBytes)
 	if u.hasFilesFor(recordBytes) {
 		return true
 	}

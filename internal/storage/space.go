@@ -148,6 +148,17 @@ func (s *Store) ReserveGrowth(growthBytes int64) bool {
 	return isGranted
 }
 
+// CanHoldRecord reports whether the files suit a record of up to maxBytes, or can be enlarged for it.
+func (s *Store) CanHoldRecord(maxBytes int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.usage.hasFilesFor(maxBytes) {
+		return true
+	}
+	share := s.computeVolumeShare()
+	return share.canHoldRecord(maxBytes, s.runtime.Now())
+}
+
 // CanHold reports whether the volume and the physical memory could hold recordBytes in place of the current records.
 func (s *Store) CanHold(recordBytes int64) bool {
 	s.mutex.Lock()
