@@ -8,10 +8,13 @@
 **Fix.** The report lasts until a commit ends in time. An idle store that is reported writes its commit marker twice, which equals
 the syncs of a commit, until that is fast again.
 
+A second tester showed the same failure with commits of 1.5 s, because a write waits for the current commit and then for its own.
+Two commits now count together unless the store was idle between them. The whole wait of a request would also count overload as
+a disk fault.
+
 **Rejected.** Ending the report after some idle seconds. A slow disk with rare writes would count again, and a node that was only
 paused during a commit would stay unready for that time.
 
-**Cost.** A node with such a disk is unready throughout, and a commit can wait for one probe. Commits just below 2 s are still not
-reported, although a write can wait for two of them.
+**Cost.** A node with such a disk is unready throughout, and a commit can wait for one probe.
 
-**Test.** `storage.TestF200SlowDiskIsReportedUntilItRecovers`.
+**Tests.** `storage.TestF200*`.

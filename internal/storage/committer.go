@@ -21,8 +21,10 @@ type committer struct {
 	policy    pacing.CommitPolicy
 	// stallTime is the time from which the current commit counts as stalled, or 0 between commits.
 	stallTime atomic.Int64
-	// isSlow is set if the last commit that wrote a batch, or a later probeDisk, ended after its stallTime.
+	// isSlow is the result of the last recordCommitDuration or probeDisk.
 	isSlow atomic.Bool
+	// lastCommitDuration is 0 once the committer has been idle.
+	lastCommitDuration time.Duration
 	// active is the segment of the last batch, or nil before the first.
 	active *segment
 	// nextBulkTime is the earliest start of the next bulk batch.
@@ -93,6 +95,7 @@ func (c *committer) waitForBatch() *commitBatch {
 		case dueTime == platform.NoTimeout && c.isSlow.Load() && store.Err() == nil:
 			store.recordFailure(c.probeDisk())
 		case dueTime == platform.NoTimeout:
+			c.lastCommitDuration = 0
 			c.signal.Wait(platform.NoTimeout)
 		default:
 			c.signal.Wait(dueTime - now)
@@ -221,7 +224,7 @@ func (c *committer) restartStallTimer() {
 
 // persistBatch adds a step of compaction to a batch and makes it durable.
 func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
-	store, written := c.store, writtenBatch{commitBatch: current}
+	store, written, commitStartTime := c.store, writtenBatch{commitBatch: current}, c.store.runtime.Now()
 	c.restartStallTimer()
 	if err := c.logCombinedRecords(current); err != nil {
 		return written, err
@@ -246,7 +249,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		}
 		written.endTime = store.runtime.Now()
 		written.syncDuration = written.endTime - startTime
-		c.isSlow.Store(c.isStalled())
+		c.recordCommitDuration(written.endTime - commitStartTime)
 		written.requested, written.generation = requested, c.active.tableGeneration
 	}
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {

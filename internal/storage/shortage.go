@@ -26,7 +26,7 @@ func isShortage(err error) bool {
 }
 
 // Shortage returns the error of a file operation that is being repeated for lack of descriptors, space or memory, or
-// an error if the current or the last commit has run for commitStallThreshold.
+// an error if the current commit, or the last two consecutive ones, have run for commitStallThreshold.
 // Otherwise it returns the ErrNoSpace of a commit that was refused within spaceWarningInterval, or nil.
 func (s *Store) Shortage() error {
 	s.mutex.Lock()
@@ -45,6 +45,12 @@ func (s *Store) Shortage() error {
 func (c *committer) isStalled() bool {
 	stallTime := time.Duration(c.stallTime.Load())
 	return stallTime != 0 && c.store.runtime.Now() >= stallTime
+}
+
+// recordCommitDuration sets isSlow. A request that arrives during a commit waits for that one and for its own.
+func (c *committer) recordCommitDuration(duration time.Duration) {
+	c.isSlow.Store(c.lastCommitDuration+duration >= commitStallThreshold)
+	c.lastCommitDuration = duration
 }
 
 // probeDisk measures the two durable writes of a commit, so that an idle store notices when its disk has recovered.

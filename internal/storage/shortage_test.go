@@ -84,12 +84,7 @@ func TestF200SlowDiskIsReportedUntilItRecovers(t *testing.T) {
 				h := newVirtualClockHarness(t, 1)
 				h.restartStore()
 				synctest.Wait()
-				h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
-					if kind == vfstest.OperationSync {
-						time.Sleep(commitStallThreshold * 4 / 5)
-					}
-					return nil
-				})
+				h.delaySyncs(commitStallThreshold * 4 / 5)
 				h.requireSuccess(h.commitWithTimeout(h.makeRecord("name", 0, 100)))
 				for elapsed := sampleInterval; elapsed < 2*time.Minute; elapsed += sampleInterval {
 					time.Sleep(sampleInterval)
@@ -108,4 +103,39 @@ func TestF200SlowDiskIsReportedUntilItRecovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (h *harness) delaySyncs(delay time.Duration) {
+	h.disk.SetHook(func(kind vfstest.OperationKind, _ string) error {
+		if kind == vfstest.OperationSync {
+			time.Sleep(delay)
+		}
+		return nil
+	})
+}
+
+// A commit takes 1.5 s, so only a request that waits for an earlier one exceeds the timeout.
+func TestF200ConsecutiveCommitsAboveTheTimeoutAreReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeInterval = 100 * time.Millisecond
+		h := newVirtualClockHarness(t, 1)
+		h.options.MaxSegmentBytes = 0
+		h.restartStore()
+		synctest.Wait()
+		h.delaySyncs(commitStallThreshold * 3 / 8)
+		for range 5 {
+			h.requireSuccess(h.commitWithTimeout(h.makeRecord("name", 0, 100)))
+			time.Sleep(writeInterval)
+			h.requireSuccess(h.store.Shortage())
+		}
+		for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += writeInterval {
+			h.requireSuccess(h.store.Commit(h.makeRecord("name", 0, 100), func(error) {}))
+			time.Sleep(writeInterval)
+			if elapsed > 2*commitStallThreshold && h.store.Shortage() == nil {
+				t.Fatalf("Shortage() = nil after %v, expected the slow commits", elapsed)
+			}
+		}
+		time.Sleep(3 * commitStallThreshold)
+		h.requireSuccess(h.store.Shortage())
+	})
 }
