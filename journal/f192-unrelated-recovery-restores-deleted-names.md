@@ -20,11 +20,16 @@ after the cycle began, or if a recovered group has retained the shard.
 
 A tester then brought the names back through that last rule. A member that had missed two moves took them for those of a
 second owner, and retained its old values. A member now retains a shard only if the tags show that the other move cannot have followed
-its own. Otherwise it adds an ordinary target, which no sweep contests.
+its own. Otherwise it adds a target that retains nothing.
+
+Another tester showed that such a target still contested a sweep from before a forced recovery of the owner. Its whole group had missed
+that cycle, so 222 of 222 names returned. The tag now marks the target as **speculative**, and its group contests no sweep of that shard.
+Exempting every target was rejected: the chunks that a running move has stored need their marks. A move to a speculative target therefore
+first replaces it by an ordinary one.
 
 A member of release 0.3.0 that restarted empty also lowered the time of its group's recovery, so a later move looked like an earlier one
 to a member that had been down. A member now uses the lower of its own time and the one that arrives with the move.
 
 ## Test
 
-`TestF192*` in the simulator and in `internal/node/replica`.
+`TestF192*` in the simulator and in `internal/node/replica`, and the mutation `speculative-target-contests-sweep`.

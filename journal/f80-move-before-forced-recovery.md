@@ -33,12 +33,13 @@ tester found the second and third on real processes:
 | A void value was kept only if three members held it, which a stopped member or a lost disk prevented. Void tombstones were not kept, so deleted names returned. | That recovery marks the newest record of each name on any three trusted disks. Each disk reports the sweep that it has freed, which separates reclaimed names from unmarked ones without counting holders. No other path frees those records, even for space. |
 | A cycle that had scanned one group swept after `rebalance` had merged both. | That move first reads the shard by R27, which marks every value. |
 | After three moves of the recovered side, an owner took the tags for moves that it had only missed, so a cycle erased its values. Real processes lost 181 of 181. A second forced recovery did the same after one move. | A move away from a group that was recovered while it owned the shard is a **fork**. Each tag inherits the forks of the 31 counters before it. If two owners disagree on a fork that both could know of, the loser retains the shard. |
+| A tester recovered the group once before. The missed move was then a fork too, at the same counter. | After a fork, each change of the logical time counts as one. Two owners with the same forks must thus have the same logical time. |
 | A sweep reached the winning owner before the loser's retaining target, after two moves on either side. | The owner contests a sweep from neither itself nor its source if the two differ in logical time, as two branches do. |
 | The owner was draining, and added no retaining target. | Only a removed group adds none. |
 | A member read its peers' disks before they knew of the sweep, and a Create completed in between. | It first sends them its directory. |
 | A peer could mark and free a sweep between reading its records and reporting that sweep, also between two pages. | It reads the sweep before and after the records, and all pages must have one sweep. |
 
-The last five rows are from a fixer's review, in which the simulator ran 216 combinations of moves, cycles and recoveries on both sides. The
+Apart from that tester's, the last six rows are from a fixer's review, in which the simulator ran 216 combinations of moves, cycles and recoveries on both sides. The
 last one was shown only in unit tests.
 
 | Rejected | Reason |
@@ -70,7 +71,8 @@ The owner could refrain from cycles while any other group is silent. That was re
 would fill all others.
 
 One loss remains, and has not been shown to be unavoidable. If the recovered side moves one shard over 32 times before the groups
-meet, its tag has lost the fork. A member of the owner then adds an ordinary target, so a cycle of the other side still erases its values.
+meet, its tag has lost the fork. Three moves also suffice if the missed move was a fork itself, and a third forced recovery falls between
+them. A member of the owner then adds a speculative target (F192), so a cycle of the other side still erases its values.
 A tag of fixed size always has such a limit. Removing it needs a history that grows with the moves, which was not attempted: release 0.3.0
 refuses new kinds of directory registers.
 
@@ -82,12 +84,12 @@ values.
 `group recover` takes 5 s longer if no other group serves, and can exit with 3. After the first move, each node has two more
 connections, and sends one more request of about 600 bytes every 2 s. A group that receives the other's sweep recovers once more,
 in which each member reads those shards from its peers. That took 0.3 s with 3,000 names. A member that misses two moves of a shard, or
-one by release 0.3.0, after a forced recovery can add a needless ordinary target, which `rebalance` removes.
+one by release 0.3.0, after a forced recovery can add a needless speculative target, which `rebalance` removes.
 
 ## Tests
 
 `TestF80*` in the simulator, `internal/node/replica` and `internal/client/transfer`, and the mutations `missed-move-drops-shard`, `concurrent-owner-drops-shard`, `contested-values-freed`,
-`recovery-frees-contested-values`, `retained-values-not-marked`, `forks-not-inherited`, `later-fork-retains-shard`,
+`recovery-frees-contested-values`, `retained-values-not-marked`, `forks-not-inherited`, `later-fork-retains-shard`, `recovery-after-fork-not-counted`,
 `other-branch-not-contested`, `marking-precedes-sweep` and `freed-sweep-read-once`. The expected failures are
-`TestF80RecoveredGroupServesNoShardOfSilentUnknownGroup`, `TestF80NameThatOneOwnerHasReclaimedStaysDeleted` and
-`TestF80ThirtyThreeMovesAndACycleEraseNoWriteOfTheOwner`.
+`TestF80RecoveredGroupServesNoShardOfSilentUnknownGroup`, `TestF80NameThatOneOwnerHasReclaimedStaysDeleted`,
+`TestF80ThreeRecoveriesAndThreeMovesEraseNoWriteOfTheOwner` and `TestF80ThirtyThreeMovesAndACycleEraseNoWriteOfTheOwner`.

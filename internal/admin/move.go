@@ -83,14 +83,16 @@ func hasAssignments(current *directory.Directory, run directory.Move, placement 
 func (m *mover) addTarget(
 	ctx context.Context, snapshot *directory.Directory, run directory.Move,
 ) (*directory.Placement, error) {
-	if placement := snapshot.GetPlacement(run.FirstShard); placement.GetFinalAssignment().Group == run.Destination {
+	// A speculative target contests no sweep (R19), so it could free the records of a copy.
+	placement := snapshot.GetPlacement(run.FirstShard)
+	if placement.GetFinalAssignment().Group == run.Destination && !placement.HasSpeculativeTarget(run.Destination) {
 		return placement, nil
 	}
 	var counter uint64
 	for shard := run.FirstShard; shard <= run.LastShard; shard++ {
 		counter = max(counter, snapshot.GetPlacement(shard).HighestTag.Counter+1)
 	}
-	target := snapshot.NewMoveTarget(snapshot.GetPlacement(run.FirstShard), counter, run.Destination)
+	target := snapshot.NewMoveTarget(placement, counter, run.Destination)
 	registers := newShardRegisters(run, directory.NewTargetRegister, target)
 	return snapshot.Merge(registers).GetPlacement(run.FirstShard), m.storeRegisters(ctx, registers, run.Destination)
 }

@@ -40,6 +40,9 @@ func isContested(
 	placement *directory.Placement, cycle directory.Cycle, own directory.GroupID, forced []directory.Group,
 ) bool {
 	owner := placement.Owner
+	if own != owner.Group && placement.HasSpeculativeTarget(own) {
+		return false
+	}
 	if cycle.Origin != own && slices.ContainsFunc(placement.Targets, directory.Assignment.IsRetaining) {
 		return true
 	}
@@ -118,8 +121,7 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 		case isOwn(previous.Owner) && slices.Contains(unseen, placement.Owner) &&
 			mayBeConcurrentMoves(previous.Owner, placement.Owner, forced):
 			// This node may only have missed some moves, so its records must not outlast a sweep of the owner.
-			target := next.NewMoveTarget(placement, placement.HighestTag.Counter+1, own.ID)
-			targets = append(targets, directory.NewTargetRegister(shard, target))
+			targets = append(targets, directory.NewTargetRegister(shard, next.NewSpeculativeTarget(placement, own.ID)))
 		}
 	}
 	if len(targets) > 0 {
@@ -153,5 +155,6 @@ func areConcurrentMoves(previous, next directory.Assignment, forced []directory.
 // release 0.3.0 inherits no forks, so a fork that only previous has counts only if next has a lower logical time.
 func haveDifferentForks(previous, next directory.Assignment) bool {
 	return !next.IsMoveFrom(previous.Group) && (next.HasForkUnknownTo(previous) ||
+		(next.HasNoForkAfter(previous) && previous.HasFork() && previous.GetLogicalTime() != next.GetLogicalTime()) ||
 		(previous.HasForkUnknownTo(next) && next.GetLogicalTime() < previous.GetLogicalTime()))
 }

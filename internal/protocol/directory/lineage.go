@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -60,6 +61,22 @@ func (d *Directory) NewMoveTarget(placement *Placement, counter uint64, destinat
 		WriterID: computeMoveID(placement.Owner.Group, destination),
 	}}
 	return target.withForks(d.computeForks(placement, counter))
+}
+
+// NewSpeculativeTarget returns the target by which group keeps records that are stale unless the owner of placement is
+// on another branch. Its sequence exceeds that of a move by 1 ns.
+func (d *Directory) NewSpeculativeTarget(placement *Placement, group GroupID) Assignment {
+	target := d.NewMoveTarget(placement, placement.HighestTag.Counter+1, group)
+	target.Tag.Sequence++
+	return target
+}
+
+// HasSpeculativeTarget reports whether the target of group is from NewSpeculativeTarget.
+func (p *Placement) HasSpeculativeTarget(group GroupID) bool {
+	return slices.ContainsFunc(p.Targets, func(target Assignment) bool {
+		return target.Group == group && target.IsMoveFrom(p.Owner.Group) &&
+			(target.Tag.Sequence&^forkFlag)%uint64(time.Microsecond) == 1
+	})
 }
 
 // computeMoveID returns an even writer ID. Concurrent moves to different groups thus have different tags.

@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -95,13 +94,16 @@ func TestF157ComparisonWithSlowMemberEndsWithinTwoGracePeriods(t *testing.T) {
 // The last move has not inherited the fork, so a member of the added group takes it for moves that it has missed.
 func TestF80ThirtyThreeMovesAndACycleEraseNoWriteOfTheOwner(t *testing.T) {
 	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
-		third := s.moveThreeTimes()
-		for _, destination := range slices.Repeat([][]*machine{s.recovered, third}, 15) {
-			s.runCommand(newMove(s.getShard(s.names[0]), getGroupID(destination)))
-		}
-		s.reclaimInIsolation(third, s.names[2])
+		s.reclaimInIsolation(s.moveThirtyThreeTimes(), s.names[2])
 		s.partition.Discard()
 		s.RunFor(gossipDuration)
 		s.readAllNames()
+	})
+}
+
+// Both branches begin with a fork at one counter, and a later fork explains their different logical times.
+func TestF80ThreeRecoveriesAndThreeMovesEraseNoWriteOfTheOwner(t *testing.T) {
+	runTwoBranches(t, branchSteps{
+		earlier: []branchStep{stepRecovery}, recovered: []branchStep{1, 0, stepRecovery, 1, stepCycle},
 	})
 }
