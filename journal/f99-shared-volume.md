@@ -23,7 +23,8 @@ Found by a model acting as an independent tester.
   nodes take more than their shares, because they may double their files and add spare ones. The last can still refuse a value that
   it has reserved, and cannot finish a recovery (`storage.TestF99SeparateNodesStoreTheLargeValueThatTheyReserve`). The tester's script
   still shows it. Reserving for that whole growth was rejected: a query gives only the sum of its writes, so ordinary bursts of small
-  values would be refused too.
+  values would be refused too. A tester measured the cost of the share: beside static files, a value of 1 MiB gets `ErrNoSpace` with
+  17.7 MiB free. A node cannot tell those from other nodes, and the refusal is the lesser harm, so it stays.
 - **Rejected.** Allocating each reservation needs file operations in a query, which must not wait for the disk. Counting the nodes
   through locks on the mount point misses containers too.
 - **Cost.** Nodes on a volume with other files accept bursts of as little as a fifth of the earlier size, which is about 9% of its
