@@ -4,14 +4,15 @@
 had an unknown outcome, and if two members had larger volumes, the name could no longer be read.
 
 **Cause.** The reservation took the growth of a query's writes for the size of its largest record, so it never checked the
-[enlargement of the files](f181-large-value-discards-files.md). A Delete or a shrinking write in the same query hid a new large value too.
+[enlargement of the files](f181-large-value-discards-files.md).
 
-**Fix.** The node checks the files against the sum of the writes, whatever they replace.
+**Fix.** The node checks the files against the largest replaced record plus the growth.
 
-**Limit.** A relay answers a query from its mirror if all of its names hold under 1 KiB and it adds under 32 KiB. A large value that
-shares a query with enough shrinking writes passes there.
+**Left open.** A Delete or a shrinking write in the same query still hides the size of a large value
+(`node.TestF213QueryRefusesALargeValueBesideADelete`). A query carries only the sum of its writes, so it equals one for overwrites of
+the same size. Telling them apart needs another request header.
 
-**Cost.** On a volume below 1.5 times the records plus 6 MiB, a write that adds data can be refused because it shares a query with
-many overwrites. Those still succeed.
+**Failed attempt.** Checking the files against that sum covered this case too. The tester then showed that pipelined overwrites which
+add one byte each got `ErrNoSpace` on a full volume (about 900 of 1,000), although they fit in the files.
 
-**Test.** `node.TestF213QueryRefusesARecordAboveTheFilesWhateverItReplaces`.
+**Tests.** `node.TestF213*`.

@@ -18,7 +18,8 @@ type queryScratch struct {
 	keys    [lookupBatchLength]table.Key
 	answers []byte
 	// replacedBytes is the size of the records of the entries that need no value, as those of writes do not.
-	replacedBytes int
+	// largestReplacedBytes is the size of the largest of them.
+	replacedBytes, largestReplacedBytes int
 	// isOutputFull reports that a large value was omitted, because output, which may be nil, would refuse the reply.
 	isOutputFull bool
 	output       platform.BoundedConn
@@ -33,7 +34,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
 	scratch.answers, scratch.replacedBytes, scratch.mirror = scratch.answers[:0], 0, nil
-	scratch.isOutputFull = false
+	scratch.largestReplacedBytes, scratch.isOutputFull = 0, false
 	scratch.output, _ = r.conn.(platform.BoundedConn)
 	if n.mirror != nil && relay.IsRelayed(r.conn) {
 		scratch.mirror, scratch.mirrorGeneration = n.mirror, n.mirror.Generation()
@@ -66,14 +67,11 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	if scratch.mirror != nil {
 		n.countForwardedQueries(entryCount)
 	}
-	// One of the writes can be much larger than the growth of all, and than the files.
-	hasOnlyDeletes, writeBytes := r.header.Flags&wire.FlagOnlyDeletes != 0, int64(r.header.WriteBytes)
-	r.lacksSpace = writeBytes > 0 && !hasOnlyDeletes && !n.replica.Store.CanHoldRecord(writeBytes)
-	if growthBytes := writeBytes - int64(scratch.replacedBytes); growthBytes > 0 && !r.lacksSpace {
-		if hasOnlyDeletes {
-			r.lacksSpace = !n.replica.Store.ReserveTombstones(growthBytes)
+	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
+		if r.header.Flags&wire.FlagOnlyDeletes != 0 {
+			r.lacksSpace = !n.replica.Store.ReserveTombstones(int64(growthBytes))
 		} else {
-			r.lacksSpace = !n.replica.Store.ReserveGrowth(growthBytes)
+			r.lacksSpace = !n.replica.Store.ReserveWrites(int64(growthBytes), int64(scratch.largestReplacedBytes))
 		}
 		if scratch.mirror != nil && !r.lacksSpace && scratch.mirror.NeedsReservation() &&
 			n.replica.Store.ReserveGrowth(mirrorReservationBytes) {
@@ -97,6 +95,7 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		query, valueFlag := scratch.queries[index], wire.AnswerFlags(0)
 		if !query.NeedsValue() {
 			scratch.replacedBytes += len(record)
+			scratch.largestReplacedBytes = max(scratch.largestReplacedBytes, len(record))
 		}
 		// The record cannot change during this call, so the directory that is read here is of the same instant (R9).
 		switch {

@@ -129,7 +129,11 @@ func (s *Store) computeMemoryCapacity() int64 {
 // ReserveGrowth reports whether the volume and the physical memory can hold growthBytes besides the earlier
 // reservations. A node calls it for the query of writes, which coordinators can still refuse as not applied. If each
 // member instead refused other stores of a burst, their union would fit on none of them.
-func (s *Store) ReserveGrowth(growthBytes int64) bool {
+func (s *Store) ReserveGrowth(growthBytes int64) bool { return s.ReserveWrites(growthBytes, 0) }
+
+// ReserveWrites is ReserveGrowth for writes that replace records of up to largestReplacedBytes. The files have to hold
+// such a record with all of the growth.
+func (s *Store) ReserveWrites(growthBytes, largestReplacedBytes int64) bool {
 	now := s.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -141,22 +145,11 @@ func (s *Store) ReserveGrowth(growthBytes int64) bool {
 	pendingBytes := s.reservedBytes*100/reservablePercent + s.queue.growthBytes + growthBytes
 	share := s.computeVolumeShare()
 	isGranted := s.reservedBytes+growthBytes <= s.computeReservableBytes(&share)*reservablePercent/100 &&
-		pendingBytes <= s.usage.computeCopyableBytes() && share.canHoldRecord(growthBytes, now)
+		pendingBytes <= s.usage.computeCopyableBytes() && share.canHoldRecord(largestReplacedBytes+growthBytes, now)
 	if isGranted {
 		s.reservedBytes += growthBytes
 	}
 	return isGranted
-}
-
-// CanHoldRecord reports whether the files suit a record of up to maxBytes, or can be enlarged for it.
-func (s *Store) CanHoldRecord(maxBytes int64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.usage.hasFilesFor(maxBytes) {
-		return true
-	}
-	share := s.computeVolumeShare()
-	return share.canHoldRecord(maxBytes, s.runtime.Now())
 }
 
 // CanHold reports whether the volume and the physical memory could hold recordBytes in place of the current records.
