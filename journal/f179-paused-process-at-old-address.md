@@ -22,6 +22,9 @@ each incarnation notes in the metadata the members that the directory already li
 A second tester exchanged the addresses twice. A member from that note had then left and returned, and was still ignored. The node now
 records in its local record when the directory shows that all of them have left, and counts every member from then on.
 
+A third tester showed what remains of this: a member from that note returns without the node having seen it at another address. Comparing
+its incarnations was not attempted. One that step 1 had missed would let a clone replace a paused original, which is worse than the wait.
+
 ## Why the rest has no fix with that of F81
 
 1. The volumes of C, D and E move to the former addresses of E, A and B. A and B move to those of C and D, and are paused at once.
@@ -35,4 +38,5 @@ The fix reduces the exposure from any pause of the successor to one in its first
 
 ## Tests
 
-`TestF179*` in `test/recovery` and `internal/node/replica`. `TestF179MovedMemberServesWhileItsOldAddressHasAPausedPeer` is the expected failure.
+`TestF179*` in `test/recovery` and `internal/node/replica`. `TestF179MovedMemberServesWhileItsOldAddressHasAPausedPeer` and
+`TestF179MemberServesWhileItsPredecessorHasReturnedAndIsPaused` are the expected failures.

@@ -34,12 +34,13 @@ tester found the second and third on real processes:
 | A cycle that had scanned one group swept after `rebalance` had merged both. | That move first reads the shard by R27, which marks every value. |
 | After three moves of the recovered side, an owner took the tags for moves that it had only missed, so a cycle erased its values. Real processes lost 181 of 181. A second forced recovery did the same after one move. | A move away from a group that was recovered while it owned the shard is a **fork**. Each tag inherits the forks of the 31 counters before it. If two owners disagree on a fork that both could know of, the loser retains the shard. |
 | A tester recovered the group once before. The missed move was then a fork too, at the same counter. | After a fork, each change of the logical time counts as one. Two owners with the same forks must thus have the same logical time. |
+| That tester let the owner return on five copied disks, none of which added a target. | An intact copy adds targets as a trusted disk does. |
 | A sweep reached the winning owner before the loser's retaining target, after two moves on either side. | The owner contests a sweep from neither itself nor its source if the two differ in logical time, as two branches do. |
 | The owner was draining, and added no retaining target. | Only a removed group adds none. |
 | A member read its peers' disks before they knew of the sweep, and a Create completed in between. | It first sends them its directory. |
 | A peer could mark and free a sweep between reading its records and reporting that sweep, also between two pages. | It reads the sweep before and after the records, and all pages must have one sweep. |
 
-Apart from that tester's, the last six rows are from a fixer's review, in which the simulator ran 216 combinations of moves, cycles and recoveries on both sides. The
+Apart from that tester's two, the last seven rows are from a fixer's review, in which the simulator ran 216 combinations of moves, cycles and recoveries on both sides. The
 last one was shown only in unit tests.
 
 | Rejected | Reason |

@@ -26,3 +26,26 @@ func TestF179MovedMemberServesWhileItsOldAddressHasAPausedPeer(t *testing.T) {
 		t.Errorf("member 0 is %s, expected %s", state, wire.StateServing)
 	}
 }
+
+// The directory never shows member 0 at another address, so member 1 takes it for a predecessor that has not returned.
+func TestF179MemberServesWhileItsPredecessorHasReturnedAndIsPaused(t *testing.T) {
+	g := startTestGroup(t)
+	g.stops[0]()
+	g.stops[1]()
+	for _, memberIndex := range []int{1, 0} {
+		stop := g.startNode(g.addresses[0], g.disks[memberIndex], "")
+		testkit.WaitUntil(t, "the member serves", func() bool {
+			return g.fetchStatus(g.addresses[0]).State == wire.StateServing
+		})
+		stop()
+	}
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.RequireNoError(t, err)
+	defer paused.Close()
+	g.network.SetListenAddress(g.addresses[0], paused.Addr().String())
+	g.startNode(g.addresses[1], g.disks[1], "")
+	time.Sleep(6 * time.Second) // It exceeds two grace periods.
+	if state := g.fetchStatus(g.addresses[1]).State; state != wire.StateServing {
+		t.Errorf("member 1 is %s, expected %s", state, wire.StateServing)
+	}
+}

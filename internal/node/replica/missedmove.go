@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // ListContestedShards returns the current directory, and the shards whose sweep the node has not freed and may be from
@@ -91,7 +92,9 @@ func (r *Replica) newRetainingTargets(current *Snapshot, received []directory.Re
 			}
 		}
 	}
-	if len(shards) == 0 || !current.IsTrusted || own.State == directory.GroupRemoved {
+	// All five members may be on intact copies, which are as complete as trusted disks that have been stopped.
+	isComplete := current.IsTrusted || (current.Metadata.IsIntactCopy && current.State != wire.StateRetired)
+	if len(shards) == 0 || !isComplete || own.State == directory.GroupRemoved {
 		return nil
 	}
 	next := current.Directory.Merge(received)

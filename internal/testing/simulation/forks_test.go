@@ -196,3 +196,23 @@ func (s *twoOwners) moveThirtyThreeTimes() (third []*machine) {
 	}
 	return third
 }
+
+func TestF80OwnerThatReturnsOnCopiesDropsNoWrite(t *testing.T) {
+	for name, steps := range map[string][]branchStep{"no cycle": {1}, "cycle": {1, stepCycle}} {
+		t.Run(name, func(t *testing.T) {
+			runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
+				applyToAll((*machine).crash, s.added...)
+				saveImages(s.added...)
+				shard := s.getShard(s.names[0])
+				(&branch{schedule: s.schedule, shard: shard, groups: s.groups[:1:1], owner: s.recovered}).runSteps(steps...)
+				s.partition.Discard()
+				restartWithDamage((*disk).restoreCopy, s.added...)
+				s.RunFor(time.Second)
+				s.seeds = listAddresses(slices.Concat(s.recovered, s.added))
+				s.runCommand(newGroupRecover(getGroupID(s.added)))
+				s.RunFor(10 * time.Second)
+				s.readAndRebalance()
+			})
+		})
+	}
+}
