@@ -37,8 +37,8 @@ func (*pageConn) Role() platform.Role { return platform.RoleNode }
 // The first page lacks the marks of a sweep that the member frees before the second one.
 func TestF80PagesOfOneChunkHaveOneFreedSweep(t *testing.T) {
 	for secondSweep, expected := range map[uint64]error{10: nil, 20: wire.StatusNotServing} {
-		conn := &pageConn{pages: []wire.TransferReply{{LastName: []byte("a"), FreedSweep: 10}, {FreedSweep: secondSweep}}}
-		peer := rpc.NewPeer(platform.System{}, conn, "member0:7400", nil)
+		pages := []wire.TransferReply{{LastName: []byte("a"), FreedSweep: 10}, {FreedSweep: secondSweep}}
+		peer := rpc.NewPeer(platform.System{}, &pageConn{pages: pages}, "member0:7400", nil)
 		_, err := FetchRecords(rpc.Endpoint{Peer: peer}, wire.TransferRequest{Hashes: allHashes, IncludesVoid: true})
 		peer.Close()
 		if !errors.Is(err, expected) {

@@ -204,7 +204,8 @@ func TestF80OwnerThatReturnsOnCopiesDropsNoWrite(t *testing.T) {
 				applyToAll((*machine).crash, s.added...)
 				saveImages(s.added...)
 				shard := s.getShard(s.names[0])
-				(&branch{schedule: s.schedule, shard: shard, groups: s.groups[:1:1], owner: s.recovered}).runSteps(steps...)
+				recovered := &branch{schedule: s.schedule, shard: shard, groups: s.groups[:1:1], owner: s.recovered}
+				recovered.runSteps(steps...)
 				s.partition.Discard()
 				restartWithDamage((*disk).restoreCopy, s.added...)
 				s.RunFor(time.Second)
