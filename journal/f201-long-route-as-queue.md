@@ -11,3 +11,8 @@ round trip, because a new client can measure it during an overload.
 **Cost.** On a long route, an overload is noticed only from a queue of 100 ms on.
 
 **Test.** `simulation.TestF201CallsThatAreTooShortForTheRouteRefuseNoOthers`.
+
+**Still open.** Another tester showed the same refusals, without an end, if the route becomes over 100 ms longer while that caller runs. Its
+timeouts keep a congestion alive, during which the round trip without a queue is not raised. An attempt let it rise then too, but the
+simulator still refused 347 of 398 calls a minute later, for a reason that was not established.
+`simulation.TestF201CallsThatAreTooShortForALongerRouteRefuseNoOthers` is expected to fail.
