@@ -155,18 +155,24 @@ func (q *groupQueue) getLimitedBytes() int {
 // raiseLimit applies the end of an operation, whatever its result. While operations need at most an eighth of their
 // timeouts, a round trip raises the limit by the bytes that their rate completes in that eighth, so a caller that sends
 // in bursts needs few of them. The limit grows by a quarter up to half of the timeouts, and by a sixteenth beyond that.
+// These fractions leave out the time that the route takes without a queue.
 func (q *groupQueue) raiseLimit(t *task, queuedBytes int) {
 	state, latency, timeout := &q.congestion, q.now-t.call.submitTime, t.call.getTimeout()
 	if (t.operation.Kind.IsRead() && !state.limitsReads) || latency >= timeout {
 		return
 	}
 	state.lacksSuccess = false
-	switch {
+	routeTime := state.baseline
+	if !t.operation.Kind.IsRead() {
+		routeTime *= 2
+	}
+	routeTime = min(routeTime, timeout/2) // The baseline may include a queue, as in recordQuorumReply.
+	switch queueTime, spareTime := latency-routeTime, timeout-routeTime; {
 	case state.limitBytes == 0 || state.isExempt(t.operation):
-	case latency <= timeout/8:
+	case queueTime <= spareTime/8:
 		roundTripCount := min(timeout, q.config.Timeout) / 8 / max(latency, time.Millisecond)
 		state.limitBytes += queuedBytes * max(int(roundTripCount), 1)
-	case latency <= timeout/2:
+	case queueTime <= spareTime/2:
 		state.limitBytes += queuedBytes / 4
 	default:
 		state.limitBytes += queuedBytes / 16
