@@ -19,7 +19,9 @@ backfill of ever older DeleteAts, that left out all earlier boundaries, so their
 
 ## Stalled reads
 
-Open. The cause is unknown, and so there is no expected failure. Two suspects were ruled out:
+Open, and the cause is unknown. `cli.TestF138ReadsDoNotStallDuringHostReplacement` replaces a stopped, a killed and a paused host under
+reads, and fails if one takes over 1 s. It runs with the known issues, but has never failed: it passed 200 times each with 0.3.0 and with 5361f28,
+twelve at a time on 32 cores. Two suspects were ruled out:
 
 - A directory sync through a paused relay did block for 2 s (F173), but no read waits for a sync after a replacement. In a scripted network
   with that fix reverted, one host with new incarnations and all other relays paused during the syncs, every Get and Put ended within 20 ms.
