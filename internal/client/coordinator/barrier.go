@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -34,6 +36,8 @@ func (m *link) sendBarrier(b *batch, isRelayed bool) (wasDue bool) {
 	header := m.newHeader(barrier, isRelayed)
 	if isRelayed {
 		header.StampHash = 0
+		// The reply to a later request may have ended the silence that b started.
+		m.relayRoute.relay.silenceStartTime = cmp.Or(m.relayRoute.relay.silenceStartTime, m.queue.now)
 	}
 	destination.send(header, wire.GetBarrierBody(header.Kind))
 	return true
