@@ -25,7 +25,8 @@ its own. Otherwise it adds a target that retains nothing.
 Another tester showed that such a target still contested a sweep from before a forced recovery of the owner. Its whole group had missed
 that cycle, so 222 of 222 names returned. The tag now marks the target as **speculative**, and its group contests no sweep of that shard.
 Exempting every target was rejected: the chunks that a running move has stored need their marks. A move to a speculative target therefore
-first replaces it by an ordinary one.
+first replaces it by an ordinary one. A further tester let the member add its target under an outdated owner, so the mark now counts with
+any known group as the source.
 
 A member of release 0.3.0 that restarted empty also lowered the time of its group's recovery, so a later move looked like an earlier one
 to a member that had been down. A member now uses the lower of its own time and the one that arrives with the move.

@@ -85,7 +85,8 @@ func (m *mover) addTarget(
 ) (*directory.Placement, error) {
 	// A speculative target contests no sweep (R19), so it could free the records of a copy.
 	placement := snapshot.GetPlacement(run.FirstShard)
-	if placement.GetFinalAssignment().Group == run.Destination && !placement.HasSpeculativeTarget(run.Destination) {
+	if placement.GetFinalAssignment().Group == run.Destination &&
+		!snapshot.HasSpeculativeTarget(placement, run.Destination) {
 		return placement, nil
 	}
 	var counter uint64

@@ -29,6 +29,10 @@ func (r *Replica) listContestedShards(current *Snapshot) (shards []int) {
 		if placement.Sweep <= r.local.FreedSweeps.findRun(shard).Sweep || !placement.Contains(current.Target.Group) {
 			continue
 		}
+		if own := current.Target.Group; own != placement.Owner.Group &&
+			current.Directory.HasSpeculativeTarget(placement, own) {
+			continue
+		}
 		if isContested(placement, current.Directory.GetSweepCycle(shard), current.Target.Group, forced) {
 			shards = append(shards, shard)
 		}
@@ -41,9 +45,6 @@ func isContested(
 	placement *directory.Placement, cycle directory.Cycle, own directory.GroupID, forced []directory.Group,
 ) bool {
 	owner := placement.Owner
-	if own != owner.Group && placement.HasSpeculativeTarget(own) {
-		return false
-	}
 	if cycle.Origin != own && slices.ContainsFunc(placement.Targets, directory.Assignment.IsRetaining) {
 		return true
 	}

@@ -71,11 +71,12 @@ func (d *Directory) NewSpeculativeTarget(placement *Placement, group GroupID) As
 	return target
 }
 
-// HasSpeculativeTarget reports whether the target of group is from NewSpeculativeTarget.
-func (p *Placement) HasSpeculativeTarget(group GroupID) bool {
-	return slices.ContainsFunc(p.Targets, func(target Assignment) bool {
-		return target.Group == group && target.IsMoveFrom(p.Owner.Group) &&
-			(target.Tag.Sequence&^forkFlag)%uint64(time.Microsecond) == 1
+// HasSpeculativeTarget reports whether the target of group in placement is from NewSpeculativeTarget. Its source may be
+// an earlier owner. A tag of release 0.3.0 can have the same sequence, but names no source.
+func (d *Directory) HasSpeculativeTarget(placement *Placement, group GroupID) bool {
+	return slices.ContainsFunc(placement.Targets, func(target Assignment) bool {
+		return target.Group == group && (target.Tag.Sequence&^forkFlag)%uint64(time.Microsecond) == 1 &&
+			slices.ContainsFunc(d.ListGroups(GroupActive, GroupDraining, GroupRemoved), target.IsMoveFrom)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
 // branchStep is a move of the shard to the group with that index in its branch, or one of the constants below.
@@ -216,4 +217,31 @@ func TestF80OwnerThatReturnsOnCopiesDropsNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A member that knows of an outdated owner adds its target, which outranks the next owner of the shard.
+func TestF192SpeculativeTargetOfAnOutdatedOwnerBringsNoDeletedNameBack(t *testing.T) {
+	runOneSeed(t, 4, func(s *schedule) {
+		name, former := s.listNamesOfShard(0, 1)[0], s.groups[1]
+		only := &branch{schedule: s, groups: s.groups, owner: s.groups[0]}
+		only.runSteps(1)
+		s.runOperation(s.connectClient(), coordinator.KindPut, name)
+		(&branch{schedule: s, groups: s.groups[2:]}).runSteps(stepRecovery)
+		former[0].crash()
+		only.runSteps(2, 3)
+		outdated := wire.EncodeExchange(only.owner[0].snapshot.Directory, directory.Digests{}, 0)
+		only.runSteps(0)
+		applyToAll((*machine).crash, former[1:]...)
+		s.reclaimInIsolation(only.owner, name)
+		isFromMachine := func(packet *network.Packet) bool { return s.byAddress[packet.Source] != nil }
+		isolation := s.holdPackets(isFromMachine, isTo(former[0]))
+		former[0].start()
+		s.RunFor(10 * settleDuration)
+		s.sendExchange(outdated, former[:1])
+		isolation.Release()
+		only.runSteps(stepRecovery)
+		applyToAll((*machine).start, former...)
+		s.waitUntilServing(former...)
+		s.readAllNames()
+	})
 }
