@@ -167,11 +167,16 @@ func TestF159OpenConnectionWithLongPipelineOverwritesEarlierWrite(t *testing.T) 
 }
 
 func TestF165WriteBeyondReceiveWindowReplacesNoNewerWrite(t *testing.T) {
+	names := []string{"acknowledged"}
+	if runtime.GOOS == "linux" { // On other systems, this case is a known issue with its own test.
+		names = append(names, "in-flight")
+	}
+	checkWriteBeyondReceiveWindow(t, names...)
+}
+
+func checkWriteBeyondReceiveWindow(t *testing.T, names ...string) {
 	pair := startGatewayPair(t)
-	for _, name := range []string{"acknowledged", "in-flight"} {
-		if name == "in-flight" && runtime.GOOS != "linux" {
-			t.Skip("this case is a known issue without the arrival times of Linux (F165)")
-		}
+	for _, name := range names {
 		abandoned := resptest.Dial(t, pair.paused.Address)
 		abandoned.RunCommand("PING")
 		testkit.RequireNoError(t, abandoned.Conn.(*net.TCPConn).SetWriteBuffer(1<<20))

@@ -13,7 +13,7 @@ import (
 
 func TestF135ReadsOfFailedGroupDoNotDelayOtherReads(t *testing.T) {
 	// The waiting names exceed the 300,000 for which large commands have memory.
-	const timeout, connectionCount, nameCount = time.Minute, 35, 9000
+	const timeout, connectionCount, nameCount = 6 * time.Second, 35, 9000
 	cluster := localcluster.StartForTest(t,
 		localcluster.Options{GroupCount: 2, GatewayCount: 1, GatewayFlags: []string{"--timeout", timeout.String()}})
 	address := cluster.Gateways[0].Address

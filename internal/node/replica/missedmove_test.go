@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/node/replica/replicatest"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -32,6 +33,32 @@ func TestF192MoveAfterALoweredRecoveryTimeRetainsNoShard(t *testing.T) {
 		}))
 		if targets := member.Directory().GetPlacement(0).Targets; len(targets) != expectedTargetCount {
 			t.Errorf("targets after a move at %d = %v, expected %d", logicalTime, targets, expectedTargetCount)
+		}
+	}
+}
+
+// Neither move has a fork, so only the counters show that no third move can be between them.
+func TestF80MoveWithTheNextCounterFromAnotherSourceRetainsTheShard(t *testing.T) {
+	const recoveryTime, ownerCounter, destination = 1000, 2, directory.GroupID(7)
+	newOwner := func(group directory.GroupID, counter, logicalTime uint64) directory.Register {
+		tag := register.Tag{Counter: counter, Sequence: logicalTime * uint64(time.Microsecond), WriterID: 2}
+		return directory.NewOwnerRegister(0, directory.Assignment{Group: group, Tag: tag})
+	}
+	for counter, expected := range map[uint64]bool{ownerCounter + 1: true, ownerCounter + 2: false} {
+		member := replicatest.Open(t, vfstest.NewMemoryDisk(1))
+		own := member.Snapshot().Group
+		incarnation := register.Tag{Counter: recoveryTime, Sequence: directory.ForcedSequence}
+		for _, entry := range []directory.Register{
+			newOwner(own.ID, ownerCounter, 1),
+			directory.NewMemberRegister(own.ID, 1, incarnation, own.Members[1]),
+			newOwner(destination, counter, recoveryTime+1),
+		} {
+			testkit.RequireNoError(t, member.MergeDirectory([]directory.Register{entry}))
+		}
+		targets := member.Directory().GetPlacement(0).Targets
+		if len(targets) != 1 || targets[0].IsRetaining() != expected {
+			t.Errorf("targets after a move with counter=%d are %v, expected one with IsRetaining=%t",
+				counter, targets, expected)
 		}
 	}
 }
