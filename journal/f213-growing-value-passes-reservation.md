@@ -16,3 +16,6 @@ the same size. Telling them apart needs another request header.
 add one byte each got `ErrNoSpace` on a full volume (about 900 of 1,000), although they fit in the files.
 
 **Tests.** `node.TestF213*`.
+
+**Further cost.** The bound adds the growth of one name to the size of another. A model acting as an independent tester showed that a full
+volume then refuses a new value of 40 KB that is pipelined with an overwrite of 400 KB, although it fits. Sent alone, it is stored.

@@ -84,7 +84,8 @@ values.
 
 `group recover` takes 5 s longer if no other group serves, and can exit with 3. After the first move, each node has two more
 connections, and sends one more request of about 600 bytes every 2 s. A group that receives the other's sweep recovers once more,
-in which each member reads those shards from its peers. That took 0.3 s with 3,000 names. A member that misses two moves of a shard, or
+in which each member reads those shards from its peers. That took 0.3 s with 3,000 names, and once 1.9 s without a quorum while
+one member was down and another paused. A member that misses two moves of a shard, or
 one by release 0.3.0, after a forced recovery can add a needless speculative target, which `rebalance` removes.
 
 ## Tests
