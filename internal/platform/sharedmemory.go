@@ -2,8 +2,9 @@ package platform
 
 // SharedMemory provides memory that the processes of one host and user can map.
 type SharedMemory interface {
-	// Create returns a zeroed region that the calling process owns. Its length is a power of two.
-	Create() (Region, error)
+	// Create returns a zeroed region of byteCount bytes that the calling process owns. Only the pages that have been
+	// used are resident.
+	Create(byteCount int) (Region, error)
 	// Open maps the region with name.
 	Open(name string) (Region, error)
 }

@@ -8,9 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// regionBytes is the size of every region. Only the pages that have been used are resident.
-const regionBytes = 32 << 20
-
 // NewSharedMemory returns the shared memory of the operating system.
 func NewSharedMemory() SharedMemory { return anonymousFiles{} }
 
@@ -24,14 +21,14 @@ type mappedFile struct {
 	content    []byte
 }
 
-func (anonymousFiles) Create() (Region, error) {
+func (anonymousFiles) Create(byteCount int) (Region, error) {
 	descriptor, err := unix.MemfdCreate("quoreg", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	file := os.NewFile(uintptr(descriptor), fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor))
 	lockErr := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
-	return mapFile(file, errors.Join(lockErr, file.Truncate(regionBytes)))
+	return mapFile(file, byteCount, errors.Join(lockErr, file.Truncate(int64(byteCount))))
 }
 
 func (anonymousFiles) Open(name string) (Region, error) {
@@ -40,18 +37,18 @@ func (anonymousFiles) Open(name string) (Region, error) {
 		return nil, err
 	}
 	info, err := file.Stat()
-	if err == nil && info.Size() != regionBytes {
-		err = fmt.Errorf("%s has %d bytes, expected %d", name, info.Size(), regionBytes)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	return mapFile(file, err)
+	return mapFile(file, int(info.Size()), nil)
 }
 
 // mapFile takes ownership of file. err is the result of preparing it.
-func mapFile(file *os.File, err error) (Region, error) {
+func mapFile(file *os.File, byteCount int, err error) (Region, error) {
 	mapped := &mappedFile{file: file, descriptor: file.Fd()}
 	if err == nil {
 		const protection = unix.PROT_READ | unix.PROT_WRITE
-		mapped.content, err = unix.Mmap(int(mapped.descriptor), 0, regionBytes, protection, unix.MAP_SHARED)
+		mapped.content, err = unix.Mmap(int(mapped.descriptor), 0, byteCount, protection, unix.MAP_SHARED)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -22,6 +22,7 @@ const (
 	// LayoutVersion changes with the layout, because a supervisor can restart a node from another executable.
 	LayoutVersion = 2
 
+	regionBytes = 32 << 20
 	headerBytes = 64
 	// bytesPerSlot gives the index a sixteenth of the region. At most half of the slots are occupied.
 	bytesPerSlot     = 64

@@ -40,7 +40,7 @@ type Address struct {
 
 // NewWriter returns a suspended mirror.
 func NewWriter(memory platform.SharedMemory, id uint64) (*Writer, error) {
-	region, err := memory.Create()
+	region, err := memory.Create(regionBytes)
 	if err != nil {
 		return nil, err
 	}

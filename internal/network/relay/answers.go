@@ -32,4 +32,29 @@ func (r senderHandler) answerFromMirror(
 	return true
 }
 
+// answerSections queues one combined reply for the sections of a host query that mirrors can answer, and returns them.
+// nodes holds the receiver of each section, or nil.
+func (r senderHandler) answerSections(
+	sender *senderConn, header *wire.RequestHeader, sections []wire.Section, nodes []*nodeConn,
+) (answered wire.SectionSet) {
+	var bodies []byte
+	for index, node := range nodes {
+		if node == nil || node.mirror.Load() == nil || node.isSilent(r.runtime) {
+			continue
+		}
+		request, isAnswered := sections[index].ExpandHeader(header, index), false
+		sender.answers, isAnswered = node.mirror.Load().Answer(sender.answers, &request, sections[index].Body)
+		if isAnswered && len(bodies)+len(sender.answers) <= wire.MaxReplyValueBytes {
+			bodies, answered = append(bodies, sender.answers...), answered|1<<index
+			r.answerCount.Add(1)
+		}
+	}
+	if answered != 0 {
+		clock := platform.ReadUnixMicroseconds(r.runtime)
+		sender.replyHeader = wire.AppendCombinedHeader(sender.replyHeader[:0], header.Kind, header.ID, clock, answered)
+		sender.conn.Send(sender.replyHeader, bodies)
+	}
+	return answered
+}
+
 var sampleEnvelope = envelope{kind: kindSample}.encode()

@@ -19,6 +19,10 @@ type senderConn struct {
 	batchFrameCount int
 	// replyHeader is that of the relay's own last reply to the current read, or empty. answers is reusable memory.
 	replyHeader, answers []byte
+	// sections, nodes and requestHeader are reusable memory.
+	sections      []wire.Section
+	nodes         []*nodeConn
+	requestHeader []byte
 	// holdDuration is what the current read has asked for, or 0.
 	holdDuration time.Duration
 }
@@ -50,6 +54,9 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		sender.holdDuration = min(wire.ParseFlushEnd(body), maxHoldDuration)
 		return nil
 	}
+	if header.Kind.IsHostKind() {
+		return r.handleHostFrame(sender, &header, body)
+	}
 	node := (*r.routes.Load())[header.Target]
 	if node == nil {
 		r.refuseRequest(sender, header)
@@ -61,6 +68,38 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 	node.recordRequest(r.runtime)
 	r.flusher.send(&r.flusher.requests, &node.output, sender.envelope, frame)
 	sender.batchFrameCount++
+	return nil
+}
+
+// handleHostFrame treats each section like the ordinary request that it stands for.
+func (r senderHandler) handleHostFrame(sender *senderConn, header *wire.RequestHeader, body []byte) (err error) {
+	if sender.sections, err = wire.AppendSections(sender.sections[:0], header, body); err != nil {
+		return err
+	}
+	routes := *r.routes.Load()
+	sender.nodes = sender.nodes[:0]
+	for index := range sender.sections {
+		sender.nodes = append(sender.nodes, routes[sender.sections[index].GetTarget(header.Target.Cluster)])
+	}
+	var answered wire.SectionSet
+	if header.Kind == wire.KindHostQuery {
+		answered = r.answerSections(sender, header, sender.sections, sender.nodes)
+	}
+	for index, node := range sender.nodes {
+		if answered>>index&1 != 0 {
+			continue
+		}
+		section := &sender.sections[index]
+		request := section.ExpandHeader(header, index)
+		if node == nil {
+			r.refuseRequest(sender, request)
+			continue
+		}
+		node.recordRequest(r.runtime)
+		sender.requestHeader = request.Append(append(sender.requestHeader[:0], sender.envelope...))
+		r.flusher.send(&r.flusher.requests, &node.output, sender.requestHeader, section.Body)
+		sender.batchFrameCount++
+	}
 	return nil
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
-// sharedRegionBytes holds the names of a run, but not all of their versions, so mirrors also become full.
-const sharedRegionBytes = 16 << 10
+// mirrorBytes holds the names of a run, but not all of their versions, so mirrors also become full.
+const realMirrorBytes, mirrorBytes = 32 << 20, 16 << 10
 
 // sharedMemory is the platform.SharedMemory of one process.
 type sharedMemory struct {
@@ -27,9 +27,12 @@ type sharedRegion struct {
 // openedRegion is the mapping of another process than the owner.
 type openedRegion struct{ *sharedRegion }
 
-func (m sharedMemory) Create() (platform.Region, error) {
+func (m sharedMemory) Create(byteCount int) (platform.Region, error) {
+	if byteCount == realMirrorBytes {
+		byteCount = mirrorBytes
+	}
 	c := m.cluster
-	created := &sharedRegion{name: strconv.Itoa(len(c.regions)), content: make([]byte, sharedRegionBytes), owner: m.host}
+	created := &sharedRegion{name: strconv.Itoa(len(c.regions)), content: make([]byte, byteCount), owner: m.host}
 	c.regions = append(c.regions, created)
 	return created, nil
 }
