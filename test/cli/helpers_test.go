@@ -3,8 +3,10 @@ package cli_test
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +33,9 @@ type shell struct {
 	directory   string
 	environment []string
 	stdin       string
+	// launcher precedes each command line, and binary replaces the built one, if they are set.
+	launcher []string
+	binary   string
 }
 
 func newShell(t *testing.T, seeds ...string) shell {
@@ -53,7 +58,8 @@ func (s shell) withVariable(variable string) shell {
 func (s shell) newCommand(arguments ...string) *exec.Cmd {
 	binary, err := localcluster.BuildBinary()
 	testkit.RequireNoError(s.t, err)
-	command := exec.CommandContext(s.t.Context(), binary, arguments...)
+	arguments = slices.Concat(s.launcher, []string{cmp.Or(s.binary, binary)}, arguments)
+	command := exec.CommandContext(s.t.Context(), arguments[0], arguments[1:]...)
 	command.Dir, command.Env, command.Stdin = s.directory, process.BuildEnvironment(s.environment),
 		strings.NewReader(s.stdin)
 	return command

@@ -92,8 +92,7 @@ func (m *machine) prepareFiles() (err error) {
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	// After a SIGKILL, the first attempt can run while the nodes still create files.
-	removeDirectory, err := process.RegisterCleanup(`rm -rf -- "$1" || { sleep 1; rm -rf -- "$1"; }`, m.directory)
+	removeDirectory, err := process.RegisterRemoval(m.directory)
 	if err != nil {
 		return err
 	}

@@ -69,8 +69,7 @@ func newDiskThrottle(dataDirectory string) (*diskThrottle, error) {
 	if err != nil {
 		return nil, err
 	}
-	const removalScript = `for attempt in 1 2 3 4 5; do rmdir -- "$1" && break; sleep 1; done`
-	remove, err := process.RegisterCleanup(removalScript, directory)
+	remove, err := process.RegisterRemoval(directory)
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(directory))
 	}

@@ -2,8 +2,6 @@
 package process
 
 import (
-	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -15,37 +13,11 @@ import (
 
 const terminateTimeout = 30 * time.Second
 
-// watchdog is a shell that runs one command when its stdin ends. The kernel closes that pipe however this process
-// exits, SIGKILL included, and unlike PR_SET_PDEATHSIG this works on macOS too.
-type watchdog struct {
-	command *exec.Cmd
-	stdin   io.Closer
-}
-
-func startWatchdog(script string, arguments ...string) (*watchdog, error) {
-	// The kernel sends SIGHUP to an orphaned process group that has a paused member.
-	shellArguments := []string{"-c", "trap '' HUP INT TERM; read -r line; " + script, "quoreg-watchdog"}
-	command := exec.Command("/bin/sh", append(shellArguments, arguments...)...)
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	stdin, err := command.StdinPipe()
-	if err == nil {
-		err = command.Start()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("start watchdog: %w", err)
-	}
-	return &watchdog{command, stdin}, nil
-}
-
-func (w *watchdog) runScript() {
-	_ = w.stdin.Close()
-	_ = w.command.Wait() // The watchdog of a Group kills itself.
-}
-
 // TemporaryDirectory is removed by Remove, or when this process exits. It must stay referenced until then.
 type TemporaryDirectory struct {
-	Path     string
-	watchdog *watchdog
+	Path string
+	// Remove deletes the directory and its content.
+	Remove func()
 }
 
 // NewTemporaryDirectory creates a directory in os.TempDir whose name begins with prefix.
@@ -54,16 +26,13 @@ func NewTemporaryDirectory(prefix string) (*TemporaryDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
-	remover, err := startWatchdog(`rm -rf -- "$1"`, path)
+	remove, err := RegisterRemoval(path)
 	if err != nil {
 		_ = os.Remove(path)
 		return nil, err
 	}
-	return &TemporaryDirectory{path, remover}, nil
+	return &TemporaryDirectory{path, remove}, nil
 }
-
-// Remove deletes the directory and its content.
-func (d *TemporaryDirectory) Remove() { d.watchdog.runScript() }
 
 // Group is a process group that is killed by Close, or when this process exits. Its members do not receive the
 // terminal's Ctrl-C, so that the parent decides in which order they stop.
@@ -74,7 +43,7 @@ type Group struct {
 
 // NewGroup returns a group without members.
 func NewGroup() (*Group, error) {
-	leader, err := startWatchdog(`kill -s KILL -- "-$$"`)
+	leader, err := startWatchdog(actionKillGroup)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +67,7 @@ func (g *Group) Start(command *exec.Cmd) (*Child, error) {
 
 // Close kills every member and waits until all have exited.
 func (g *Group) Close() {
-	g.watchdog.runScript()
+	g.watchdog.runAction()
 	g.children.Wait()
 }
 
