@@ -75,10 +75,12 @@ func holdPort(listener net.Listener) (release func(), err error) {
 }
 
 // chooseSocketPath returns a path for the relay's socket below dataDirectory, or in a temporary directory if that
-// would be too long. The caller calls remove when the relay has ended.
+// would be too long or cannot be made private. The caller calls remove when the relay has ended.
 func chooseSocketPath(dataDirectory string) (path string, remove func(), err error) {
-	if path = filepath.Join(dataDirectory, "relay", "socket"); len(path) <= relay.MaxSocketPathBytes && path[0] != '@' {
-		return path, func() {}, nil // A leading @ would name an abstract socket, which any user can open.
+	path = filepath.Join(dataDirectory, "relay", "socket")
+	// A leading @ would name an abstract socket, which any user can open.
+	if len(path) <= relay.MaxSocketPathBytes && path[0] != '@' && relay.PrepareSocketPath(path) == nil {
+		return path, func() {}, nil
 	}
 	directory, err := process.NewTemporaryDirectory("quoreg-")
 	if err != nil {

@@ -79,16 +79,26 @@ func (c *splitConn) Close() error {
 // nodeListener accepts the connections of Dialer.
 type nodeListener struct{ *net.UnixListener }
 
-// listenForNodes binds socketPath in a directory that only the user can open, because both ends trust each other.
-func listenForNodes(socketPath string) (net.Listener, error) {
-	directory := filepath.Dir(socketPath)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(directory, 0o700); err != nil {
-		return nil, err
-	}
+// PrepareSocketPath frees socketPath, and gives it a directory that only the user can open, because both ends trust
+// each other. It replaces the directory of another user ID, whose mode only that user can change.
+func PrepareSocketPath(socketPath string) error {
 	if err := os.Remove(socketPath); err != nil && !errors.Is(err, fs.ErrNotExist) { // A killed relay leaves it.
+		return err
+	}
+	directory := filepath.Dir(socketPath)
+	if info, err := os.Stat(directory); err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		if err := os.Remove(directory); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return os.Chmod(directory, 0o700)
+}
+
+func listenForNodes(socketPath string) (net.Listener, error) {
+	if err := PrepareSocketPath(socketPath); err != nil {
 		return nil, err
 	}
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: socketPath})
