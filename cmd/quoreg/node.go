@@ -159,7 +159,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return server.Shutdown()
 	}
 	stopHTTP, err := c.startHTTP(metrics.Config{
-		Source:      metrics.NewNodeSource(server.Node.Status),
+		Source:      metrics.NewNodeSource(server.Node.Status, server.Node.GetStoreLatencies),
 		Credentials: credentials,
 		CheckReady:  func() error { return cmp.Or(server.Node.CheckReady(), context.Cause(ctx)) },
 		CheckLive:   server.Node.CheckLive,

@@ -57,6 +57,7 @@ func (t *inputTiming) stampBatch(opened *batch) {
 	t.invocationTime = min(
 		max(t.arrival.latestTime, t.invocationTime+1), t.arrival.latestTime+toMicroseconds(maxWriteDelay))
 	opened.readTime, opened.inputTime = t.readTime, t.inputTime
+	opened.inputDelay = time.Duration(readWallClock()-t.arrival.latestTime) * time.Microsecond
 	opened.invocationTime, opened.origin = t.invocationTime, t.origin
 	opened.arrival = arrivalBound{earliestTime: t.arrival.earliestTime, pauseCount: t.delayed.pauseCount}
 }

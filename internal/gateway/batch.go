@@ -44,6 +44,7 @@ type batch struct {
 	results        []byte // results holds the buffers for small results.
 	readTime       time.Duration
 	inputTime      time.Duration // inputTime precedes readTime if the socketReader has queued the input.
+	inputDelay     time.Duration // inputDelay is the time from the arrival of the input to the opening of the batch.
 	deadline       time.Duration
 	arrival        arrivalBound
 	origin         inputOrigin

@@ -15,6 +15,7 @@ type call struct {
 	coordinator.Call
 	callOptions
 	runs          []run
+	submitTime    time.Duration
 	reservedBytes atomic.Int64 // reservedBytes is the usage of the result budget.
 	nextEnded     *call
 	sizeClass     sizeClass

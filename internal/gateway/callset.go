@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 // callSet groups the operations of one connection into calls, submits them, and collects the calls that have ended.
@@ -54,6 +55,7 @@ func (s *callSet) submitCalls() {
 		if open.isExpectedSoon {
 			s.server.dispatcher.readCallCount.Add(1)
 		}
+		open.submitTime = platform.System{}.Now()
 		s.server.config.Backend.Submit(&open.Call)
 	}
 	s.openCalls, s.expectedRunCount = s.openCalls[:0], 0

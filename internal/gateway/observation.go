@@ -14,6 +14,7 @@ type commandCounters struct{ callCount, microseconds, rejectedCount, failedCount
 
 // slowestCall describes the slowest call of a batch.
 type slowestCall struct {
+	submitTime  time.Duration
 	trace       coordinator.Trace
 	isReadTrace bool
 }
@@ -23,9 +24,9 @@ func sumPhases(trace *coordinator.Trace) time.Duration {
 }
 
 // recordCall is called when a call with accesses of the batch has ended.
-func (s *slowestCall) recordCall(ended *coordinator.Call) {
+func (s *slowestCall) recordCall(ended *call) {
 	if sumPhases(&ended.Trace) >= sumPhases(&s.trace) {
-		*s = slowestCall{trace: ended.Trace, isReadTrace: ended.Operations[0].Kind.IsRead()}
+		*s = slowestCall{submitTime: ended.submitTime, trace: ended.Trace, isReadTrace: !ended.isWrite}
 	}
 }
 
@@ -51,6 +52,13 @@ func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session
 			s.commandCounters[index].callCount.Add(uint64(callCount))
 			s.commandCounters[index].microseconds.Add(uint64(callCount) * uint64(duration.Microseconds()))
 		}
+	}
+	switch {
+	case answered.submitTime == 0: // The batch needed no call.
+	case answered.isReadTrace:
+		s.readStages.recordBatch(answered, now)
+	default:
+		s.writeStages.recordBatch(answered, now)
 	}
 	if duration >= s.slowLog.threshold {
 		s.slowLog.addBatch(answered, duration, caller)

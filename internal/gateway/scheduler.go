@@ -110,7 +110,7 @@ func (s *scheduler) releaseMemory() {
 
 func (s *scheduler) finishCall(ended *call) {
 	ended.prefetchResults(s.batches)
-	ended.runs[0].first.batch.recordCall(&ended.Call)
+	ended.runs[0].first.batch.recordCall(ended)
 	if s.clock.now >= ended.fullDeadline && ended.hasTimedOutOperation() {
 		s.throttle.recordTimeout()
 	}

@@ -71,6 +71,7 @@ type Stats struct {
 	AuthenticationFailureCount uint64 // AuthenticationFailureCount counts wrong passwords and failed TLS handshakes.
 	PermissionRefusalCount     uint64 // PermissionRefusalCount counts the commands refused with NOPERM.
 	OutputLimitCount           uint64 // OutputLimitCount counts the connections closed at Config.MaxOutputBytes.
+	ReadStages, WriteStages    StageLatencies
 }
 
 // Server accepts RESP connections.
@@ -96,6 +97,7 @@ type Server struct {
 
 	acceptedConnectionCount, refusedConnectionCount, commandCount, errorReplyCount atomic.Uint64
 	protocolErrorCount, authenticationFailureCount, outputLimitCount               atomic.Uint64
+	readStages, writeStages                                                        stageHistograms
 	failedOperationCount                                                           atomic.Uint64
 }
 
@@ -174,6 +176,8 @@ func (s *Server) Stats() Stats {
 		AuthenticationFailureCount: s.authenticationFailureCount.Load(),
 		PermissionRefusalCount:     s.permissionRefusalCount.Load(),
 		OutputLimitCount:           s.outputLimitCount.Load(),
+		ReadStages:                 s.readStages.takeSnapshot(),
+		WriteStages:                s.writeStages.takeSnapshot(),
 	}
 }
 

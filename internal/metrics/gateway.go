@@ -35,6 +35,8 @@ func (s scrape) addGatewayStats(stats gateway.Stats) {
 		float64(stats.AuthenticationFailureCount))
 	s.addCounter("gateway_output_limit_disconnects_total", "Connections closed because of unread replies.",
 		float64(stats.OutputLimitCount))
+	s.addStageLatencies("read", &stats.ReadStages)
+	s.addStageLatencies("write", &stats.WriteStages)
 }
 
 func (s scrape) addCoordinatorStats(stats coordinator.Stats) {
@@ -81,14 +83,5 @@ func (s scrape) addGroupStats(group *coordinator.GroupStats) {
 }
 
 func (s scrape) addHistogram(name, help string, labels prometheus.Labels, histogram *coordinator.LatencyHistogram) {
-	buckets := map[float64]uint64{}
-	var cumulativeCount uint64
-	for index, count := range histogram.Counts {
-		cumulativeCount += count
-		if index < len(histogram.Counts)-1 { // The last bucket is unbounded.
-			buckets[histogram.GetUpperBound(index).Seconds()] = cumulativeCount
-		}
-	}
-	description := describeMetric(name, help, labels)
-	s <- prometheus.MustNewConstHistogram(description, cumulativeCount, histogram.SumSeconds, buckets)
+	s.addBuckets(describeMetric(name, help, labels), histogram.Counts[:], histogram.GetUpperBound, histogram.SumSeconds)
 }

@@ -3,6 +3,7 @@ package metrics
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/korimo/quoreg/internal/platform/histogram"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -11,9 +12,11 @@ var nodeStates = []wire.State{
 	wire.StateUninitialized, wire.StateRecovering, wire.StateServing, wire.StateRetired, wire.StateFailed,
 }
 
-// NewNodeSource reports the result of getStatus.
-func NewNodeSource(getStatus func() wire.NodeStatus) Source {
+// NewNodeSource reports the result of getStatus and of getStoreLatencies.
+func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() histogram.Snapshot) Source {
 	return func(s scrape) {
+		s.addSnapshot("node_store_duration_seconds", "Time from the arrival of a client's store request to its reply.",
+			nil, new(getStoreLatencies()))
 		status := getStatus()
 		for _, state := range nodeStates {
 			s.addLabeledGauge("node_state", "1 for the current state of the node.",

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/platform/histogram"
 )
 
-// latencyMeter averages the time from the arrival of a client's store to its acknowledgement.
+// latencyMeter measures the time from the arrival of a client's store to its acknowledgement.
 type latencyMeter struct {
+	samples               histogram.Histogram
 	mutex                 sync.Mutex
 	recent                pacing.MovingAverage
 	usual, lastSampleTime time.Duration
@@ -17,6 +19,7 @@ type latencyMeter struct {
 
 // record adds one store. The usual latency starts at toleratedLatency at most, so that slow first stores are an excess.
 func (m *latencyMeter) record(arrivalTime, now time.Duration) {
+	m.samples.Record(now-arrivalTime, 1)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	sample, elapsed := now-arrivalTime, min(now-m.lastSampleTime, latencyLifetime)
@@ -35,3 +38,6 @@ func (m *latencyMeter) getExcess(now time.Duration) time.Duration {
 	}
 	return max(m.recent.Mean()-max(m.usual*toleratedPercent/100, toleratedLatency), 0)
 }
+
+// GetStoreLatencies counts the clients' store requests by the time from their arrival to their reply.
+func (n *Node) GetStoreLatencies() histogram.Snapshot { return n.storeLatency.samples.TakeSnapshot() }

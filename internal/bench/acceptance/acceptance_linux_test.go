@@ -57,6 +57,22 @@ func isCleanedUp(t *testing.T, directory string) bool {
 	})
 }
 
+func checkBreakdown(t *testing.T, phase *report.Window) {
+	t.Helper()
+	for _, stage := range []string{"input", "batching", "query", "store", report.StageCommit, "reply"} {
+		reads, writes := phase.Usage.Stages.GetSeries(stage, false), phase.Usage.Stages.GetSeries(stage, true)
+		if (reads.Count == 0) != (stage == report.StageCommit) || writes.Count == 0 {
+			t.Errorf("stage %s has %d reads and %d writes, expected both, or only writes for the commit", stage,
+				reads.Count, writes.Count)
+		}
+	}
+	for _, role := range []report.Role{report.RoleNodes, report.RoleGateways, report.RoleGenerators} {
+		if usage := phase.Usage.Roles[role]; usage.UserSeconds+usage.KernelSeconds == 0 || usage.WakeupCount == 0 {
+			t.Errorf("usage of the %s = %+v, expected CPU time and wakeups", role, usage)
+		}
+	}
+}
+
 func TestOneMachineAppliesEachFaultInItsPhase(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -68,6 +84,7 @@ func TestOneMachineAppliesEachFaultInItsPhase(t *testing.T) {
 	if usage := steady.Usage; usage.NodeCPUSeconds == 0 || usage.GatewayCPUSeconds == 0 || usage.SyncCount == 0 {
 		t.Errorf("steady usage = %+v, expected CPU time of nodes and gateways, and syncs", usage)
 	}
+	checkBreakdown(t, &steady)
 	if fault := result.Faults[0]; fault.Name != "empty" || fault.ReadySeconds <= 0 {
 		t.Errorf("first fault = %+v, expected empty with a recovery time", fault)
 	}
@@ -124,6 +141,9 @@ func TestFleetRestartsZonesInTurnAndMergesItsReports(t *testing.T) {
 	}
 	machines.Wait()
 	merged, _ := runToReport(t, merge)
+	if !t.Failed() {
+		checkBreakdown(t, &merged.Phases[0])
+	}
 	if t.Failed() || merged.Verdict.ReadBackCount != 1000 || merged.Faults[0].ReadySeconds == 0 ||
 		merged.Total.RoundTrips.Count == merged.Total.RoundTrips.ErrorCount {
 		t.Errorf("verdict = %v, faults = %+v, %d round trips, expected 1000 records, a duration and some round trips",

@@ -101,7 +101,7 @@ func (t *Traffic) add(other *Traffic) {
 func (w *Window) add(other *Window) {
 	w.Name, w.StartSeconds, w.DurationSeconds = other.Name, other.StartSeconds, other.DurationSeconds
 	w.Traffic.add(&other.Traffic)
-	w.Usage.add(other.Usage)
+	w.Usage.Add(other.Usage)
 	w.RoundTrips.Add(&other.RoundTrips)
 	for name := range other.Classes {
 		w.GetClass(name).add(other.GetClass(name))

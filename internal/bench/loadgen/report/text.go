@@ -35,7 +35,7 @@ func (r *Report) buildTables() [][][]string {
 	if !r.IsAcceptanceTest() {
 		return [][][]string{r.buildClassTable()}
 	}
-	tables := [][][]string{r.buildFaultTable(), r.buildUsageTable()}
+	tables := [][][]string{r.buildFaultTable(), r.buildUsageTable(), r.buildStageTable(), r.buildRoleTable()}
 	for _, phase := range r.Phases {
 		if phase.Name == FaultStadium {
 			tables = append(tables, r.buildStadiumTable(&phase))
@@ -87,7 +87,7 @@ func (r *Report) buildNotes() []string {
 			fmt.Sprintf("Network round trip p50/p99/p99.9: %s ms.", r.Total.RoundTrips.formatQuantiles()))
 	}
 	if r.IsAcceptanceTest() {
-		notes = append(notes, faultTableLegend, usageTableLegend)
+		notes = append(notes, faultTableLegend, usageTableLegend, stageTableLegend, roleTableLegend)
 	}
 	if r.FirstError != "" {
 		notes = append(notes, fmt.Sprintf("First error: %q", r.FirstError))

@@ -12,8 +12,11 @@ type Usage struct {
 	StealSeconds float64 `json:"steal_seconds"`
 	SyncCount    float64 `json:"sync_count"`
 	// MaxNode and MaxRelay hold the highest values of any one such process, sampled near the end of each phase.
-	MaxNode  ProcessSize `json:"max_node,omitzero"`
-	MaxRelay ProcessSize `json:"max_relay,omitzero"`
+	MaxNode  ProcessSize             `json:"max_node,omitzero"`
+	MaxRelay ProcessSize             `json:"max_relay,omitzero"`
+	Roles    map[Role]SchedulerUsage `json:"roles,omitempty"`
+	Disk     DiskUsage               `json:"disk,omitzero"`
+	Stages   Stages                  `json:"stages,omitempty"`
 }
 
 // ProcessSize describes the resources that a process holds at one time.
@@ -28,7 +31,8 @@ func (s *ProcessSize) KeepMaximum(other ProcessSize) {
 	s.SocketCount, s.ResidentBytes = max(s.SocketCount, other.SocketCount), max(s.ResidentBytes, other.ResidentBytes)
 }
 
-func (u *Usage) add(other Usage) {
+// Add merges other into u.
+func (u *Usage) Add(other Usage) {
 	u.NodeCPUSeconds += other.NodeCPUSeconds
 	u.RelayCPUSeconds += other.RelayCPUSeconds
 	u.GatewayCPUSeconds += other.GatewayCPUSeconds
@@ -37,14 +41,20 @@ func (u *Usage) add(other Usage) {
 	u.SyncCount += other.SyncCount
 	u.MaxNode.KeepMaximum(other.MaxNode)
 	u.MaxRelay.KeepMaximum(other.MaxRelay)
+	for role, usage := range other.Roles {
+		u.AddRole(role, usage)
+	}
+	u.Disk.add(other.Disk)
+	u.Stages.AddPart(other.Stages, 0, 1)
 }
 
 const usageTableLegend = "CPU is the microseconds per operation of nodes, relays and gateways, and then with the " +
-	"generators and their Go clients. SOCKETS and MiB are the highest of one node and of one relay."
+	"generators and their Go clients. SOCKETS and MiB are the highest of one node and of one relay. " +
+	"WRITES/S, MB/S and BUSY describe the disks of the nodes."
 
 // buildUsageTable returns a header and a row for each of the phases of DeriveFaultPhases.
 func (r *Report) buildUsageTable() [][]string {
-	rows := [][]string{{"PHASE", "CPU us", "SOCKETS", "MiB", "ROUND TRIP"}}
+	rows := [][]string{{"PHASE", "CPU us", "SOCKETS", "MiB", "ROUND TRIP", "WRITES/S", "MB/S", "BUSY"}}
 	for _, phase := range r.Phases {
 		usage, roundTrip := phase.Usage, "-"
 		if phase.RoundTrips.Count > 0 {
@@ -52,12 +62,12 @@ func (r *Report) buildUsageTable() [][]string {
 		}
 		serverSeconds := usage.NodeCPUSeconds + usage.RelayCPUSeconds + usage.GatewayCPUSeconds
 		scale := divide(1e6, float64(phase.CountCompletions()))
-		rows = append(rows, []string{
+		rows = append(rows, append([]string{
 			escapeName(phase.Name),
 			fmt.Sprintf("%.1f/%.1f", serverSeconds*scale, (serverSeconds+usage.GeneratorCPUSeconds)*scale),
 			fmt.Sprintf("%d/%d", usage.MaxNode.SocketCount, usage.MaxRelay.SocketCount),
 			fmt.Sprintf("%d/%d", usage.MaxNode.ResidentBytes>>20, usage.MaxRelay.ResidentBytes>>20), roundTrip,
-		})
+		}, usage.Disk.formatRates(phase.DurationSeconds)...))
 	}
 	return rows
 }
