@@ -1,0 +1,69 @@
+# Where the time of the main job goes
+
+The main job is 1.5 million reads and 500,000 writes per second on 200 nodes, with TLS. The machine is a virtual one with
+32 cores of a Xeon (model 207, 2.3 GHz) and one virtio disk. `docs/internals/acceptance.md` defines the stages and columns.
+
+```sh
+quoreg bench acceptance --writers 2000 --faults pause --duration 6s --fault-duration 5s --output-dir DIR --profile steady
+```
+
+## Before the host data path
+
+One run of 89fece4 (release 0.4.0) with only the measurement added. No core was stolen, and no operation failed. The CPU
+profiles of 11 servers and of the generator ran during the steady phase. Times are p50 / p99 in ms.
+
+| Phase | Kind | Total | Input | Batching | Query | Store | Of which commit | Reply |
+|---|---|---|---|---|---|---|---|---|
+| Steady | Read | **5.6 / 15** | 1.0 / 4.8 | 0.6 / 3.5 | 1.7 / 7.3 | 0 / 0 | | 0.7 / 4.8 |
+| | Write | **44 / 108** | 1.0 / 4.8 | 0.6 / 3.8 | 1.7 / 6.7 | 39 / 99 | 19 / 64 | 0.7 / 5.2 |
+| 2 of 5 paused | Read | **4.4 / 24** | 0.8 / 3.0 | 0.4 / 2.5 | 1.6 / 5.4 | 0 / 19 | | 0.6 / 3.0 |
+| | Write | **28 / 42** | 0.8 / 3.1 | 0.4 / 2.5 | 1.6 / 5.4 | 24 / 41 | 8.7 / 20 | 0.4 / 2.9 |
+| Afterward | Read | **8.7 / 114** | 1.2 / 9.7 | 0.8 / 12 | 3.4 / 28 | 0 / 35 | | 1.1 / 17 |
+| | Write | **44 / 126** | 1.2 / 11 | 0.8 / 16 | 2.5 / 28 | 37 / 70 | 17 / 41 | 0.9 / 16 |
+
+The total also has the generator's share: the wait until a request is full, and 0.4 ms for its polling interval.
+
+| Steady | User cores | Kernel cores | Threads in run queues | Wakeups per second |
+|---|---|---|---|---|
+| 200 nodes | 4.2 | 2.7 | 17.8 | 125,000 |
+| 5 relays | 5.1 | 2.3 | 8.0 | 46,000 |
+| 8 gateways | 6.0 | 2.1 | 7.0 | 32,000 |
+| Generator | 1.7 | 1.3 | 2.1 | 15,000 |
+
+| Disk | Commits per second | Writes per second | MB per second | Busy |
+|---|---|---|---|---|
+| Steady | 10,600 | 63,600 | 544 | 99% |
+| 2 of 5 paused | 10,700 | 67,700 | 457 | 97% |
+| Afterward | 12,500 | 69,600 | 548 | 98% |
+
+### The limit of this hardware
+
+The first two rows are counted. The third was measured on this type of machine with a prototype that has TLS and both syncs, but no
+node processes and none of the checks of a product.
+
+| Resource | Limit | How it is counted | This run |
+|---|---|---|---|
+| Disk bandwidth | 360 MB/s | 500,000 writes, 5 members and 144 bytes per record. The disk offers about 1,100 MB/s. | 544 MB/s |
+| Disk latency | 2.7 ms per commit | R18 needs two durable writes in sequence. With five writers of 128 KiB, one per host, each took 0.9 ms. A store waits half a cycle on average before its own. | 19 ms |
+| Reads, writes, server cores | 1.8 / 2.8, 4.4 / 5.8, 9.8 | The best run of that prototype | 5.6 / 15, 44 / 108, 22.5 |
+
+The median read is 3 times that limit, the median write 10 times, and the cores 2.3 times.
+
+### Who was last, and why
+
+- **Writes wait for the disk.** The store is 39 of 44 ms. The disk is saturated by the number of requests, not by their bytes: each of 200
+  nodes makes about 6 requests per commit, and so commits only every 19 ms. The five sampled nodes, one per zone, needed 7.3 to 7.6 ms
+  per commit, and their mean times per store were 19 to 20 ms. No node or zone is slower than the others; all wait in one queue.
+- **The other half of the store is outside the commit.** A request's 50 writes go to about 29 groups, and it ends with the third member of the
+  slowest of them. It therefore sees the upper end of the commit's distribution, and also waits for three flushes.
+- **The slowest 1% of the steady writes fall into one second,** in which the median rose to 77 ms for all of them. Reads were unchanged, so the delay was
+  on the disk's side. This run does not show its cause.
+- **Reads wait for cores.** The processes use 25.5 of 32 cores, and 35 threads are runnable but waiting, half of them in nodes. A read passes
+  through the gateway's dispatcher twice, and its coordinator twice, and each can wait behind the nodes. Input and reply alone, which involve no other
+  process, are 1.7 ms at the median and each 4.8 ms at p99.
+- **In the pause, the slowest reads are those that write back,** because three members must then agree, and a write-back waits for the same disk.
+- **After the pause, the stages of a read are 2 to 4 times longer at p99,** including those inside the gateways. The likely cause is that the two zones process their backlog and repair at once, and
+  take the cores of everything else.
+
+So the machine is neither computing nor sending when it is late: it waits for a disk that is given too many requests, and for cores that 200 processes
+each need briefly. Both call for a change of how the nodes coordinate, one commit per host, rather than for faster code.
