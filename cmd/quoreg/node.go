@@ -140,7 +140,8 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			CommitInterval:      c.CommitInterval,
 		},
 		Relay: node.RelayConfig{
-			Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort, Memory: platform.NewSharedMemory(),
+			Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort,
+			Memory: platform.NewSharedMemory(), Events: platform.NewEvents(),
 		},
 
 		Address:             address,

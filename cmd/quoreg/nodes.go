@@ -280,7 +280,7 @@ func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global
 	arguments := c.buildSharedArguments(relay.ListenAddress, relay.HTTPAddress, global)
 	return supervisor.Child{
 		Command: "relay", Address: relay.ListenAddress, PIDFile: relay.PIDFile,
-		Arguments:   append(arguments, "--socket="+socketPath),
+		Arguments:   append(arguments, "--socket="+socketPath, "--commit-interval="+c.CommitInterval.String()),
 		Environment: c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
 	}
 }

@@ -9,18 +9,21 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 // relayCommand is the child process of the nodes command.
 type relayCommand struct {
-	Listen   listenAddress `required:"" help:"Address to bind for coordinators."`
-	Socket   string        `required:"" help:"Path of the Unix socket for nodes, in a directory of its own."`
-	Insecure bool          `help:"Allow a non-loopback address without TLS."`
+	Listen         listenAddress `required:"" help:"Address to bind for coordinators."`
+	Socket         string        `required:"" help:"Path of the Unix socket for nodes, in a directory of its own."`
+	Insecure       bool          `help:"Allow a non-loopback address without TLS."`
+	CommitInterval time.Duration `help:"Least time between two commit cycles under load."`
 	tlsFlags
 	httpFlags
 }
@@ -30,12 +33,19 @@ func (c *relayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	runtime, err := platform.NewPreciseSystem()
+	if err != nil {
+		return err
+	}
 	listener, err := security.Listen(string(c.Listen), credentials != nil || c.Insecure)
 	if err != nil {
 		return err
 	}
 	logger = logger.With("relay", listener.Addr().String())
-	server, err := relay.Serve(listener, credentials.ServerConfig(tls.RequireAndVerifyClientCert), c.Socket, logger)
+	server, err := relay.Serve(listener, credentials.ServerConfig(tls.RequireAndVerifyClientCert), c.Socket, relay.Config{
+		Runtime: runtime, Memory: platform.NewSharedMemory(), Events: platform.NewEvents(),
+		CommitInterval: c.CommitInterval, Logger: logger,
+	})
 	if err != nil {
 		return fmt.Errorf("open the relay's socket: %w", err)
 	}

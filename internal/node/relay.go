@@ -16,12 +16,16 @@ type RelayConfig struct {
 	Port int
 	// Memory, unless nil, holds the mirror from which the relay answers queries.
 	Memory platform.SharedMemory
+	// Events, unless nil, lets rings of RingBytes in Memory carry the frames. RingBytes has a default.
+	Events    platform.Events
+	RingBytes int
 }
 
 // newRelayLink returns the link to the relay. It does nothing until it is run.
 func (n *Node) newRelayLink() *relay.Link {
 	config := relay.LinkConfig{
 		Runtime: n.config.Runtime, Network: n.config.Relay.Network, Address: n.config.Relay.Address,
+		Memory: n.config.Relay.Memory, Events: n.config.Relay.Events, RingBytes: n.config.Relay.RingBytes,
 		Handler: n, Logger: n.config.Logger,
 		GetIdentity: func() relay.Identity {
 			current := n.Snapshot()

@@ -26,8 +26,7 @@ func (r senderHandler) answerFromMirror(
 	}
 	r.answerCount.Add(1)
 	if r.runtime.Random()%SampleWeight == 0 {
-		r.flusher.send(&r.flusher.requests, &node.output, sampleEnvelope, body)
-		sender.batchFrameCount++
+		sender.batchUrgency |= node.queueFrame(sampleEnvelope, body, false, &r.requests)
 	}
 	return true
 }

@@ -59,7 +59,9 @@ type memoryHost struct {
 }
 
 func newMemoryHost(t testing.TB, writeDuration time.Duration) *memoryHost {
-	h := &memoryHost{Relay: New(bubbleRuntime{origin: time.Now().Add(-time.Hour)}, nil, discardLogger), t: t}
+	relay, err := New(Config{Runtime: bubbleRuntime{origin: time.Now().Add(-time.Hour)}, Logger: discardLogger})
+	testkit.RequireNoError(t, err)
+	h := &memoryHost{Relay: relay, t: t}
 	t.Cleanup(h.Close)
 	body := make([]byte, bodyBytes)
 	for index := range h.nodes {
@@ -111,8 +113,8 @@ func TestSequentialCallerNeverWaitsForATimer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newMemoryHost(t, 5*time.Microsecond)
 		for round := 1; round <= 100; round++ {
-			h.deliverFrames(h.SenderHandler(), &h.senders[0], h.requests[:5])
 			for index := range 5 {
+				h.deliverFrames(h.SenderHandler(), &h.senders[0], h.requests[index:][:1])
 				if actual := h.nodes[index].writtenCount; actual != round {
 					t.Fatalf("requests written to node %d = %d, expected %d", index, actual, round)
 				}
@@ -179,11 +181,12 @@ func TestHeldReplyLeavesWithTheNextAnswerOrAtItsTimeout(t *testing.T) {
 // Request IDs of two coordinators can be equal, so such a reply would be a wrong answer.
 func TestLateReplyDoesNotReachTheNextSenderWithItsIndex(t *testing.T) {
 	h := newMemoryHost(t, 0)
+	expectedIndex := h.Relay.senders.get(&h.senders[0]).id.index
 	h.SenderHandler().HandleClose(&h.senders[0], nil)
 	next := new(countingConn)
 	h.deliverFrames(h.SenderHandler(), next, h.requests[:1])
-	if actual := h.Relay.senders.get(next).id.index; actual != 0 {
-		t.Fatalf("index of the next sender = %d, expected 0", actual)
+	if actual := h.Relay.senders.get(next).id.index; actual != expectedIndex {
+		t.Fatalf("index of the next sender = %d, expected %d", actual, expectedIndex)
 	}
 	h.deliverFrames(h.NodeHandler(), &h.nodes[0], h.replies[:1])
 	if actual := next.queuedCount + next.writtenCount; actual != 0 {

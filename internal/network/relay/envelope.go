@@ -24,14 +24,22 @@ const (
 	kindMirror
 	// kindSample is followed by the body of a query that the relay has answered. It has no sender, and gets no reply.
 	kindSample
+	// kindChannel is followed by the regionAddress of the node's rings. Its sender is noSender.
+	kindChannel
+	// kindLog is followed by the argument for Log.AddNode. Its sender is noSender.
+	kindLog
 )
 
 // senderID identifies one connection to the relay. The relay reuses the index of a closed connection with the next
 // generation, so the tables of senders stay dense and a node needs no notice of a close.
 type senderID struct{ index, generation uint32 }
 
-// noSender makes a relay of release 0.2.0 ignore a frame.
-var noSender = senderID{index: maxSenderCount}
+var (
+	// mergerID is the sender of the stores that the relay has merged.
+	mergerID = senderID{index: 0}
+	// noSender makes a relay ignore a frame whose kind it does not know.
+	noSender = senderID{index: maxSenderCount}
+)
 
 // envelope precedes every frame between the relay and a node:
 //

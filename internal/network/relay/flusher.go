@@ -22,33 +22,17 @@ type output struct {
 	holdEndTime atomic.Int64
 }
 
-// direction holds the outputs for requests, or those for replies.
-type direction struct {
-	frameCount, dropCount, writeCount atomic.Uint64
-	// pending is guarded by flusher.mutex.
-	pending []*output
-}
-
-func (d *direction) getStats() DirectionStats {
-	return DirectionStats{
-		FrameCount: d.frameCount.Load(), DropCount: d.dropCount.Load(), WriteCount: d.writeCount.Load(),
-	}
-}
-
-// flusher flushes the connections of one direction together, so that each receiver is woken once for the frames of
-// all sources. Under load the directions alternate, which leaves the nodes one interval to answer. A flush that is due
-// runs on the task that read the frames. The flusher's own task runs the others.
+// flusher writes the replies of nodes to all senders together, so that each sender is woken once for the replies of
+// several nodes. A flush that is due runs on the task that read the replies. The flusher's own task runs the others.
 type flusher struct {
-	runtime           platform.Runtime
-	signal            platform.Signal
-	requests, replies direction
+	runtime platform.Runtime
+	signal  platform.Signal
+	counts  directionCounts
 
-	mutex  sync.Mutex
-	policy pacing.FlushPolicy
-	// lastDirection is the direction of the last flush.
-	lastDirection *direction
-	spare         []*output
-	isFlushing    bool
+	mutex          sync.Mutex
+	policy         pacing.FlushPolicy
+	pending, spare []*output
+	isFlushing     bool
 	// held holds the outputs with replies whose hold has not ended. releaseTime is at most the earliest end.
 	held        []*output
 	releaseTime time.Duration
@@ -64,12 +48,12 @@ func startFlusher(runtime platform.Runtime) *flusher {
 	return f
 }
 
-// send queues one frame for the next flush of its direction. It drops the frame if the queue of destination is full.
-func (f *flusher) send(d *direction, destination *output, header, body []byte) {
+// send queues one frame for the next flush. It drops the frame if the queue of destination is full.
+func (f *flusher) send(destination *output, header, body []byte) {
 	if !destination.conn.Send(header, body) {
 		destination.conn.Flush() // The frames that pacing holds back must not cause a drop.
 		if !destination.conn.Send(header, body) {
-			d.dropCount.Add(1)
+			f.counts.dropCount.Add(1)
 			return
 		}
 	}
@@ -78,7 +62,7 @@ func (f *flusher) send(d *direction, destination *output, header, body []byte) {
 		if f.extendHold(destination) {
 			f.held = append(f.held, destination)
 		} else {
-			d.pending = append(d.pending, destination)
+			f.pending = append(f.pending, destination)
 		}
 		f.mutex.Unlock()
 	}
@@ -100,22 +84,22 @@ func (f *flusher) releaseOutputs() {
 		if f.extendHold(destination) {
 			return false
 		}
-		f.replies.pending = append(f.replies.pending, destination)
+		f.pending = append(f.pending, destination)
 		return true
 	})
 }
 
 // computeWakeTime returns the time of the next flush or release. The caller holds f.mutex.
 func (f *flusher) computeWakeTime() time.Duration {
-	if f.selectDirection() == nil {
+	if f.isFlushing || len(f.pending) == 0 { // The task of a flush schedules the next one.
 		return f.releaseTime
 	}
 	return min(f.releaseTime, f.policy.NextFlushTime())
 }
 
-// requestFlush ends a read that queued frameCount frames in direction d.
-func (f *flusher) requestFlush(d *direction, frameCount int) {
-	d.frameCount.Add(uint64(frameCount))
+// requestFlush ends a read that queued frameCount frames.
+func (f *flusher) requestFlush(frameCount int) {
+	f.counts.frameCount.Add(uint64(frameCount))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.flushIfDue()
@@ -125,34 +109,21 @@ func (f *flusher) requestFlush(d *direction, frameCount int) {
 	}
 }
 
-// selectDirection returns the direction of the next flush. It returns nil if nothing is pending, and during a flush,
-// whose task schedules the next one. The caller holds f.mutex.
-func (f *flusher) selectDirection() *direction {
-	switch hasRequests := len(f.requests.pending) > 0; {
-	case f.isFlushing:
-	case len(f.replies.pending) > 0 && (!hasRequests || f.lastDirection == &f.requests):
-		return &f.replies
-	case hasRequests:
-		return &f.requests
-	}
-	return nil
-}
-
 // flushIfDue runs at most one flush. The caller holds f.mutex, which is released during the writes.
 func (f *flusher) flushIfDue() {
-	selected, startTime := f.selectDirection(), f.runtime.Now()
-	if selected == nil || startTime+platform.TimerSlack < f.policy.NextFlushTime() {
+	startTime := f.runtime.Now()
+	if f.isFlushing || len(f.pending) == 0 || startTime+platform.TimerSlack < f.policy.NextFlushTime() {
 		return
 	}
-	outputs := selected.pending
-	selected.pending, f.lastDirection, f.isFlushing = f.spare, selected, true
+	outputs := f.pending
+	f.pending, f.isFlushing = f.spare, true
 	f.mutex.Unlock()
 
 	for _, destination := range outputs {
 		destination.isPending.Store(false)
 		destination.conn.Flush()
 	}
-	selected.writeCount.Add(uint64(len(outputs)))
+	f.counts.writeCount.Add(uint64(len(outputs)))
 	clear(outputs)
 	endTime := f.runtime.Now()
 

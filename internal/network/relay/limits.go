@@ -6,13 +6,28 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// The relay has no queues but those of its connections, which the transport bounds.
 const (
 	envelopeBytes = 10
 	// maxFrameBytes is the largest frame that fits in a frame of the transport together with its envelope.
 	maxFrameBytes = wire.MaxFrameBytes - envelopeBytes
 	// maxSenderCount bounds the table of senders of each node to 8 MiB. Descriptor limits are usually lower.
 	maxSenderCount = 1 << 20
+
+	// defaultRingBytes holds the requests of a cycle at 300 MB/s per node. Only the part in use is resident.
+	defaultRingBytes = 1 << 20
+	// A frame is dropped if that many bytes wait for space in its ring. Only a node that does not run has such a
+	// backlog of requests. That of replies holds two of the largest answers, as the queue of a socket does.
+	maxRequestBacklogBytes = 256 << 10
+	maxReplyBacklogBytes   = 4 << 20
+	// maxMergedStoreBytes is about 400 small records, whose cost is 100 times that of a frame.
+	maxMergedStoreBytes = 64 << 10
+	// maxSentStoreCount bounds the unanswered stores of a node. Beyond it, the relay ignores the replies to the oldest.
+	maxSentStoreCount = 4096
+	// maxSparePartsCount covers the stores of a node that are open, staged and durable.
+	maxSparePartsCount = 4
+	// maxCommitWait is the time for which stores wait for a write of the log. A node then gets them anyway, so that it
+	// can commit them by itself.
+	maxCommitWait = 20 * time.Millisecond
 
 	// SampleWeight is the number of answered queries per copy that a node receives for its statistics of names.
 	SampleWeight = 32

@@ -1,14 +1,13 @@
 package relay
 
 import (
-	"fmt"
+	"cmp"
 	"log/slog"
-	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // LinkConfig configures a Link.
@@ -17,6 +16,11 @@ type LinkConfig struct {
 	// Network reaches the listener of Relay.NodeHandler at Address. The Link trusts the roles that the relay reports.
 	Network platform.Network
 	Address string
+	// Memory and Events, unless they are nil, carry the frames instead of Network. RingBytes is a power of two, and
+	// defaults to defaultRingBytes.
+	Memory    platform.SharedMemory
+	Events    platform.Events
+	RingBytes int
 	// Handler receives the frames of each sender on a platform.Conn of its own.
 	Handler platform.Handler
 	// GetIdentity returns the current identity of the node.
@@ -25,13 +29,20 @@ type LinkConfig struct {
 	// SampleWeight of them.
 	Mirror       mirror.Address
 	HandleSample func(body []byte)
-	Logger       *slog.Logger
+	// GetLogAnnouncement returns the argument for Log.AddNode, or nil. RunCycle follows the frames of each step, and
+	// reports whether the node has staged a batch for Log.Commit. Both may be nil, and must not block.
+	GetLogAnnouncement func() []byte
+	RunCycle           func() (isStaged bool)
+	Logger             *slog.Logger
 }
 
-// Link is a node's end of its connection to the relay.
+// Link is a node's end of its connection to the relay. Its socket carries the announcements, and tells each end when
+// the other has exited. It also carries the frames unless both ends can use shared memory.
 type Link struct {
 	config LinkConfig
 	signal platform.Signal
+	// channel belongs to conn. It is nil without shared memory.
+	channel atomic.Pointer[linkChannel]
 
 	mutex sync.Mutex
 	// conn is nil between two connections.
@@ -41,12 +52,25 @@ type Link struct {
 
 // NewLink returns a Link that connects when Run is called.
 func NewLink(config LinkConfig) *Link {
+	config.RingBytes = cmp.Or(config.RingBytes, defaultRingBytes)
+	if config.RunCycle == nil {
+		config.GetLogAnnouncement, config.RunCycle = func() []byte { return nil }, func() bool { return false }
+	}
 	return &Link{config: config, signal: config.Runtime.NewSignal()}
 }
 
 // Run keeps the node connected to the relay until Close.
 func (l *Link) Run() {
-	for l.dial() {
+	var listener platform.EventListener
+	if l.config.Events != nil {
+		var err error
+		if listener, err = l.config.Events.Listen(l.runStep); err != nil {
+			l.config.Logger.Warn("the relay cannot wake this node through shared memory", "error", err)
+		} else {
+			defer listener.Close()
+		}
+	}
+	for l.dial(listener) {
 		l.AnnounceIdentity()
 		l.signal.Wait(platform.NoTimeout)
 		platform.Sleep(l.config.Runtime, redialDelay)
@@ -54,16 +78,52 @@ func (l *Link) Run() {
 }
 
 // dial returns false after Close. Otherwise l.signal is notified when the new connection ends.
-func (l *Link) dial() bool {
+func (l *Link) dial(listener platform.EventListener) bool {
+	logAnnouncement := l.config.GetLogAnnouncement()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.isClosed {
-		l.conn = l.config.Network.Dial(l.config.Address, &demultiplexer{link: l})
-		if l.config.Mirror != (mirror.Address{}) {
-			l.conn.Send(envelope{kind: kindMirror, sender: noSender}.encode(), encodeMirrorAddress(l.config.Mirror))
-		}
+	if l.isClosed {
+		return false
 	}
-	return !l.isClosed
+	l.conn = l.config.Network.Dial(l.config.Address, &socketHandler{demultiplexer{config: &l.config}, l})
+	announce := func(kind envelopeKind, content []byte) {
+		l.conn.Send(envelope{kind: kind, sender: noSender}.encode(), content)
+	}
+	if l.config.Mirror != (mirror.Address{}) {
+		announce(kindMirror, encodeMirrorAddress(l.config.Mirror))
+	}
+	if listener == nil {
+		return true
+	}
+	channel, err := newLinkChannel(&l.config, listener)
+	if err != nil {
+		l.config.Logger.Warn("the relay cannot reach this node through shared memory", "error", err)
+		return true
+	}
+	l.channel.Store(channel)
+	announce(kindChannel, channel.address)
+	if logAnnouncement != nil {
+		announce(kindLog, logAnnouncement)
+	}
+	return true
+}
+
+func (l *Link) runStep() {
+	channel := l.channel.Load()
+	if channel == nil {
+		return
+	}
+	if err := channel.runStep(); err != nil {
+		l.config.Logger.Warn("connection to the relay failed", "error", err)
+		l.disconnect()
+	}
+}
+
+// RequestCycle makes the relay, if it is connected, run a cycle for the node. It never blocks.
+func (l *Link) RequestCycle() {
+	if channel := l.channel.Load(); channel != nil {
+		channel.requestCycle()
+	}
 }
 
 // AnnounceIdentity sends the result of GetIdentity to the relay. It never blocks.
@@ -82,102 +142,34 @@ func (l *Link) AnnounceIdentity() {
 // Close disconnects the node, so that the relay refuses its frames.
 func (l *Link) Close() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.isClosed = true
+	l.mutex.Unlock()
+	l.disconnect()
+}
+
+func (l *Link) disconnect() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.conn != nil {
 		l.conn.Close()
 	}
 }
 
-// demultiplexer is the handler of one connection to the relay. Sender IDs are valid only on that connection.
-type demultiplexer struct {
-	link    *Link
-	senders []*relayedConn
+// socketHandler is the handler of one connection to the relay.
+type socketHandler struct {
+	demultiplexer
+	link *Link
 }
 
-func (d *demultiplexer) HandleFrame(conn platform.Conn, frame []byte) error {
-	header, request, err := parseEnvelope(frame)
-	if err != nil {
-		return err
+func (h *socketHandler) HandleClose(_ platform.Conn, cause error) {
+	h.closeSenders(cause)
+	h.config.Logger.Debug("relay is disconnected", "error", cause)
+	h.link.mutex.Lock()
+	channel := h.link.channel.Swap(nil)
+	h.link.conn = nil
+	h.link.mutex.Unlock()
+	if channel != nil {
+		channel.Close()
 	}
-	if header.kind == kindSample {
-		d.link.config.HandleSample(request)
-		return nil
-	}
-	index := int(header.sender.index)
-	if index >= len(d.senders) || d.senders[index] == nil || d.senders[index].envelope != header {
-		if err := d.addSender(conn, header); err != nil {
-			return err
-		}
-	}
-	if err := d.link.config.Handler.HandleFrame(d.senders[index], request); err != nil {
-		d.link.config.Logger.Warn("relayed connection failed", "error", err)
-		d.senders[index].Close()
-	}
-	return nil
+	h.link.signal.Notify()
 }
-
-// addSender replaces the sender that had the index of header before.
-func (d *demultiplexer) addSender(conn platform.Conn, header envelope) error {
-	index := int(header.sender.index)
-	isValidRole := header.role >= platform.RoleClient && header.role <= platform.RoleAdmin
-	if header.kind != kindFrame || !isValidRole || index >= maxSenderCount {
-		return fmt.Errorf("%w: envelope has kind %d, role %d and sender index %d",
-			wire.ErrMalformed, header.kind, uint8(header.role), index)
-	}
-	d.senders = append(d.senders, make([]*relayedConn, max(0, index+1-len(d.senders)))...)
-	if previous := d.senders[index]; previous != nil {
-		d.link.config.Handler.HandleClose(previous, net.ErrClosed)
-	}
-	d.senders[index] = &relayedConn{shared: conn, envelope: header, header: header.encode()}
-	return nil
-}
-
-func (d *demultiplexer) HandleClose(_ platform.Conn, cause error) {
-	for _, sender := range d.senders {
-		if sender != nil {
-			d.link.config.Handler.HandleClose(sender, cause)
-		}
-	}
-	d.link.config.Logger.Debug("relay is disconnected", "error", cause)
-	d.link.mutex.Lock()
-	defer d.link.mutex.Unlock()
-	d.link.conn = nil
-	d.link.signal.Notify()
-}
-
-// relayedConn presents one sender as a platform.Conn. All senders share the queue of the connection to the relay, so
-// the first Flush writes the replies to all of them.
-type relayedConn struct {
-	shared   platform.Conn
-	envelope envelope
-
-	mutex sync.Mutex
-	// header holds the encoded envelope, followed by the header of the last frame.
-	header []byte
-}
-
-// IsRelayed reports whether a Link has passed conn to its handler.
-func IsRelayed(conn platform.Conn) bool {
-	_, isRelayed := conn.(*relayedConn)
-	return isRelayed
-}
-
-func (c *relayedConn) Send(header, body []byte) bool {
-	if len(header)+len(body) > maxFrameBytes {
-		return false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.header = append(c.header[:envelopeBytes], header...)
-	return c.shared.Send(c.header, body)
-}
-
-func (c *relayedConn) Flush() { c.shared.Flush() }
-
-func (c *relayedConn) Close() {
-	c.shared.Send(envelope{kind: kindClose, sender: c.envelope.sender}.encode(), nil)
-	c.shared.Flush()
-}
-
-func (c *relayedConn) Role() platform.Role { return c.envelope.role }

@@ -2,46 +2,13 @@ package relay
 
 import (
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// nodeConn is the connection of one node.
-type nodeConn struct {
-	output
-	// identity is guarded by Relay.mutex.
-	identity Identity
-	// batchFrameCount is the number of replies in the current read.
-	batchFrameCount int
-	// mirror is nil unless the node has announced one.
-	mirror atomic.Pointer[mirror.Reader]
-	// silenceStartTime is the time of the first request since the node's last reply, or 0.
-	silenceStartTime atomic.Int64
-}
-
-func (n *nodeConn) recordRequest(runtime platform.Runtime) {
-	if n.silenceStartTime.Load() == 0 {
-		n.silenceStartTime.Store(int64(runtime.Now()))
-	}
-}
-
-func (n *nodeConn) isSilent(runtime platform.Runtime) bool {
-	startTime := time.Duration(n.silenceStartTime.Load())
-	return startTime != 0 && runtime.Now()-startTime > maxNodeSilence
-}
-
-// setMirror closes the previous mirror. reader may be nil.
-func (n *nodeConn) setMirror(reader *mirror.Reader) {
-	if previous := n.mirror.Swap(reader); previous != nil {
-		previous.Close()
-	}
-}
-
-// nodeHandler forwards replies and maintains the routes.
+// nodeHandler receives what nodes write to their sockets, and maintains the routes.
 type nodeHandler struct{ *Relay }
 
 func (r nodeHandler) HandleFrame(conn platform.Conn, frame []byte) error {
@@ -51,53 +18,74 @@ func (r nodeHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 	}
 	node := r.nodes.get(conn)
 	if node == nil {
-		node = &nodeConn{output: output{conn: conn}}
+		node = &nodeConn{conn: conn, socketReplies: replyBatch{Relay: r.Relay}}
 		r.nodes.add(conn, node)
+		r.cycle.changeNodes(func() { r.cycle.nodes = append(r.cycle.nodes, node) })
 	}
-	node.silenceStartTime.Store(0)
-	switch sender := r.findSender(header.sender); {
-	case header.kind == kindIdentity:
+	switch header.kind {
+	case kindIdentity:
 		identity, err := parseIdentity(content)
 		r.setIdentity(node, identity)
 		return err
-	case header.kind == kindMirror:
+	case kindMirror:
 		node.setMirror(r.openMirror(content))
-	case sender == nil: // The sender has disconnected.
-	case header.kind == kindClose:
-		sender.conn.Close()
+	case kindChannel:
+		r.openChannel(node, content)
+	case kindLog:
+		r.addToLog(node, content)
 	default:
-		r.flusher.send(&r.flusher.replies, &sender.output, nil, content)
-		node.batchFrameCount++
+		return node.socketReplies.addFrame(node, frame)
 	}
 	return nil
+}
+
+// openChannel leaves the frames to the socket if the node's rings cannot be used.
+func (r nodeHandler) openChannel(node *nodeConn, encodedAddress []byte) {
+	if r.cycle.address == nil || node.channel != nil {
+		return
+	}
+	channel, err := openNodeChannel(&r.config, encodedAddress, r.cycle.address)
+	if err != nil {
+		r.config.Logger.Warn("the relay cannot reach a node through shared memory", "error", err)
+		return
+	}
+	r.cycle.changeNodes(func() {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		node.channel = channel
+	})
+	r.cycle.addPending(node.addPending(awaitsCycle))
+}
+
+// addToLog leaves the node's commits to the node if the log cannot take them.
+func (r nodeHandler) addToLog(node *nodeConn, announcement []byte) {
+	if r.config.Log == nil || node.channel == nil || node.logNode != nil {
+		return
+	}
+	logNode, err := r.config.Log.AddNode(announcement)
+	if err != nil {
+		r.config.Logger.Warn("a node cannot use the host log", "error", err)
+		return
+	}
+	r.cycle.changeNodes(func() { node.logNode = logNode })
+	r.cycle.addPending(node.addPending(awaitsCycle))
 }
 
 // openMirror returns nil if the mirror cannot be used. The node then answers all its queries.
 func (r nodeHandler) openMirror(encodedAddress []byte) (reader *mirror.Reader) {
 	address, err := parseMirrorAddress(encodedAddress)
 	if err == nil {
-		reader, err = mirror.OpenReader(r.memory, address)
+		reader, err = mirror.OpenReader(r.config.Memory, address)
 	}
 	if err != nil {
-		r.logger.Warn("the relay cannot answer queries for a node", "error", err)
+		r.config.Logger.Warn("the relay cannot answer queries for a node", "error", err)
 	}
 	return reader
 }
 
-// findSender returns nil if the connection with id has closed.
-func (r nodeHandler) findSender(id senderID) *senderConn {
-	if senders := *r.sendersByIndex.Load(); int(id.index) < len(senders) {
-		if sender := senders[id.index].Load(); sender != nil && sender.id == id {
-			return sender
-		}
-	}
-	return nil
-}
-
 func (r nodeHandler) HandleBatchEnd(conn platform.Conn) {
-	if node := r.nodes.get(conn); node != nil && node.batchFrameCount > 0 {
-		r.flusher.requestFlush(&r.flusher.replies, node.batchFrameCount)
-		node.batchFrameCount = 0
+	if node := r.nodes.get(conn); node != nil {
+		node.socketReplies.flush()
 	}
 }
 
@@ -105,6 +93,11 @@ func (r nodeHandler) HandleClose(conn platform.Conn, _ error) {
 	if node := r.nodes.remove(conn); node != nil {
 		r.setIdentity(node, Identity{})
 		node.setMirror(nil)
+		node.socketReplies.flush()
+		r.cycle.changeNodes(func() {
+			r.cycle.nodes = slices.DeleteFunc(r.cycle.nodes, func(other *nodeConn) bool { return other == node })
+			node.close()
+		})
 	}
 }
 

@@ -1,26 +1,43 @@
 // Package relay carries the frames of all nodes of one host on one connection per coordinator.
 //
-//	coordinators ==(TCP, TLS)==> Relay <==(one Unix socket per node)== Link --> the node's handler
+//	coordinators ==(TCP, TLS)==> Relay <==(two rings and a Unix socket per node)== Link --> the node's handler
 //
-// The relay keeps no register state. It may lose or delay frames, as a network does, and it answers a query if the
-// node's mirror has all the answers (R31). For other frames, nodes check the target (R14) and the sender's role.
+// The relay keeps no register state. It may lose or delay frames, as a network does, and merge stores. It answers a
+// query if the node's mirror has all the answers (R31). For other frames, nodes check the target (R14) and the sender's
+// role. It also runs the commit cycle, in which all nodes of the host share the writes of one Log.
 package relay
 
 import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// Relay routes requests to nodes by their wire.Target, and returns the replies unchanged.
+// Config configures a Relay.
+type Config struct {
+	Runtime platform.Runtime
+	// Memory holds the mirrors and rings that nodes announce. If it and Events are nil, sockets carry all frames.
+	Memory platform.SharedMemory
+	Events platform.Events
+	// Log, unless it is nil, makes the batches of nodes durable.
+	Log Log
+	// CommitInterval, if it is positive, is the least time between two cycles while requests are concurrent.
+	CommitInterval time.Duration
+	Logger         *slog.Logger
+}
+
+// Relay routes requests to nodes by their wire.Target, and returns the replies.
 type Relay struct {
-	runtime                   platform.Runtime
-	memory                    platform.SharedMemory
-	logger                    *slog.Logger
-	flusher                   *flusher
+	config   Config
+	runtime  platform.Runtime
+	cycle    *cycle
+	flusher  *flusher
+	requests directionCounts
+
 	noRouteCount, answerCount atomic.Uint64
 
 	// The data path reads these two tables without a lock. They change under mutex.
@@ -37,12 +54,17 @@ type Relay struct {
 }
 
 // New returns a Relay without connections. The caller accepts them for SenderHandler and NodeHandler.
-// memory holds the mirrors that nodes announce.
-func New(runtime platform.Runtime, memory platform.SharedMemory, logger *slog.Logger) *Relay {
-	r := &Relay{runtime: runtime, memory: memory, logger: logger, flusher: startFlusher(runtime)}
+func New(config Config) (*Relay, error) {
+	r := &Relay{config: config, runtime: config.Runtime}
 	r.routes.Store(new(map[wire.Target]*nodeConn))
-	r.sendersByIndex.Store(new([]atomic.Pointer[senderConn]))
-	return r
+	senders := make([]atomic.Pointer[senderConn], mergerID.index+1)
+	r.sendersByIndex.Store(&senders)
+	var err error
+	if r.cycle, err = startCycle(r); err != nil {
+		return nil, err
+	}
+	r.flusher = startFlusher(config.Runtime)
+	return r, nil
 }
 
 // SenderHandler returns the handler of the connections of coordinators.
@@ -51,8 +73,11 @@ func (r *Relay) SenderHandler() platform.BatchHandler { return senderHandler{r} 
 // NodeHandler returns the handler of the connections of Links. It trusts them, so only nodes may reach its listener.
 func (r *Relay) NodeHandler() platform.BatchHandler { return nodeHandler{r} }
 
-// Close ends the task of the relay. The caller closes the connections.
-func (r *Relay) Close() { r.flusher.close() }
+// Close ends the tasks of the relay, and waits for a write of the log. The caller has closed the connections.
+func (r *Relay) Close() {
+	r.cycle.close()
+	r.flusher.close()
+}
 
 // Stats describes a Relay. Its counts, other than NodeCount, only increase.
 type Stats struct {
@@ -66,13 +91,19 @@ type Stats struct {
 }
 
 // DirectionStats counts the frames that were routed, those of them that were dropped because their receiver's queue
-// was full, and the flushes of single connections.
+// was full, and the wakeups of single receivers.
 type DirectionStats struct{ FrameCount, DropCount, WriteCount uint64 }
+
+type directionCounts struct{ frameCount, dropCount, writeCount atomic.Uint64 }
+
+func (c *directionCounts) getStats() DirectionStats {
+	return DirectionStats{FrameCount: c.frameCount.Load(), DropCount: c.dropCount.Load(), WriteCount: c.writeCount.Load()}
+}
 
 // Stats returns the current counts.
 func (r *Relay) Stats() Stats {
 	return Stats{
-		Requests: r.flusher.requests.getStats(), Replies: r.flusher.replies.getStats(),
+		Requests: r.requests.getStats(), Replies: r.flusher.counts.getStats(),
 		NoRouteCount: r.noRouteCount.Load(), AnswerCount: r.answerCount.Load(), NodeCount: len(*r.routes.Load()),
 	}
 }

@@ -38,7 +38,10 @@ func startHost(t *testing.T) *testHost {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(t, err)
 	host := &testHost{t: t, address: listener.Addr().String(), socketPath: "relay/socket"}
-	host.Server, err = Serve(listener, nil, host.socketPath, discardLogger)
+	host.Server, err = Serve(listener, nil, host.socketPath, Config{
+		Runtime: platform.System{}, Memory: platform.NewSharedMemory(), Events: platform.NewEvents(),
+		Logger: discardLogger,
+	})
 	testkit.RequireNoError(t, err)
 	t.Cleanup(host.Close)
 	return host
@@ -75,7 +78,7 @@ func (h *testHost) startNode(memberIndex int, incarnation uint64, handler platfo
 	expectedCount := h.countAnnouncedNodes() + 1
 	link := NewLink(LinkConfig{
 		Runtime: platform.System{}, Network: Dialer{}, Address: h.socketPath,
-		Handler: handler, Logger: discardLogger,
+		Memory: platform.NewSharedMemory(), Events: platform.NewEvents(), Handler: handler, Logger: discardLogger,
 		GetIdentity: func() Identity { return Identity{getTarget(memberIndex), register.Tag{Counter: incarnation}} },
 	})
 	go link.Run()

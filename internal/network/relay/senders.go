@@ -15,8 +15,10 @@ type senderConn struct {
 	id senderID
 	// envelope precedes each of its requests.
 	envelope []byte
-	// batchFrameCount is the number of frames of the current read that had a route.
+	// batchFrameCount is the number of requests of the current read that were queued for a node, and batchUrgency is
+	// what they have added to the urgency of their nodes.
 	batchFrameCount int
+	batchUrgency    urgency
 	// replyHeader is that of the relay's own last reply to the current read, or empty. answers is reusable memory.
 	replyHeader, answers []byte
 	// sections, nodes and requestHeader are reusable memory.
@@ -65,8 +67,27 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 	if r.answerFromMirror(sender, node, &header, body) {
 		return nil
 	}
-	node.recordRequest(r.runtime)
-	r.flusher.send(&r.flusher.requests, &node.output, sender.envelope, frame)
+	if header.Kind == wire.KindStore {
+		return r.forwardStore(node, &header, body, storePart{origin: &storeOrigin{sender: sender, id: header.ID}})
+	}
+	r.forwardRequest(sender, node, sender.envelope, frame)
+	return nil
+}
+
+func (r senderHandler) forwardRequest(sender *senderConn, node *nodeConn, header, body []byte) {
+	sender.batchUrgency |= node.queueFrame(header, body, true, &r.requests)
+	sender.batchFrameCount++
+}
+
+// forwardStore validates body, because a malformed store would spoil those that it is merged with.
+func (r senderHandler) forwardStore(node *nodeConn, header *wire.RequestHeader, body []byte, part storePart) error {
+	store, err := wire.ParseStore(body)
+	if err != nil {
+		return err
+	}
+	sender := part.origin.sender
+	part.recordCount = int32(store.RecordCount)
+	sender.batchUrgency |= node.queueStore(*header, &store, part, &r.requests)
 	sender.batchFrameCount++
 	return nil
 }
@@ -82,23 +103,29 @@ func (r senderHandler) handleHostFrame(sender *senderConn, header *wire.RequestH
 		sender.nodes = append(sender.nodes, routes[sender.sections[index].GetTarget(header.Target.Cluster)])
 	}
 	var answered wire.SectionSet
+	var origin *storeOrigin
 	if header.Kind == wire.KindHostQuery {
 		answered = r.answerSections(sender, header, sender.sections, sender.nodes)
+	} else {
+		origin = &storeOrigin{sender: sender, id: header.ID, isHost: true}
 	}
 	for index, node := range sender.nodes {
 		if answered>>index&1 != 0 {
 			continue
 		}
 		section := &sender.sections[index]
-		request := section.ExpandHeader(header, index)
-		if node == nil {
+		switch request := section.ExpandHeader(header, index); {
+		case node == nil:
 			r.refuseRequest(sender, request)
-			continue
+		case origin == nil:
+			sender.requestHeader = request.Append(append(sender.requestHeader[:0], sender.envelope...))
+			r.forwardRequest(sender, node, sender.requestHeader, section.Body)
+		default:
+			err := r.forwardStore(node, &request, section.Body, storePart{origin: origin, sectionIndex: int32(index)})
+			if err != nil {
+				return err
+			}
 		}
-		node.recordRequest(r.runtime)
-		sender.requestHeader = request.Append(append(sender.requestHeader[:0], sender.envelope...))
-		r.flusher.send(&r.flusher.requests, &node.output, sender.requestHeader, section.Body)
-		sender.batchFrameCount++
 	}
 	return nil
 }
@@ -123,10 +150,17 @@ func (r senderHandler) HandleBatchEnd(conn platform.Conn) {
 	if sender.holdEndTime.Swap(int64(holdEndTime)) != 0 || len(sender.replyHeader) > 0 {
 		conn.Flush()
 	}
+	sender.replyHeader, sender.holdDuration = sender.replyHeader[:0], 0
+	r.submitRequests(sender)
+}
+
+// submitRequests tells the cycle of the requests that sender has queued.
+func (r senderHandler) submitRequests(sender *senderConn) {
 	if sender.batchFrameCount > 0 {
-		r.flusher.requestFlush(&r.flusher.requests, sender.batchFrameCount)
+		r.requests.frameCount.Add(uint64(sender.batchFrameCount))
 	}
-	sender.batchFrameCount, sender.replyHeader, sender.holdDuration = 0, sender.replyHeader[:0], 0
+	r.cycle.addPending(sender.batchUrgency)
+	sender.batchFrameCount, sender.batchUrgency = 0, 0
 }
 
 func (r senderHandler) addSender(conn platform.Conn) (*senderConn, error) {
@@ -149,7 +183,7 @@ func (r senderHandler) addSender(conn platform.Conn) (*senderConn, error) {
 // growSenderTable doubles sendersByIndex, up to maxSenderCount. The caller holds r.mutex.
 func (r senderHandler) growSenderTable() {
 	previous := *r.sendersByIndex.Load()
-	next := make([]atomic.Pointer[senderConn], min(2*len(previous)+1, maxSenderCount))
+	next := make([]atomic.Pointer[senderConn], min(2*len(previous), maxSenderCount))
 	for index := range previous {
 		next[index].Store(previous[index].Load())
 	}
@@ -164,6 +198,7 @@ func (r senderHandler) HandleClose(conn platform.Conn, _ error) {
 	if sender == nil {
 		return
 	}
+	r.submitRequests(sender) // A malformed frame ends a read without HandleBatchEnd.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	(*r.sendersByIndex.Load())[sender.id.index].Store(nil)

@@ -5,6 +5,7 @@ package ring
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"unsafe"
 
@@ -150,8 +151,8 @@ func (r *Reader) HasInput() bool { return r.shared.head.Load() > r.tail }
 // IsWriterBlocked reports, after ReadFrames, that the Writer has to call Publish again.
 func (r *Reader) IsWriterBlocked() bool { return r.shared.isBlocked.Load() }
 
-// ReadFrames passes each published frame to handle, during whose call it is valid. After an error, the Reader is
-// unusable.
+// ReadFrames passes each published frame to handle, during whose call it is valid. After an error, the Reader has no
+// further input.
 func (r *Reader) ReadFrames(handle func(frame []byte) error) error {
 	head := r.shared.head.Load()
 	if head <= r.tail {
@@ -161,6 +162,7 @@ func (r *Reader) ReadFrames(handle func(frame []byte) error) error {
 	for r.tail = max(r.tail, r.shared.start.Load()); r.tail < head; {
 		byteCount, err := r.readFrame(r.getContiguous(r.tail, head), handle)
 		if err != nil {
+			r.tail = math.MaxUint64
 			return err
 		}
 		r.tail += uint64(byteCount)

@@ -122,12 +122,3 @@ func ParseCombinedReply(body []byte) (covered SectionSet, bodies []byte, err err
 	}
 	return SectionSet(binary.LittleEndian.Uint64(body)), body[sectionSetBytes:], nil
 }
-
-// ParseCombinableStoreReply returns the ID of frame, and whether it is a store reply that a combined one can cover.
-func ParseCombinableStoreReply(frame []byte) (id uint64, isCombinable bool) {
-	if len(frame) != shortReplyHeaderBytes ||
-		[4]byte(frame) != [4]byte{Version, byte(KindStore), byte(FlagExpectedStamp), byte(StatusOK)} {
-		return 0, false
-	}
-	return binary.LittleEndian.Uint64(frame[4:]), true
-}

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -16,7 +17,7 @@ import (
 type Store struct {
 	RecordCount  int
 	Records      []byte
-	fingerprints []byte
+	Fingerprints []byte
 }
 
 // AppendStorePrefix appends the part of a Store that precedes its records.
@@ -34,7 +35,7 @@ func ParseStore(body []byte) (Store, error) {
 		return Store{}, fmt.Errorf("%w: store of %d bytes is truncated", ErrMalformed, len(body))
 	}
 	recordCount := int(binary.LittleEndian.Uint32(body))
-	store := Store{RecordCount: recordCount, fingerprints: body[4 : 4+8*recordCount], Records: body[4+8*recordCount:]}
+	store := Store{RecordCount: recordCount, Fingerprints: body[4 : 4+8*recordCount], Records: body[4+8*recordCount:]}
 	actualCount, err := ValidateUserRecords(store.Records)
 	if err == nil && actualCount != recordCount {
 		err = fmt.Errorf("%w: store has %d records, expected %d", ErrMalformed, actualCount, recordCount)
@@ -44,7 +45,7 @@ func ParseStore(body []byte) (Store, error) {
 
 // GetFingerprint returns the coordinator's placement for the record at recordIndex.
 func (s Store) GetFingerprint(recordIndex int) uint64 {
-	return binary.LittleEndian.Uint64(s.fingerprints[8*recordIndex:])
+	return binary.LittleEndian.Uint64(s.Fingerprints[8*recordIndex:])
 }
 
 // ValidateUserRecords checks that records are well formed and outside the system namespace, and counts them.
@@ -62,4 +63,12 @@ func ValidateStoreReply(body []byte, recordCount int) error {
 		return fmt.Errorf("%w: store reply has %d bytes, expected 0 or %d", ErrMalformed, len(body), recordCount)
 	}
 	return nil
+}
+
+// CutStoreReply splits a valid, nonempty reply after recordCount records, and returns the reply to a Store of those.
+func CutStoreReply(body []byte, recordCount int) (first, remaining []byte) {
+	if first, remaining = body[:recordCount], body[recordCount:]; !slices.Contains(first, 1) {
+		return nil, remaining
+	}
+	return first, remaining
 }

@@ -26,6 +26,8 @@ type clusterConfig struct {
 	batchInterval               time.Duration
 	// relayCount, unless 0, is the number of hosts among which the nodes are divided. Each host has a relay.
 	relayCount int
+	// lacksRings makes the relays reach their nodes through sockets.
+	lacksRings bool
 	// storage lacks the file system and the directory.
 	storage     storage.Options
 	reclamation node.ReclamationConfig
@@ -47,7 +49,8 @@ type cluster struct {
 	sockets *network.Network
 	relays  []*relayProcess
 	// regions holds the shared memory that processes have created.
-	regions []*sharedRegion
+	regions        []*sharedRegion
+	eventListeners []*eventListener
 	// seeds are given to clients and commands. They may include machines that do not exist yet.
 	seeds        []string
 	processCount int

@@ -18,6 +18,8 @@ const (
 	relayPort     = 7399
 	// socketLatency is the mean delay between a relay and its nodes.
 	socketLatency = 10 * time.Microsecond
+	// ringBytes is below the size of many frames and steps, so rings wrap around and become full.
+	ringBytes = 4 << 10
 
 	relayedFrameCountName = "outcome: reply through a relay"
 	mirrorAnswerCountName = "outcome: reply from a mirror"
@@ -59,7 +61,14 @@ func (c *cluster) formatMachineAddress(index int) string {
 func (p *relayProcess) start() {
 	p.cluster.tracef("%s: start", p.address)
 	p.host = p.cluster.network.NewHost(p.address, platform.RoleNode)
-	p.relay = relay.New(p.host, sharedMemory{p.cluster, p.host}, slog.New(slog.DiscardHandler))
+	var err error
+	p.relay, err = relay.New(relay.Config{
+		Runtime: p.host, Memory: sharedMemory{p.cluster, p.host}, Events: p.cluster.newEvents(p.host),
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		p.cluster.Fail(err)
+	}
 	p.host.Listen(p.relay.SenderHandler())
 	p.host.JoinNetwork(p.cluster.sockets).Listen(p.relay.NodeHandler())
 }
@@ -75,6 +84,7 @@ func (m *machine) newRelayConfig() node.RelayConfig {
 	own := c.relays[slices.Index(c.machines, m)%len(c.relays)]
 	return node.RelayConfig{
 		Network: m.host.JoinNetwork(c.sockets), Address: own.address, Port: relayPort, Memory: sharedMemory{c, m.host},
+		Events: c.newEvents(m.host), RingBytes: ringBytes,
 	}
 }
 

@@ -79,6 +79,7 @@ func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConf
 		awaitsEveryPeer: events.DrawBool(1.0 / 3),
 		batchInterval:   drawElement(events, 0, 0, 0, 3*time.Millisecond),
 		relayCount:      drawElement(events, 0, 0, 0, 1, 3, quorum.MemberCount),
+		lacksRings:      events.DrawBool(0.15),
 		reclamation:     drawReclamationConfig(events),
 		trace:           trace,
 	}

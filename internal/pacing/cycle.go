@@ -1,0 +1,49 @@
+package pacing
+
+import "time"
+
+const (
+	// A wakeup costs a node about 30 us of CPU time besides its requests. With minWakeupSpacing per node, the wakeups
+	// of a host take at most half a core.
+	minWakeupSpacing = 60 * time.Microsecond
+	// stepCostFactor is the interval in units of the duration of a step, which grows when the nodes wait for a CPU.
+	stepCostFactor = 3
+	// maxStepInterval is reached with 250 nodes.
+	maxStepInterval = 15 * time.Millisecond
+	// minStepTimeout covers the wakeup of an idle processor, and a short garbage collection.
+	minStepTimeout = time.Millisecond
+)
+
+// StepPolicy spaces the steps in which a relay wakes its nodes. A step for a single node is followed by no pause, so a
+// sequential caller never waits.
+type StepPolicy struct {
+	// MinInterval, if it is positive, replaces the computed interval after a step with several requests.
+	MinInterval time.Duration
+
+	// nodeDuration is the duration of a step per node.
+	nodeDuration             MovingAverage
+	startTime, nextStartTime time.Duration
+	nodeCount                int
+}
+
+// NextStartTime returns the earliest start of the next step.
+func (p *StepPolicy) NextStartTime() time.Duration { return p.nextStartTime }
+
+// RecordStart records a step that wakes nodeCount nodes for requestCount requests, and returns the time at which it
+// ends without the nodes that are late.
+func (p *StepPolicy) RecordStart(now time.Duration, nodeCount, requestCount int) (deadline time.Duration) {
+	spacing := max(minWakeupSpacing, stepCostFactor*p.nodeDuration.Mean())
+	interval := min(time.Duration(max(nodeCount-1, 0))*spacing, maxStepInterval)
+	p.startTime, p.nextStartTime, p.nodeCount = now, now+interval, nodeCount
+	if p.MinInterval > 0 && requestCount > 1 {
+		p.nextStartTime = now + p.MinInterval
+	}
+	return now + max(minStepTimeout, interval/2)
+}
+
+// RecordEnd ends the step of the last RecordStart.
+func (p *StepPolicy) RecordEnd(now time.Duration) {
+	if p.nodeCount > 0 {
+		p.nodeDuration.AddSample(min(now-p.startTime, maxStepInterval) / time.Duration(p.nodeCount))
+	}
+}
