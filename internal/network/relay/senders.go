@@ -110,7 +110,7 @@ func (r senderHandler) handleHostFrame(sender *senderConn, header *wire.RequestH
 		origin = &storeOrigin{sender: sender, id: header.ID, isHost: true}
 	}
 	for index, node := range sender.nodes {
-		if answered>>index&1 != 0 {
+		if answered>>index&1 != 0 || sender.sections[index].IsOmitted() {
 			continue
 		}
 		section := &sender.sections[index]

@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
+	"math/bits"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 )
@@ -10,12 +12,13 @@ import (
 // A host frame is a compressed form of several queries, or several stores, for the members behind one relay. Each of
 // these ordinary requests is a Section. Only the table differs between the hosts of the same groups.
 //
-//	request: RequestHeader | section count (1) | table | the bodies of the sections
+//	request: RequestHeader | SectionSet (8) | table | the bodies of the sections
 //	table:   per section: group (8) | stamp hash (8) | write bytes (4) | body length (4) | member index (1) | flags (1)
 //	reply:   ReplyHeader with FlagExpectedStamp | SectionSet (8) | the bodies of the replies to those sections
 //
 // The header of the request names only the cluster, and its flags apply to all sections. Its ID is a multiple of
-// MaxSectionCount, to which each section adds its index.
+// MaxSectionCount, to which each section adds its index. Sections are in ascending order of their indexes, which may
+// have gaps, so that a sender can use the same index for a group in every request.
 //
 // A request gets any number of combined replies, which have its kind and ID. They cover sections whose ordinary reply
 // would have StatusOK and no flag but FlagExpectedStamp, and for a store no body. Any other section gets its ordinary
@@ -41,6 +44,20 @@ func (k Kind) GetSectionKind() Kind { return k &^ hostKindBit }
 // SectionSet has bit i set if it contains the section with index i.
 type SectionSet uint64
 
+// Count returns the number of sections in s.
+func (s SectionSet) Count() int { return bits.OnesCount64(uint64(s)) }
+
+// All iterates over the indexes of s in ascending order.
+func (s SectionSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for remaining := s; remaining != 0; remaining &= remaining - 1 {
+			if !yield(bits.TrailingZeros64(uint64(remaining))) {
+				return
+			}
+		}
+	}
+}
+
 // SplitSectionID returns the ID of the host frame and the index of the section that the ID of a section consists of.
 func SplitSectionID(id uint64) (hostFrameID uint64, sectionIndex int) {
 	return id &^ (MaxSectionCount - 1), int(id % MaxSectionCount)
@@ -56,9 +73,12 @@ type Section struct {
 	Body        []byte
 }
 
-// AppendSectionCount appends the byte that follows the RequestHeader of a host frame.
-func AppendSectionCount(buffer []byte, sectionCount int) []byte {
-	return append(buffer, byte(sectionCount))
+// IsOmitted reports whether s stands for a gap in the indexes of a host frame. It gets no reply.
+func (s *Section) IsOmitted() bool { return s.Group == 0 }
+
+// AppendSectionSet appends the indexes of the sections, which follow the RequestHeader of a host frame.
+func AppendSectionSet(buffer []byte, present SectionSet) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(present))
 }
 
 // AppendRow appends the row of s in the table of a host frame.
@@ -82,16 +102,24 @@ func (s *Section) ExpandHeader(host *RequestHeader, sectionIndex int) RequestHea
 	}
 }
 
-// AppendSections appends the sections of the host frame with header and body. Their bodies alias body.
+// AppendSections appends the sections of the host frame with header and body, and an omitted one for each gap in their
+// indexes. Their bodies alias body.
 func AppendSections(sections []Section, header *RequestHeader, body []byte) ([]Section, error) {
-	if len(body) == 0 || body[0] > MaxSectionCount || len(body) <= int(body[0])*sectionRowBytes ||
-		header.ID%MaxSectionCount != 0 {
+	var present SectionSet
+	if len(body) >= sectionSetBytes {
+		present = SectionSet(binary.LittleEndian.Uint64(body))
+	}
+	tableEnd := sectionSetBytes + present.Count()*sectionRowBytes
+	if len(body) < tableEnd || header.ID%MaxSectionCount != 0 {
 		return sections, fmt.Errorf("%w: host frame with ID %d and %d bytes has no valid table",
 			ErrMalformed, header.ID, len(body))
 	}
-	tableEnd := 1 + int(body[0])*sectionRowBytes
-	table, bodies := body[1:tableEnd], body[tableEnd:]
-	for ; len(table) >= sectionRowBytes; table = table[sectionRowBytes:] {
+	table, bodies := body[sectionSetBytes:tableEnd], body[tableEnd:]
+	for ; present != 0; present >>= 1 {
+		if present&1 == 0 {
+			sections = append(sections, Section{})
+			continue
+		}
 		bodyBytes := int(binary.LittleEndian.Uint32(table[20:]))
 		if bodyBytes > len(bodies) {
 			return sections, fmt.Errorf("%w: section has %d of %d bytes", ErrMalformed, len(bodies), bodyBytes)
@@ -101,7 +129,7 @@ func AppendSections(sections []Section, header *RequestHeader, body []byte) ([]S
 			WriteBytes: binary.LittleEndian.Uint32(table[16:]), MemberIndex: table[24], Flags: Flags(table[25]),
 			Body: bodies[:bodyBytes:bodyBytes],
 		})
-		bodies = bodies[bodyBytes:]
+		table, bodies = table[sectionRowBytes:], bodies[bodyBytes:]
 	}
 	if len(bodies) > 0 {
 		return sections, fmt.Errorf("%w: host frame has %d bytes after its last section", ErrMalformed, len(bodies))
