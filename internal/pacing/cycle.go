@@ -1,6 +1,9 @@
 package pacing
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A wakeup costs a node about 30 us of CPU time besides its requests. With minWakeupSpacing per node, the wakeups
@@ -17,7 +20,7 @@ const (
 // StepPolicy spaces the steps in which a relay wakes its nodes. A step for a single node is followed by no pause, so a
 // sequential caller never waits.
 type StepPolicy struct {
-	// MinInterval, if it is positive, replaces the computed interval after a step with several requests.
+	// MinInterval, if it is positive, replaces the computed interval while requests are concurrent.
 	MinInterval time.Duration
 
 	// nodeDuration is the duration of a step per node.
@@ -29,16 +32,17 @@ type StepPolicy struct {
 // NextStartTime returns the earliest start of the next step.
 func (p *StepPolicy) NextStartTime() time.Duration { return p.nextStartTime }
 
-// RecordStart records a step that wakes nodeCount nodes for requestCount requests, and returns the time at which it
-// ends without the nodes that are late.
-func (p *StepPolicy) RecordStart(now time.Duration, nodeCount, requestCount int) (deadline time.Duration) {
-	spacing := max(minWakeupSpacing, stepCostFactor*p.nodeDuration.Mean())
-	interval := min(time.Duration(max(nodeCount-1, 0))*spacing, maxStepInterval)
-	p.startTime, p.nextStartTime, p.nodeCount = now, now+interval, nodeCount
-	if p.MinInterval > 0 && requestCount > 1 {
-		p.nextStartTime = now + p.MinInterval
+// RecordStart records a step that wakes nodeCount nodes, and returns the time at which it ends without those that are
+// late. isConcurrent reports that one of them has several requests.
+func (p *StepPolicy) RecordStart(now time.Duration, nodeCount int, isConcurrent bool) (deadline time.Duration) {
+	spacing := stepCostFactor * p.nodeDuration.Mean()
+	loadedInterval := min(time.Duration(max(nodeCount-1, 0))*max(spacing, minWakeupSpacing), maxStepInterval)
+	interval := min(time.Duration(max(nodeCount-1, 0))*spacing, loadedInterval)
+	if isConcurrent {
+		interval = cmp.Or(p.MinInterval, loadedInterval)
 	}
-	return now + max(minStepTimeout, interval/2)
+	p.startTime, p.nextStartTime, p.nodeCount = now, now+interval, nodeCount
+	return now + max(minStepTimeout, loadedInterval/2)
 }
 
 // RecordEnd ends the step of the last RecordStart.

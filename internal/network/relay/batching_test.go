@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -25,6 +26,9 @@ type countingConn struct {
 	mutex                                 sync.Mutex
 	queue                                 []byte
 	queuedCount, writtenCount, writeCount int
+	// frames holds what Send has received, unless discardsFrames is set.
+	frames         [][]byte
+	discardsFrames bool
 }
 
 func (c *countingConn) Send(header, body []byte) bool {
@@ -32,7 +36,19 @@ func (c *countingConn) Send(header, body []byte) bool {
 	defer c.mutex.Unlock()
 	c.queue = append(append(c.queue, header...), body...)
 	c.queuedCount++
+	if !c.discardsFrames {
+		c.frames = append(c.frames, slices.Concat(header, body))
+	}
 	return true
+}
+
+// takeFrames returns the frames that have been written since its last call.
+func (c *countingConn) takeFrames() (written [][]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	writtenCount := len(c.frames) - c.queuedCount
+	written, c.frames = c.frames[:writtenCount], c.frames[writtenCount:]
+	return written
 }
 
 func (c *countingConn) Flush() {
@@ -113,8 +129,8 @@ func TestSequentialCallerNeverWaitsForATimer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newMemoryHost(t, 5*time.Microsecond)
 		for round := 1; round <= 100; round++ {
+			h.deliverFrames(h.SenderHandler(), &h.senders[0], h.requests[:5])
 			for index := range 5 {
-				h.deliverFrames(h.SenderHandler(), &h.senders[0], h.requests[index:][:1])
 				if actual := h.nodes[index].writtenCount; actual != round {
 					t.Fatalf("requests written to node %d = %d, expected %d", index, actual, round)
 				}
@@ -196,6 +212,9 @@ func TestLateReplyDoesNotReachTheNextSenderWithItsIndex(t *testing.T) {
 
 func BenchmarkForwardFrames(b *testing.B) {
 	h := newMemoryHost(b, 0)
+	for index := range h.nodes {
+		h.nodes[index].discardsFrames, h.senders[index%senderCount].discardsFrames = true, true
+	}
 	b.ReportAllocs()
 	for b.Loop() {
 		h.runRound(0)

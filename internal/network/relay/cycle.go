@@ -179,7 +179,7 @@ func (c *cycle) computeStepTimes() (cycleTime, urgentTime time.Duration) {
 func (c *cycle) startStep(now time.Duration, policy *pacing.StepPolicy, level urgency) {
 	c.pending.And(^level)
 	c.stepNumber++
-	awaitedCount, requestCount := 0, 0
+	awaitedCount, isConcurrent := 0, false
 	for _, node := range c.nodes {
 		if node.pending.Load()&level == 0 {
 			continue
@@ -196,14 +196,14 @@ func (c *cycle) startStep(now time.Duration, policy *pacing.StepPolicy, level ur
 	}
 	c.counter.start(c.stepNumber, awaitedCount)
 	for _, node := range c.woken {
-		requestCount += node.publishRequests(now, &c.relay.requests)
+		isConcurrent = node.publishRequests(now, &c.relay.requests) > 1 || isConcurrent
 		if channel := node.channel; channel != nil {
 			channel.header.started.Store(channel.started)
 			channel.event.Notify()
 		}
 	}
 	c.relay.requests.writeCount.Add(uint64(len(c.woken)))
-	c.stepPolicy, c.stepDeadline = policy, policy.RecordStart(now, len(c.woken), requestCount)
+	c.stepPolicy, c.stepDeadline = policy, policy.RecordStart(now, len(c.woken), isConcurrent)
 	clear(c.woken)
 	c.woken = c.woken[:0]
 }

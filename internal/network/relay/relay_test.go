@@ -33,14 +33,16 @@ type testHost struct {
 	address, socketPath string
 }
 
-func startHost(t *testing.T) *testHost {
+func startHost(t *testing.T) *testHost { return startHostWithLog(t, nil) }
+
+func startHostWithLog(t *testing.T, log Log) *testHost {
 	t.Chdir(t.TempDir()) // A relative path fits in a socket address.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(t, err)
 	host := &testHost{t: t, address: listener.Addr().String(), socketPath: "relay/socket"}
 	host.Server, err = Serve(listener, nil, host.socketPath, Config{
 		Runtime: platform.System{}, Memory: platform.NewSharedMemory(), Events: platform.NewEvents(),
-		Logger: discardLogger,
+		Log: log, Logger: discardLogger,
 	})
 	testkit.RequireNoError(t, err)
 	t.Cleanup(host.Close)
@@ -74,13 +76,19 @@ func (h *testHost) countAnnouncedNodes() int {
 	return len(h.Relay.announcedNodes)
 }
 
-func (h *testHost) startNode(memberIndex int, incarnation uint64, handler platform.Handler) *Link {
+func (h *testHost) startNode(
+	memberIndex int, incarnation uint64, handler platform.Handler, changes ...func(*LinkConfig),
+) *Link {
 	expectedCount := h.countAnnouncedNodes() + 1
-	link := NewLink(LinkConfig{
+	config := LinkConfig{
 		Runtime: platform.System{}, Network: Dialer{}, Address: h.socketPath,
 		Memory: platform.NewSharedMemory(), Events: platform.NewEvents(), Handler: handler, Logger: discardLogger,
 		GetIdentity: func() Identity { return Identity{getTarget(memberIndex), register.Tag{Counter: incarnation}} },
-	})
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	link := NewLink(config)
 	go link.Run()
 	h.t.Cleanup(link.Close)
 	testkit.WaitUntil(h.t, "the node is announced", func() bool { return h.countAnnouncedNodes() == expectedCount })
@@ -130,13 +138,18 @@ func (s *testSender) sendRequest(memberIndex int, body []byte) {
 	s.conn.Flush()
 }
 
-func (s *testSender) callNode(memberIndex int, body string) (reply testReply) {
+func (s *testSender) callNode(memberIndex int, body string) testReply {
 	s.t.Helper()
 	s.sendRequest(memberIndex, []byte(body))
+	return s.receiveReply()
+}
+
+func (s *testSender) receiveReply() (reply testReply) {
+	s.t.Helper()
 	select {
 	case reply = <-s.replies:
 	case <-time.After(testkit.Timeout):
-		s.t.Fatalf("no reply from member %d", memberIndex)
+		s.t.Fatalf("no reply within %v", testkit.Timeout)
 	}
 	return reply
 }
