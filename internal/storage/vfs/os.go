@@ -19,6 +19,8 @@ const (
 	fileMode      = 0o600
 	directoryMode = 0o700
 	lockFileName  = "lock"
+	// maxVolumeBytes keeps the arithmetic on sizes from overflowing where a file system reports an arbitrary size.
+	maxVolumeBytes = 1 << 50
 )
 
 // OS is the file system of the operating system.
@@ -94,18 +96,39 @@ func (OS) SyncDirectory(directory string) error {
 	return errors.Join(syncDirectoryFile(file), file.Close())
 }
 
-// FreeBytes implements FileSystem.
+// FreeBytes implements FileSystem. A volume without a size, such as ramfs or some FUSE mounts, has maxVolumeBytes free.
 func (OS) FreeBytes(directory string) (int64, error) {
-	var status unix.Statfs_t
-	err := unix.Statfs(directory, &status)
-	return computeAvailableBytes(&status), WrapPathError("statfs", directory, err)
+	status, err := readVolumeStatus(directory)
+	if err == nil && status.Blocks == 0 {
+		return maxVolumeBytes, nil
+	}
+	return computeAvailableBytes(&status), err
 }
 
 // UsedBytes implements FileSystem.
 func (OS) UsedBytes(directory string) (int64, error) {
-	var status unix.Statfs_t
-	err := unix.Statfs(directory, &status)
-	return computeUsedBytes(&status), WrapPathError("statfs", directory, err)
+	status, err := readVolumeStatus(directory)
+	return computeUsedBytes(&status), err
+}
+
+func readVolumeStatus(directory string) (status unix.Statfs_t, _ error) {
+	err := retryIfInterrupted(func() error { return unix.Statfs(directory, &status) })
+	return status, WrapPathError("statfs", directory, err)
+}
+
+// convertBlockCount returns the bytes of blockCount blocks, up to maxVolumeBytes.
+func convertBlockCount(blockCount uint64, blockBytes int64) int64 {
+	return int64(min(blockCount, maxVolumeBytes/uint64(max(blockBytes, 1)))) * blockBytes
+}
+
+// retryIfInterrupted repeats call while it returns EINTR, which network and FUSE file systems do for the signals of the
+// Go runtime. Package os does the same for its own calls.
+func retryIfInterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
 }
 
 type osFile struct{ *os.File }

@@ -15,11 +15,11 @@ func disablePageCache(descriptor uintptr) error {
 }
 
 func computeAvailableBytes(status *unix.Statfs_t) int64 {
-	return int64(status.Bavail) * int64(status.Bsize)
+	return convertBlockCount(status.Bavail, int64(status.Bsize))
 }
 
 func computeUsedBytes(status *unix.Statfs_t) int64 {
-	return int64(status.Blocks-status.Bfree) * int64(status.Bsize)
+	return convertBlockCount(status.Blocks-min(status.Bfree, status.Blocks), int64(status.Bsize))
 }
 
 func syncDirectoryFile(directory *os.File) error { return directory.Sync() }
@@ -35,13 +35,13 @@ func (f osFile) WriteDurably(content []byte, offset int64) error {
 // Stat implements FileSystem.
 func (OS) Stat(path string) (FileInfo, error) {
 	var status unix.Stat_t
-	err := unix.Stat(path, &status)
+	err := retryIfInterrupted(func() error { return unix.Stat(path, &status) })
 	return convertStatus(&status), WrapPathError("stat", path, err)
 }
 
 func (f osFile) Stat() (FileInfo, error) {
 	var status unix.Stat_t
-	err := unix.Fstat(int(f.Fd()), &status)
+	err := retryIfInterrupted(func() error { return unix.Fstat(int(f.Fd()), &status) })
 	return convertStatus(&status), WrapPathError("fstat", f.Name(), err)
 }
 

@@ -25,11 +25,11 @@ func computeAvailableBytes(status *unix.Statfs_t) int64 {
 	if status.Files > 0 && status.Ffree < 2 { // The last inode is for the replacement of a file.
 		return 0
 	}
-	return int64(status.Bavail) * status.Frsize
+	return convertBlockCount(status.Bavail, status.Frsize)
 }
 
 func computeUsedBytes(status *unix.Statfs_t) int64 {
-	return int64(status.Blocks-status.Bfree) * status.Frsize
+	return convertBlockCount(status.Blocks-min(status.Bfree, status.Blocks), status.Frsize)
 }
 
 // WriteAt implements File. It allocates the blocks first, because a write that extends a file is never asynchronous.
@@ -90,10 +90,7 @@ func (f osFile) Stat() (FileInfo, error) {
 func readFileInfo(descriptor int, path string, flags int) (FileInfo, error) {
 	const mask = unix.STATX_SIZE | unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME
 	var status unix.Statx_t
-	err := unix.Statx(descriptor, path, flags, mask, &status)
-	for errors.Is(err, unix.EINTR) { // Network and FUSE file systems return it for the signals of the Go runtime.
-		err = unix.Statx(descriptor, path, flags, mask, &status)
-	}
+	err := retryIfInterrupted(func() error { return unix.Statx(descriptor, path, flags, mask, &status) })
 	info := FileInfo{
 		Size: int64(status.Size), Identity: Identity{Inode: status.Ino},
 		Device:           unix.Mkdev(status.Dev_major, status.Dev_minor),

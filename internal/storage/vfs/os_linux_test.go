@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,5 +37,18 @@ func TestF180LastFreeInodeIsNoFreeSpace(t *testing.T) {
 		if actual := computeAvailableBytes(&status); actual != expected {
 			t.Errorf("computeAvailableBytes(%+v) = %d, expected %d", status, actual, expected)
 		}
+	}
+}
+
+func TestVolumeWithoutASizeIsNotFull(t *testing.T) {
+	if freeBytes, err := (OS{}).FreeBytes("/proc"); err != nil || freeBytes != maxVolumeBytes {
+		t.Errorf("FreeBytes(/proc) = %d, %v; expected %d", freeBytes, err, maxVolumeBytes)
+	}
+}
+
+func TestArbitraryVolumeSizesDoNotOverflow(t *testing.T) {
+	status := unix.Statfs_t{Frsize: 4096, Blocks: 1 << 62, Bfree: math.MaxUint64, Bavail: math.MaxUint64}
+	if free, used := computeAvailableBytes(&status), computeUsedBytes(&status); free != maxVolumeBytes || used != 0 {
+		t.Errorf("%+v has %d free and %d used bytes, expected %d and 0", status, free, used, maxVolumeBytes)
 	}
 }
