@@ -28,8 +28,8 @@ func (f Files) Environment() []string {
 }
 
 // Credentials is the current content of Files. Every handshake reads the files again, which costs far less than the
-// handshake itself. While they are unreadable, inconsistent as in the middle of a rotation, or outside their validity
-// period, the last valid content stays in use.
+// handshake itself. While they are unreadable, inconsistent as in the middle of a rotation, or would fail a
+// handshake, the last valid content stays in use.
 type Credentials struct {
 	files    Files
 	isServer atomic.Bool // ServerConfig has been called.
@@ -44,9 +44,10 @@ type Credentials struct {
 type snapshot struct {
 	contents    [3]string // Certificate, key and CA bundle.
 	certificate tls.Certificate
+	chain       []*x509.Certificate // The parsed certificate and its intermediates.
 	authorities *x509.CertPool
-	// hasIssuer reports that the bundle has a CA of certificate. caExpiry is the time until which those CAs validate
-	// it, or without one the latest expiry in the bundle.
+	// hasIssuer reports that the key of a CA in the bundle has signed certificate. caExpiry is the time until which
+	// those CAs validate it, or without one the latest expiry in the bundle.
 	hasIssuer bool
 	caExpiry  time.Time
 }
@@ -225,11 +226,7 @@ func (c *Credentials) verifyNode(state tls.ConnectionState) error {
 		return err
 	}
 	leaf := state.PeerCertificates[0]
-	options := x509.VerifyOptions{Roots: c.getSnapshot().authorities, Intermediates: x509.NewCertPool()}
-	for _, intermediate := range state.PeerCertificates[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	if _, err := leaf.Verify(options); err != nil {
+	if err := c.getSnapshot().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth); err != nil {
 		return fmt.Errorf("verify server certificate %q against CA bundle %q: %w",
 			leaf.Subject.CommonName, c.files.CA, err)
 	}

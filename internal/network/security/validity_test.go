@@ -1,6 +1,11 @@
 package security_test
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -71,4 +76,81 @@ func TestF119ValidityEndsWithTheIssuer(t *testing.T) {
 		writeFiles(t, files, newPair, newCA, oldCA)
 		testkit.RequireNoError(t, credentials.CheckValidity())
 	})
+}
+
+// reissueCertificate returns the certificate of keyPair after edit, with the same key and signed by authority.
+func reissueCertificate(t *testing.T, keyPair, authority certificates.KeyPair, edit func(*x509.Certificate)) []byte {
+	subject, subjectErr := tls.X509KeyPair(keyPair.Certificate, keyPair.Key)
+	issuer, issuerErr := tls.X509KeyPair(authority.Certificate, authority.Key)
+	testkit.RequireNoError(t, errors.Join(subjectErr, issuerErr))
+	edit(subject.Leaf)
+	if subject.Leaf.IsCA {
+		issuer.Leaf = subject.Leaf
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, subject.Leaf, issuer.Leaf, subject.Leaf.PublicKey,
+		issuer.PrivateKey)
+	testkit.RequireNoError(t, err)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
+}
+
+func renameSubject(certificate *x509.Certificate) {
+	certificate.RawSubject, certificate.Subject.CommonName = nil, "renamed"
+}
+
+func issueWithAuthority(t *testing.T) (node, ca certificates.KeyPair) {
+	authority, err := certificates.NewAuthority(time.Now().AddDate(0, 1, 0))
+	testkit.RequireNoError(t, err)
+	node, err = authority.Issue(certificates.NewStandardRequests(nil, time.Now().AddDate(1, 0, 0))[0])
+	testkit.RequireNoError(t, err)
+	return node, authority.KeyPair
+}
+
+func TestFilesThatAHandshakeWouldRefuseAreNotLoaded(t *testing.T) {
+	node, ca := issueWithAuthority(t)
+	limitUsage := func(usage x509.ExtKeyUsage) func(*x509.Certificate) {
+		return func(certificate *x509.Certificate) { certificate.ExtKeyUsage = []x509.ExtKeyUsage{usage} }
+	}
+	keep := func(*x509.Certificate) {}
+	for name, testCase := range map[string]struct {
+		editCA, editNode func(*x509.Certificate)
+		isValid          bool
+	}{
+		"renewed CA":          {func(c *x509.Certificate) { c.NotAfter = c.NotAfter.AddDate(1, 0, 0) }, keep, true},
+		"renamed CA":          {renameSubject, keep, false},
+		"future CA":           {func(c *x509.Certificate) { c.NotBefore = time.Now().AddDate(0, 0, 1) }, keep, false},
+		"CA only for clients": {limitUsage(x509.ExtKeyUsageClientAuth), keep, false},
+		"CA for other names":  {func(c *x509.Certificate) { c.PermittedURIDomains = []string{"other"} }, keep, false},
+		"no client usage":     {keep, limitUsage(x509.ExtKeyUsageServerAuth), false},
+	} {
+		files := certificates.GetFiles(t.TempDir(), "node")
+		writeFiles(t, files, node, ca.Certificate)
+		running, err := security.Load(files)
+		testkit.RequireNoError(t, err)
+		reissued := certificates.KeyPair{Certificate: reissueCertificate(t, node, ca, testCase.editNode), Key: node.Key}
+		writeFiles(t, files, reissued, reissueCertificate(t, ca, ca, testCase.editCA))
+		if err := running.Status().ReloadError; (err == nil) != testCase.isValid {
+			t.Errorf("%s: ReloadError = %v, expected a successful reload: %v", name, err, testCase.isValid)
+		}
+		testkit.RequireNoError(t, running.CheckValidity())
+		restarted, err := security.Load(files)
+		testkit.RequireNoError(t, err)
+		restarted.ServerConfig(tls.RequireAndVerifyClientCert)
+		if err := restarted.CheckValidity(); (err == nil) != testCase.isValid {
+			t.Errorf("%s: CheckValidity after a restart = %v, expected success: %v", name, err, testCase.isValid)
+		}
+	}
+}
+
+func TestRenamedCADoesNotExtendTheExpiry(t *testing.T) {
+	node, ca := issueWithAuthority(t)
+	files := certificates.GetFiles(t.TempDir(), "node")
+	writeFiles(t, files, node, ca.Certificate, reissueCertificate(t, ca, ca, func(certificate *x509.Certificate) {
+		renameSubject(certificate)
+		certificate.NotAfter = time.Now().AddDate(5, 0, 0)
+	}))
+	credentials, err := security.Load(files)
+	testkit.RequireNoError(t, err)
+	if actual := credentials.Status().CAExpiry; actual.After(time.Now().AddDate(0, 2, 0)) {
+		t.Errorf("CAExpiry = %v, expected that of the issuer, in a month", actual)
+	}
 }
