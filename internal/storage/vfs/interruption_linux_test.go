@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -44,4 +45,24 @@ func TestInterruptedStatusCallsAreRepeated(t *testing.T) {
 		_, statErr := vfs.OS{}.Stat(directory)
 		requireError(t, errors.Join(freeErr, usedErr, statErr), nil)
 	}, "statfs", "statx")
+}
+
+func TestInterruptedUpdatesAreRepeated(t *testing.T) {
+	runWithInterruptions(t, func(directory string) {
+		fileSystem, next, current := vfs.OS{}, filepath.Join(directory, "next"), filepath.Join(directory, "current")
+		lock, err := fileSystem.Lock(directory)
+		requireError(t, err, nil)
+		defer lock.Close()
+		createDurableFile(t, fileSystem, current)
+		file := createDurableFile(t, fileSystem, next)
+		requireError(t, errors.Join(file.WriteDurably(makeBlocks(2, 2), 0), fileSystem.Exchange(next, current)), nil)
+		if content, err := os.ReadFile(current); !bytes.Equal(content, makeBlocks(2, 2)) {
+			t.Errorf("the exchanged file has %d other bytes, %v; expected two blocks of twos", len(content), err)
+		}
+		for range 2 {
+			if err := file.Deallocate(0, vfs.BlockBytes); !errors.Is(err, errors.ErrUnsupported) {
+				requireError(t, err, nil)
+			}
+		}
+	}, "flock", "io_submit", "renameat2", "fallocate")
 }

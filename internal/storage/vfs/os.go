@@ -49,7 +49,12 @@ func (OS) Lock(directory string) (io.Closer, error) {
 		flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(fileMode)),
 	}
 	for _, lock := range locks {
-		if isLocked, err := lock.TryLock(); !isLocked {
+		var isLocked bool
+		err := retryIfInterrupted(func() (err error) {
+			isLocked, err = lock.TryLock()
+			return err
+		})
+		if !isLocked {
 			return nil, errors.Join(cmp.Or(err, WrapPathError("lock", directory, ErrLocked)), locks.Close())
 		}
 	}
@@ -93,7 +98,7 @@ func (OS) SyncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(syncDirectoryFile(file), file.Close())
+	return errors.Join(syncDirectoryFile(file), osFile{file}.Close())
 }
 
 // FreeBytes implements FileSystem. A volume without a size, such as ramfs or some FUSE mounts, has maxVolumeBytes free.
@@ -133,12 +138,20 @@ func retryIfInterrupted(call func() error) error {
 
 type osFile struct{ *os.File }
 
+// Close ignores EINTR, after which the descriptor is closed too. Durability never depends on a close.
+func (f osFile) Close() error {
+	if err := f.File.Close(); !errors.Is(err, unix.EINTR) {
+		return err
+	}
+	return nil
+}
+
 func openUncached(path string, flags int) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|flags, fileMode)
 	if err != nil {
 		return nil, err
 	}
-	if err := disablePageCache(file.Fd()); err != nil {
+	if err := retryIfInterrupted(func() error { return disablePageCache(file.Fd()) }); err != nil {
 		return nil, errors.Join(WrapPathError("fcntl", path, err), file.Close())
 	}
 	return osFile{file}, nil

@@ -32,10 +32,15 @@ func computeUsedBytes(status *unix.Statfs_t) int64 {
 	return convertBlockCount(status.Blocks-min(status.Bfree, status.Blocks), status.Frsize)
 }
 
+// runRequest is runAsync that repeats an interrupted request. A repeated write has the same offset and content.
+func runRequest(request controlBlock) error {
+	return retryIfInterrupted(func() error { return runAsync(request) })
+}
+
 // WriteAt implements File. It allocates the blocks first, because a write that extends a file is never asynchronous.
 func (f osFile) WriteAt(content []byte, offset int64) (int, error) {
 	_ = unix.Fallocate(int(f.Fd()), 0, offset, int64(len(content))) // After a failure, the write allocates or fails.
-	err := runAsync(newWriteRequest(f.Fd(), content, offset, 0))
+	err := runRequest(newWriteRequest(f.Fd(), content, offset, 0))
 	if errors.Is(err, errNoAsyncIO) {
 		return f.File.WriteAt(content, offset)
 	} else if err != nil {
@@ -46,20 +51,23 @@ func (f osFile) WriteAt(content []byte, offset int64) (int, error) {
 
 // WriteDurably implements File. RWF_DSYNC is the equivalent of a write followed by fdatasync.
 func (f osFile) WriteDurably(content []byte, offset int64) error {
-	err := runAsync(newWriteRequest(f.Fd(), content, offset, unix.RWF_DSYNC))
+	err := runRequest(newWriteRequest(f.Fd(), content, offset, unix.RWF_DSYNC))
 	if errors.Is(err, errNoAsyncIO) {
 		return WriteAndSync(f, content, offset)
 	}
 	return WrapPathError("write", f.Name(), err)
 }
 
+// Allocate implements File. It returns EINTR, because tmpfs undoes an interrupted allocation, so that a large one may
+// never complete. The caller then writes zeros.
 func (f osFile) Allocate(byteCount int64) error {
 	return WrapPathError("fallocate", f.Name(), unix.Fallocate(int(f.Fd()), 0, 0, byteCount))
 }
 
 func (f osFile) Deallocate(offset, byteCount int64) error {
 	const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
-	return WrapPathError("fallocate", f.Name(), unix.Fallocate(int(f.Fd()), mode, offset, byteCount))
+	err := retryIfInterrupted(func() error { return unix.Fallocate(int(f.Fd()), mode, offset, byteCount) })
+	return WrapPathError("fallocate", f.Name(), err)
 }
 
 func (f osFile) Sync() error { return syncFile(f.File, opcodeDataSync, unix.Fdatasync) }
@@ -67,9 +75,9 @@ func (f osFile) Sync() error { return syncFile(f.File, opcodeDataSync, unix.Fdat
 func syncDirectoryFile(directory *os.File) error { return syncFile(directory, opcodeSync, unix.Fsync) }
 
 func syncFile(file *os.File, opcode uint16, syncBlocking func(descriptor int) error) error {
-	err := runAsync(controlBlock{opcode: opcode, descriptor: uint32(file.Fd())})
+	err := runRequest(controlBlock{opcode: opcode, descriptor: uint32(file.Fd())})
 	if errors.Is(err, errNoAsyncIO) {
-		err = syncBlocking(int(file.Fd()))
+		err = retryIfInterrupted(func() error { return syncBlocking(int(file.Fd())) })
 	}
 	return WrapPathError("sync", file.Name(), err)
 }
@@ -82,8 +90,11 @@ func (OS) Stat(path string) (FileInfo, error) {
 
 func (f osFile) Stat() (FileInfo, error) {
 	info, err := readFileInfo(int(f.Fd()), "", unix.AT_EMPTY_PATH)
-	generation, _ := unix.IoctlGetUint32(int(f.Fd()), ioctlGetGeneration) // It is 0 where the ioctl is unsupported.
-	info.Identity.Generation = uint64(generation)
+	_ = retryIfInterrupted(func() error { // The generation is 0 where the ioctl is unsupported.
+		generation, err := unix.IoctlGetUint32(int(f.Fd()), ioctlGetGeneration)
+		info.Identity.Generation = uint64(generation)
+		return err
+	})
 	return info, WrapPathError("statx", f.Name(), err)
 }
 
@@ -104,9 +115,29 @@ func readFileInfo(descriptor int, path string, flags int) (FileInfo, error) {
 
 // Exchange implements FileSystem.
 func (o OS) Exchange(oldPath, newPath string) error {
-	err := unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_EXCHANGE)
+	err := o.exchangeOnce(oldPath, newPath, func() error {
+		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_EXCHANGE)
+	})
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
 		return o.Rename(oldPath, newPath)
 	}
 	return WrapPathError("renameat2", newPath, err)
+}
+
+// exchangeOnce repeats an interrupted exchange, unless a file server has completed it. A second exchange would restore
+// the replaced file and report success.
+func (o OS) exchangeOnce(oldPath, newPath string, exchange func() error) error {
+	moved, err := o.Stat(oldPath)
+	if err != nil {
+		return err
+	}
+	return retryIfInterrupted(func() error {
+		err := exchange()
+		if errors.Is(err, unix.EINTR) {
+			if current, statErr := o.Stat(newPath); statErr != nil || current.Identity.Inode == moved.Identity.Inode {
+				return statErr
+			}
+		}
+		return err
+	})
 }

@@ -52,3 +52,18 @@ func TestArbitraryVolumeSizesDoNotOverflow(t *testing.T) {
 		t.Errorf("%+v has %d free and %d used bytes, expected %d and 0", status, free, used, maxVolumeBytes)
 	}
 }
+
+func TestExchangeThatCompletesDespiteAnInterruptionIsNotUndone(t *testing.T) {
+	t.Chdir(t.TempDir())
+	testkit.RequireNoError(t, errors.Join(os.WriteFile("next", []byte("new"), fileMode),
+		os.WriteFile("current", []byte("old"), fileMode)))
+	interruption := error(unix.EINTR)
+	testkit.RequireNoError(t, OS{}.exchangeOnce("next", "current", func() (err error) {
+		testkit.RequireNoError(t, unix.Renameat2(unix.AT_FDCWD, "next", unix.AT_FDCWD, "current", unix.RENAME_EXCHANGE))
+		err, interruption = interruption, nil
+		return err
+	}))
+	if content, err := os.ReadFile("current"); string(content) != "new" {
+		t.Errorf("content = %q, %v; expected new", content, err)
+	}
+}
