@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"sync"
@@ -188,56 +187,4 @@ func (d *dataDirectory) openTemporaryFile(name string, maxBytes int64) (_ vfs.Fi
 	}
 	file, err := d.fileSystem.Create(d.joinPath(name))
 	return file, 0, err
-}
-
-// fileReader reads durable file content into one reused buffer.
-type fileReader struct {
-	directory *dataDirectory
-	buffer    []byte
-}
-
-// readFile syncs a file (R21) and returns up to maxBytes from its start. The content is valid until the next call.
-func (r *fileReader) readFile(name string, maxBytes int64) (content []byte, info vfs.FileInfo, err error) {
-	file, err := r.directory.openFile(name)
-	if err != nil {
-		return nil, info, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := file.Sync(); err != nil {
-		return nil, info, err
-	}
-	if info, err = file.Stat(); err != nil {
-		return nil, info, err
-	}
-	length := int(vfs.RoundUpToBlock(min(info.Size, maxBytes)))
-	if length > len(r.buffer) {
-		r.buffer = vfs.NewAlignedBuffer(vfs.RoundUpToBlock(length + length/2)) // The sizes of segments vary.
-	}
-	byteCount, err := r.readInSlices(file, length)
-	// After the end of a file of unaligned size, a direct read reports EINVAL on some file systems instead of EOF.
-	if errors.Is(err, io.EOF) || (byteCount > 0 && int64(byteCount) == info.Size) {
-		err = nil
-	}
-	return r.buffer[:byteCount], info, err
-}
-
-// readInSlices fills buffer[:length] from file.
-func (r *fileReader) readInSlices(file vfs.File, length int) (offset int, err error) {
-	for offset < length && err == nil {
-		var byteCount int
-		byteCount, err = file.ReadAt(r.buffer[offset:min(offset+readSliceBytes, length)], int64(offset))
-		offset += byteCount
-	}
-	return offset, err
-}
-
-// readEnvelope returns the payload of a file that is one envelope, and makes the file required. The payload is valid
-// until the next call.
-func (r *fileReader) readEnvelope(name, magic string) ([]byte, error) {
-	content, info, err := r.readFile(name, maxEnvelopeBytes)
-	if err != nil {
-		return nil, err
-	}
-	r.directory.required.addFile(name, info, content)
-	return decodeEnvelope(magic, content)
 }

@@ -200,21 +200,30 @@ func (r *replayer) findUnlistedSegments(listed []segmentDescriptor, fileNumbers 
 	return unlisted, nil
 }
 
-// replaySegment merges the intact batches of a segment. A batch is written only after its predecessor is durable, so a
-// valid header proves that every lower sequence was durable, and any gap is damage.
+// replaySegment loads one segment file.
 func (r *replayer) replaySegment(replayed *segment) error {
-	name := replayed.fileName()
-	content, info, err := r.readFile(name, unlimitedBytes)
-	var header segmentHeader
-	if err == nil {
-		replayed.required = r.directory.required.addFile(name, info, nil)
-		header, err = decodeSegmentHeader(content)
-	}
-	switch {
-	case err != nil:
-		if err := r.classifyError(name, err); err != nil {
+	r.hasBatchInLastSegment = false
+	err := r.visitFile(replayed.fileName(), unlimitedBytes, func(info vfs.FileInfo) error {
+		replayed.fileBytes = info.Size
+		replayed.required = r.directory.required.addFile(replayed.fileName(), info, nil)
+		if err := r.checkSegmentHeader(replayed, info); err != nil {
 			return err
 		}
+		r.mergeBatches(replayed)
+		return nil
+	})
+	replayed.lastSequence = r.sequence
+	return r.classifyError(replayed.fileName(), err)
+}
+
+// checkSegmentHeader reports the damage that the header shows. It fails only for an unknown format.
+func (r *replayer) checkSegmentHeader(replayed *segment, info vfs.FileInfo) error {
+	name := replayed.fileName()
+	switch header, err := decodeSegmentHeader(r.readRange(0, segmentHeaderBytes)); {
+	case errors.Is(err, errCorrupt):
+		r.reportDamage(name, err)
+	case err != nil:
+		return err
 	case header.segmentDescriptor != replayed.segmentDescriptor:
 		r.reportDamage(
 			name,
@@ -229,14 +238,19 @@ func (r *replayer) replaySegment(replayed *segment) error {
 	case !header.identity.IsSameFile(info.Identity):
 		r.reportDamage(name, fmt.Errorf("%w: identity is %+v, expected %+v", ErrCopy, info.Identity, header.identity))
 	}
-	r.hasBatchInLastSegment = false
-	for parsed := range replayed.parseBatches(content) {
+	return nil
+}
+
+// mergeBatches merges the intact batches of a segment. A batch is written only after its predecessor is durable, so a
+// valid header proves that every lower sequence was durable, and any gap is damage.
+func (r *replayer) mergeBatches(replayed *segment) {
+	for parsed := range replayed.scanBatches(r.readRange) {
 		r.hasBatchInLastSegment = true
 		// A lower sequence is no damage: after a batch was torn at the start of a segment, the next process can
 		// continue in the previous segment.
 		if parsed.sequence > r.sequence+1 {
 			r.reportDamage(
-				name,
+				replayed.fileName(),
 				fmt.Errorf("batch at offset %d has sequence %d, expected %d: an earlier batch is corrupt",
 					parsed.offset, parsed.sequence, r.sequence+1),
 			)
@@ -248,8 +262,6 @@ func (r *replayer) replaySegment(replayed *segment) error {
 			r.sequence, replayed.appendOffset = max(r.sequence, parsed.sequence), int64(parsed.endOffset)
 		}
 	}
-	replayed.fileBytes, replayed.lastSequence = info.Size, r.sequence
-	return nil
 }
 
 // distributeSegments passes the full segments to compaction, and opens the segment of the last batch and the empty

@@ -112,22 +112,34 @@ type parsedBatch struct {
 	endOffset int
 }
 
-// parseBatches iterates over the batches in the content of a segment file. It examines every block outside an intact
-// batch, so damage hides no later batch.
+// parseBatches is scanBatches for content in memory.
 func (d segmentDescriptor) parseBatches(content []byte) iter.Seq[parsedBatch] {
+	return d.scanBatches(func(offset, byteCount int) []byte {
+		remainder := content[min(offset, len(content)):]
+		return remainder[:min(byteCount, len(remainder))]
+	})
+}
+
+// scanBatches iterates over the batches of a segment file. It examines every block outside an intact batch, so damage
+// hides no later batch. readRange has the contract of fileReader.readRange.
+func (d segmentDescriptor) scanBatches(readRange func(offset, byteCount int) []byte) iter.Seq[parsedBatch] {
 	return func(yield func(parsedBatch) bool) {
-		for offset := segmentHeaderBytes; offset+batchHeaderBytes <= len(content); {
-			header, body := content[offset:], content[offset+batchHeaderBytes:]
+		for offset := segmentHeaderBytes; ; {
+			header := readRange(offset, batchHeaderBytes)
+			if len(header) < batchHeaderBytes {
+				return
+			}
 			if decodeUint64(header, 0) != d.salt || decodeUint64(header, 1) != d.generation ||
 				decodeUint64(header, 5) != xxhash.Sum64(header[:batchChecksumOffset]) {
 				offset += vfs.BlockBytes
 				continue
 			}
 			parsed := parsedBatch{sequence: decodeUint64(header, 2), offset: offset}
-			length := decodeUint64(header, 3)
-			if length <= uint64(len(body)) && decodeUint64(header, 4) == xxhash.Sum64(body[:length]) {
-				if _, err := register.ValidateRecords(body[:length]); err == nil {
-					parsed.isIntact, parsed.records = true, body[:length]
+			length, checksum := decodeUint64(header, 3), decodeUint64(header, 4)
+			body := readRange(offset, batchHeaderBytes+int(min(length, unlimitedBytes)))[batchHeaderBytes:]
+			if length == uint64(len(body)) && checksum == xxhash.Sum64(body) {
+				if _, err := register.ValidateRecords(body); err == nil {
+					parsed.isIntact, parsed.records = true, body
 				}
 			}
 			offset += vfs.RoundUpToBlock(batchHeaderBytes + len(parsed.records))
