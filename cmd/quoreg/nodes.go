@@ -68,7 +68,7 @@ type nodesOutput struct {
 func (*nodesCommand) Help() string {
 	return "Node I uses the directory DIR/node-I, and adds I to the ports of --listen, --advertise and --http. " +
 		"--max-memory-bytes, --max-disk-bytes and GOMAXPROCS are totals, which are divided among the nodes. " +
-		"A relay process lets each coordinator reach all of them on one connection."
+		"A relay process lets each coordinator reach all of them on one connection. A single node has none."
 }
 
 func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *commandLine) error {
@@ -92,6 +92,12 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 	nodes, err := c.planNodes()
 	if err != nil {
 		return err
+	}
+	if c.Count == 1 && !c.NoRelay { // A relay would only add a process to the path of each request.
+		c.NoRelay = true
+		if c.RelayPort != 0 || c.RelayHTTP != "" {
+			logger.Info("--count=1 needs no relay, so --relay-port and --relay-http are unused")
+		}
 	}
 	relay, releasePort, err := c.assignPorts(nodes, credentials != nil || c.Insecure)
 	if err != nil {

@@ -21,11 +21,11 @@ func (s shell) withLauncher(launcher ...string) shell {
 
 func TestNodesRunsAndCleansUpWithoutAShell(t *testing.T) {
 	t.Parallel()
-	address, temporaryDirectory := reservePorts(t, 1).Address, t.TempDir()
+	address, temporaryDirectory := reservePorts(t, 2).Address, t.TempDir()
 	s := newShell(t).withVariable("TMPDIR="+temporaryDirectory).withLauncher(
 		"unshare", "--map-root-user", "--mount", "sh", "-c", `mount --bind /dev/null /bin/sh && exec "$@"`, "-")
 	// The data directory is too long for the path of the relay's socket, which therefore needs a temporary one.
-	supervisor, output := startServer[relayedNodesOutput](s, "nodes", "--count=1", "--listen", address,
+	supervisor, output := startServer[relayedNodesOutput](s, "nodes", "--count=2", "--listen", address,
 		"--data-dir", strings.Repeat("d", 120), "--max-disk-bytes=50MB")
 	countTemporaryFiles := func() int {
 		entries, err := os.ReadDir(temporaryDirectory)

@@ -81,17 +81,17 @@ func TestNodesRestartsItsRelayOnTheSamePort(t *testing.T) {
 
 func TestRelayFlags(t *testing.T) {
 	t.Parallel()
-	nodeAddress, relayAddress := reservePorts(t, 1).Address, reservePorts(t, 1).Address
+	nodeAddress, relayAddress := reservePorts(t, 2).Address, reservePorts(t, 1).Address
 	_, nodePort, _ := strings.Cut(nodeAddress, ":")
 	_, relayPort, _ := strings.Cut(relayAddress, ":")
 	s := newShell(t)
 	buildArguments := func(flags string) []string {
-		const command = "nodes --count=1 --data-dir=d --max-disk-bytes=50MB"
+		const command = "nodes --count=2 --data-dir=d --max-disk-bytes=50MB"
 		return strings.Fields(command + " --listen=" + nodeAddress + " " + flags)
 	}
 	s.expectExit(1, "--relay-port="+nodePort, buildArguments("--relay-port="+nodePort)...)
 	s.expectExit(2, "--relay-port", buildArguments("--relay-port=65536")...)
-	for flags, expectedPort := range map[string]string{"--no-relay": "0", "": relayPort} {
+	for flags, expectedPort := range map[string]string{"--no-relay": "0", "--count=1 --data-dir=one": "0", "": relayPort} {
 		supervisor, _ := startServer[relayedNodesOutput](s, buildArguments(flags+" --relay-port="+relayPort)...)
 		status, err := fetchStatus(nodeAddress, wire.Target{})
 		if err != nil || strconv.Itoa(status.RelayPort) != expectedPort {

@@ -12,7 +12,7 @@ import (
 
 func TestRelayStartsOnTheVolumeOfAnotherUserID(t *testing.T) {
 	t.Parallel()
-	address, s := reservePorts(t, 1).Address, newShell(t)
+	address, s := reservePorts(t, 2).Address, newShell(t)
 	runProgram := func(arguments ...string) {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
 			t.Fatalf("%q: %v: %s", arguments, err, output)
@@ -27,7 +27,7 @@ func TestRelayStartsOnTheVolumeOfAnotherUserID(t *testing.T) {
 		user := s.withLauncher("setpriv", "--reuid="+userID, "--regid="+userID, "--groups=5000")
 		runProgram("chgrp", "-R", "5000", s.directory) // The kubelet does both for an fsGroup.
 		runProgram("chmod", "-R", "g+rwX", s.directory)
-		supervisor, _ := startServer[relayedNodesOutput](user, "nodes", "--count=1", "--listen", address,
+		supervisor, _ := startServer[relayedNodesOutput](user, "nodes", "--count=2", "--listen", address,
 			"--data-dir=data", "--max-disk-bytes=50MB")
 		testkit.WaitUntil(t, "the relay of user "+userID+" listens in a private directory", func() bool {
 			_, socketErr := os.Stat(filepath.Join(s.directory, "data/relay/socket"))
