@@ -33,8 +33,8 @@ var DefaultParameters = Parameters{
 	MaxWait: 15 * time.Millisecond,
 }
 
-// RelayParameters give longer intervals, because each flush of requests makes every node of the host commit. Those nodes
-// preempt the relay on a busy host, so a long flush there shows a cost that a longer interval does save.
+// RelayParameters space a relay's writes of its nodes' replies. Those nodes preempt the relay on a busy host, so a long
+// flush there shows a cost that a longer interval does save.
 var RelayParameters = Parameters{CostFactor: 4, MaxCost: 4 * time.Millisecond}
 
 // computeQueueWait returns the wait for the standing delay of queue, which gain multiplies.
