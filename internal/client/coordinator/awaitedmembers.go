@@ -9,27 +9,36 @@ import (
 // maxReservationDelay is the time beyond the expected delay for which a Delete awaits a late member.
 const maxReservationDelay = 100 * time.Millisecond
 
-// getAwaitedMembers returns the members without whose replies the round of b is not exhaustive. A member that is only
+// getAwaitedMembers returns the members without whose replies the round of s is not exhaustive. A member that is only
 // late counts if it may have the reservation without which a Delete fails.
-func (q *groupQueue) getAwaitedMembers(b *batch) quorum.Set {
-	if !b.round.LacksReservations() {
-		return q.getResponsiveMembers()
+func (s *section) getAwaitedMembers() quorum.Set {
+	members := &s.group.members
+	if !s.round.LacksReservations() {
+		return members.getResponsive()
 	}
-	now, expectedDelay := q.now, q.getExpectedDelay()
-	awaited := q.filterMembers(func(member *link) bool { return !member.health.HasOutage(now, expectedDelay) })
-	if q.isPastReservationDelay(b) {
-		awaited &^= b.outstanding &^ q.getResponsiveMembers()
+	awaited := quorum.AllMembers &^ members.filter((*member).hasOutage)
+	if s.isPastReservationDelay() {
+		awaited &^= s.outstanding &^ members.getResponsive()
 	}
 	return awaited
 }
 
-// awaitsReservation reports whether t is a Delete that stays in b for the reply of such a member. A repetition of its
+// awaitsReservation reports whether t is a Delete that stays in s for the reply of such a member. A repetition of its
 // query would discard that reply, and the next one would be as late.
-func (q *groupQueue) awaitsReservation(b *batch, t *task) bool {
-	return t.operation.Kind == KindDelete && b.round.LacksReservations() && !q.isPastReservationDelay(b) &&
-		b.outstanding&q.getAwaitedMembers(b) != 0
+func (s *section) awaitsReservation(t *task) bool {
+	return t.operation.Kind == KindDelete && s.round.LacksReservations() && !s.isPastReservationDelay() &&
+		s.outstanding&s.getAwaitedMembers() != 0
 }
 
-func (q *groupQueue) isPastReservationDelay(b *batch) bool {
-	return q.now-b.sendTime >= q.getExpectedDelay()+maxReservationDelay
+func (s *section) isPastReservationDelay() bool {
+	members := &s.group.members
+	return members.now-s.sendTime >= members.delays.getExpectedDelay()+maxReservationDelay
+}
+
+// canAwaitClocks reports whether s stays in flight for the clock of a further member (R23). Sections that wait for
+// silent members leave half of the group's limits to the other operations.
+func (s *section) canAwaitClocks() bool {
+	inFlight := s.group.queue.inFlight[s.phase]
+	hasCapacity := 2*inFlight.sectionCount <= maxInFlightBatches && 2*inFlight.byteCount <= maxInFlightBytes
+	return hasCapacity || s.outstanding&s.group.members.getResponsive() != 0
 }

@@ -4,74 +4,86 @@ import (
 	"slices"
 	"time"
 
-	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// backlog lists the requests of one kind that a member has not answered. It includes those whose batch has ended,
-// because they still occupy the network and the member.
+// backlog lists the requests of one kind that the members on one host of a hostSet have not answered, in the order in
+// which they were sent. It includes those whose batch has ended, because they still occupy the network and the member.
 type backlog struct {
-	// requests are in the order in which they were sent.
 	requests []sentRequest
-	// lastRoundTrip is that of the last reply to one of requests.
-	lastRoundTrip time.Duration
-	// barrierCount is the sequence number of the last barrier.
-	barrierCount uint64
-	// The next barrier on each route is due at these times.
-	directBarrierTime, relayedBarrierTime time.Duration
 }
 
 type sentRequest struct {
-	// barrierCount is that of the backlog at sendTime.
-	sequence, barrierCount uint64
+	// lastSequence is that of the loop at sendTime. A barrier with a higher sequence follows the request.
+	sequence, lastSequence uint64
 	sendTime               time.Duration
+	// unanswered is never empty.
+	unanswered wire.SectionSet
 }
 
-// recordRequest replaces the last element of a full backlog, whose reply the later one implies.
-func (l *backlog) recordRequest(sequence uint64, now time.Duration) {
-	keptCount := min(len(l.requests), maxBacklogLength-1)
-	l.requests = append(l.requests[:keptCount], sentRequest{sequence, l.barrierCount, now})
-}
-
-// recordReply returns the round trip of the request with id, or 0. It also removes the earlier requests, because a
-// member answers in order.
-func (l *backlog) recordReply(id requestID, now time.Duration) (roundTrip time.Duration) {
-	if id.isBarrier {
-		l.requests = slices.DeleteFunc(l.requests, func(r sentRequest) bool { return r.barrierCount < id.sequence })
-		return 0
+// recordRequest merges two requests in the middle of a full backlog. The reply to the later one implies the other.
+func (l *backlog) recordRequest(added sentRequest) {
+	if count := len(l.requests); count > 0 {
+		if last := &l.requests[count-1]; last.sequence == added.sequence && last.sendTime == added.sendTime &&
+			last.lastSequence == added.lastSequence {
+			last.unanswered |= added.unanswered
+			return
+		}
 	}
-	index := slices.IndexFunc(l.requests, func(r sentRequest) bool { return r.sequence == id.sequence })
-	if index >= 0 {
-		roundTrip = now - l.requests[index].sendTime
-		l.lastRoundTrip = roundTrip
-		l.requests = slices.Delete(l.requests, 0, index+1)
+	if len(l.requests) == maxBacklogLength {
+		const middle = maxBacklogLength / 2
+		l.requests[middle+1].unanswered |= l.requests[middle].unanswered
+		l.requests = slices.Delete(l.requests, middle, middle+1)
+	}
+	l.requests = append(l.requests, added)
+}
+
+// recordReply returns the round trip of the request with sequence, or 0. It also removes the earlier requests of the
+// answered sections, because a member answers in order.
+func (l *backlog) recordReply(sequence uint64, answered wire.SectionSet, now time.Duration) (roundTrip time.Duration) {
+	for index := range l.requests {
+		if sent := &l.requests[index]; sent.sequence == sequence && sent.unanswered&answered != 0 {
+			roundTrip = now - sent.sendTime
+			l.removeFirst(index+1, answered)
+			break
+		}
 	}
 	return roundTrip
 }
 
-func (m *link) getBacklog(kind wire.Kind) *backlog {
-	if kind == wire.KindStore {
-		return &m.storeBacklog
+// recordBarrierReply removes the requests of sections that preceded the barrier with sequence.
+func (l *backlog) recordBarrierReply(sequence uint64, sections wire.SectionSet) {
+	count := 0
+	for count < len(l.requests) && l.requests[count].lastSequence < sequence {
+		count++
 	}
-	return &m.queryBacklog
+	l.removeFirst(count, sections)
 }
 
-// getBacklogDelay returns the time by which the member's oldest unanswered request of phase has exceeded the hedge
-// delay and backlogTolerance, or 0.
-func (m *link) getBacklogDelay(phase abd.Phase) time.Duration {
-	return max(m.getBacklogAge(getRequestKind(phase))-m.queue.getHedgeDelay(phase)-backlogTolerance, 0)
+// removeAll removes the requests of sections.
+func (l *backlog) removeAll(sections wire.SectionSet) { l.removeFirst(len(l.requests), sections) }
+
+// removeFirst removes sections from the first count requests.
+func (l *backlog) removeFirst(count int, sections wire.SectionSet) {
+	keptCount := 0
+	for _, sent := range l.requests[:count] {
+		sent.unanswered &^= sections
+		if sent.unanswered != 0 {
+			l.requests[keptCount] = sent
+			keptCount++
+		}
+	}
+	l.requests = append(l.requests[:keptCount], l.requests[count:]...)
 }
 
-// isBehind reports whether the member is answering requests of kind, but so slowly that the next is older than timeout.
-func (m *link) isBehind(kind wire.Kind, timeout time.Duration) bool {
-	roundTrip := m.getBacklog(kind).lastRoundTrip
-	return m.getBacklogAge(kind) > timeout && roundTrip > timeout/2 && m.queue.now-m.lastReplyTime < 2*timeout
-}
-
-// getBacklogAge returns the age of the member's oldest unanswered request of kind, or 0.
-func (m *link) getBacklogAge(kind wire.Kind) time.Duration {
-	if requests := m.getBacklog(kind).requests; len(requests) > 0 {
-		return m.queue.now - requests[0].sendTime
+// getAge returns the age of the oldest unanswered request of section if that exceeds minAge, and otherwise 0.
+func (l *backlog) getAge(section wire.SectionSet, minAge, now time.Duration) time.Duration {
+	for index := range l.requests {
+		if sent := &l.requests[index]; now-sent.sendTime <= minAge {
+			break
+		} else if sent.unanswered&section != 0 {
+			return now - sent.sendTime
+		}
 	}
 	return 0
 }

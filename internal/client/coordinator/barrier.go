@@ -1,66 +1,69 @@
 package coordinator
 
 import (
-	"cmp"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// sendBarriers finds out whether the unanswered requests of b were lost (wire.GetBarrierBody). Repeating those that are
+// barrierTimes holds the times at which the next barrier of one kind is due on each route to a member.
+type barrierTimes struct {
+	direct, relayed time.Duration
+}
+
+// sendBarriers finds out whether the unanswered requests of s were lost (wire.GetBarrierBody). Repeating those that are
 // only late would multiply the load of an overloaded network or disk, which then never recovers.
-func (q *groupQueue) sendBarriers(b *batch) {
-	for memberIndex := range b.outstanding.All() {
-		member, isRelayed := &q.links[memberIndex], b.relayed.Contains(memberIndex)
+func (s *section) sendBarriers() {
+	for memberIndex := range s.outstanding.All() {
+		receiver, isRelayed := s.getMember(memberIndex), s.relayed.Contains(memberIndex)
+		if !receiver.sendBarrier(s.request, isRelayed) || !receiver.isSilent() {
+			continue
+		}
 		// A silent member may be reachable on its other route.
-		if member.sendBarrier(b, isRelayed) && member.isSilent() && (isRelayed || member.selectRelay(len(b.body))) {
-			member.sendBarrier(b, !isRelayed)
+		if (isRelayed && !receiver.isDialPostponed()) || (!isRelayed && s.isRelayable() && receiver.selectRelay(&s.request)) {
+			receiver.sendBarrier(s.request, !isRelayed)
 		}
 	}
 }
 
-// sendBarrier sends one barrier per resendInterval on each route, which covers all batches of the kind of b.
-func (m *link) sendBarrier(b *batch, isRelayed bool) (wasDue bool) {
-	barrier := m.queue.newRequest(b, 0)
-	unanswered := m.getBacklog(barrier.kind)
-	destination, dueTime := &m.direct, &unanswered.directBarrierTime
+// sendBarrier sends one barrier per resendInterval on each route, which covers all requests of the kind of followed.
+func (m *member) sendBarrier(followed request, isRelayed bool) (wasDue bool) {
+	times := m.barrierTimes.get(followed.kind)
+	dueTime := &times.direct
 	if isRelayed {
-		destination, dueTime = &m.relayRoute.relay.connection, &unanswered.relayedBarrierTime
+		dueTime = &times.relayed
 	}
-	if m.queue.now < *dueTime {
+	if m.now < *dueTime {
 		return false
 	}
-	*dueTime = m.queue.now + resendInterval
-	unanswered.barrierCount++
-	barrier.isBarrier, barrier.sequence, barrier.writeBytes = true, unanswered.barrierCount, 0
-	header := m.newHeader(barrier, isRelayed)
-	if isRelayed {
+	*dueTime = m.now + resendInterval
+	followed.isBarrier, followed.sequence, followed.writeBytes = true, m.takeSequence(), 0
+	header, body := m.newHeader(&followed), wire.GetBarrierBody(followed.kind)
+	if !isRelayed {
+		m.direct.send(header, body)
+	} else if relay := m.route.relay; relay != nil {
 		header.StampHash = 0
-		// The reply to a later request may have ended the silence that b started.
-		m.relayRoute.relay.silenceStartTime = cmp.Or(m.relayRoute.relay.silenceStartTime, m.queue.now)
+		relay.recordRequest() // The reply to a later request may have ended the silence that followed started.
+		relay.send(header, body)
 	}
-	destination.send(header, wire.GetBarrierBody(header.Kind))
 	return true
 }
 
-// handleBarrierReply repeats the unanswered requests of kind that preceded the barrier with id, on the route of that.
-func (q *groupQueue) handleBarrierReply(id requestID, kind wire.Kind) {
-	member := quorum.SetOf(id.memberIndex)
-	for _, batches := range q.batches {
-		for _, b := range batches {
-			if b.outstanding&member == 0 || getRequestKind(b.phase) != kind ||
-				b.barrierCounts[id.memberIndex] >= id.sequence {
+// handleBarrierReply repeats the unanswered requests of kind that preceded the barrier with sequence, on its route.
+func (x *sender) handleBarrierReply(receiver *member, kind wire.Kind, sequence uint64, isRelayed bool) {
+	bit := quorum.SetOf(receiver.index)
+	for _, s := range x.groups.sets[receiver.id.setIndex].listSections(receiver.id.sectionIndex) {
+		if s.outstanding&bit == 0 || s.kind != kind || s.lastSequences[receiver.index] >= sequence {
+			continue
+		}
+		if (s.relayed&bit != 0) != isRelayed {
+			if !s.isRelayable() || x.now-s.sendTime < resendInterval {
 				continue
 			}
-			if (b.relayed&member != 0) != id.isRelayed {
-				if !q.isRelayable(len(b.body)) || q.now-b.sendTime < resendInterval {
-					continue
-				}
-				route := &q.links[id.memberIndex].relayRoute
-				route.isUsable = route.isUsable && id.isRelayed
-			}
-			b.outstanding &^= member
-			q.transmit(b, member, wire.FlagValues)
+			receiver.route.isUsable = receiver.route.isUsable && isRelayed
 		}
+		s.outstanding &^= bit
+		x.retransmit(s, bit)
 	}
 }

@@ -1,145 +1,172 @@
 package coordinator
 
 import (
-	"slices"
+	"fmt"
 	"sync"
+	"time"
 
-	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
-	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// batch is one request to the members of a group. No operation joins it after it is first sent (R7).
+// batch holds the requests of one phase that one flush sends to the groups of a hostSet. No operation joins it after
+// it is first sent (R7).
 type batch struct {
-	delivery
-	// tasks holds the tasks that the replies so far have not decided.
+	sequence uint64
+	phase    abd.Phase
+	// present holds the indexes of sections, and undecided those that still have tasks.
+	present, undecided wire.SectionSet
+	// retryTime is at most that of any undecided section.
+	retryTime time.Duration
+
+	sections []section
+	// tasks and body are the concatenations of those of the sections.
 	tasks []task
 	body  []byte
-	// round collects the replies of the members to this request.
+	// answers holds the combined replies that the rounds of the sections refer to.
+	answers []*abd.Answers
+}
+
+// section is the request of a batch to one group. Its replies are counted, and its tasks decided and repeated,
+// independently of the other sections.
+type section struct {
+	delivery
+	// round collects the replies of the members.
 	round abd.Round
+}
+
+// delivery is the part of a section that holds no reusable memory.
+type delivery struct {
+	request
+	group *group
+	// tasks holds the tasks that the replies so far have not decided.
+	tasks []task
+	phase abd.Phase
+	// outstanding members were sent the request and have not answered it. relayed ones got it only through a relay.
+	outstanding, relayed quorum.Set
+	// valueSources are asked for the values.
+	valueSources quorum.Set
+	// overdue members were outstanding at the first retry, and have not been penalized yet.
+	overdue             quorum.Set
+	isHedged, hasQuorum bool
+	// isOverloaded reports that a member has refused the request with wire.StatusOverloaded.
+	isOverloaded bool
+	entryCount   int
+	// size is the bytes of the request, and of the values known to be in its reply.
+	size       int
+	retryCount int
+	// minTimeout is the shortest timeout of the calls of the tasks.
+	minTimeout                      time.Duration
+	sendTime, retryTime, retryDelay time.Duration
+	// dialTime, unless it is 0, is the time until which a dialBudget has postponed a direct request.
+	dialTime time.Duration
+	// lastSequences holds loopContext.lastSequence at the last transmission to each member.
+	lastSequences [quorum.MemberCount]uint64
 }
 
 // batchPools is indexed by phase. A store needs a large request and a query large replies, so a batch that served both
 // would keep both.
 var batchPools [abd.PhaseCount]sync.Pool
 
-// sendBatch sends the first waiting tasks of one phase.
-func (q *groupQueue) sendBatch(phase abd.Phase) {
+func newBatch(phase abd.Phase, sequence uint64) *batch {
 	b, isReused := batchPools[phase].Get().(*batch)
 	if !isReused {
 		b = new(batch)
 	}
-	prefetch.Value(b)
-	q.lastSequence = q.lastSequence%maxSequence + 1
-	b.delivery = delivery{sequence: q.lastSequence, phase: phase, group: q.group, sendTime: q.now}
-	b.minTimeout = never
-	q.fillBatch(b)
-	if len(b.tasks) == 0 {
-		batchPools[phase].Put(b)
+	*b = batch{
+		sequence: sequence, phase: phase, retryTime: never,
+		sections: b.sections[:0], tasks: b.tasks[:0], body: b.body[:0], answers: b.answers[:0],
+	}
+	return b
+}
+
+func (b *batch) release() { batchPools[b.phase].Put(b) }
+
+// getSection requires sectionIndex to be in present.
+func (b *batch) getSection(sectionIndex int) *section {
+	return &b.sections[(b.present & (1<<sectionIndex - 1)).Count()]
+}
+
+// addAnswers returns memory for a further combined reply.
+func (b *batch) addAnswers() *abd.Answers {
+	count := len(b.answers)
+	if count < cap(b.answers) && b.answers[:count+1][count] != nil {
+		b.answers = b.answers[:count+1]
+	} else {
+		b.answers = append(b.answers, new(abd.Answers))
+	}
+	return b.answers[count]
+}
+
+// scheduleRetry makes s, which is a section of b, overdue at retryTime.
+func (b *batch) scheduleRetry(s *section, retryTime time.Duration) {
+	s.retryTime, b.retryTime = retryTime, min(b.retryTime, retryTime)
+	s.group.queue.scheduleTimer(retryTime)
+}
+
+// endSectionIfEmpty lets the group of the undecided section s send another one, if s has no task left.
+func (b *batch) endSectionIfEmpty(s *section) {
+	if len(s.tasks) > 0 {
 		return
 	}
-	q.batches[phase] = append(q.batches[phase], b)
-	q.inFlightBytes[phase] += b.size
-	q.flusher.lastSendTimes[phase] = q.now
-	q.stats.BatchCount++
-	q.stats.BatchedOperationCount += uint64(len(b.tasks))
-	q.startDelivery(b)
+	queue := &s.group.queue
+	b.undecided &^= queue.position.getSectionBit()
+	queue.countInFlight(b.phase, -1, s.size)
+	if len(queue.waiting[b.phase]) > 0 {
+		queue.markReady()
+	}
 }
 
-// fillBatch moves waiting tasks into b and encodes its request.
-func (q *groupQueue) fillBatch(b *batch) {
-	waiting, takenCount, hasOtherWrites := q.waiting[b.phase], 0, false
-	prefetch.Slice(b.tasks[:min(cap(b.tasks), prefetchLength)])
-	prefetch.Bytes(b.body[:cap(b.body)])
-	maxEntryCount := wire.MaxBatchEntries
-	if len(waiting) > maxOutageEntryCount && q.hasOutage() {
-		maxEntryCount = maxOutageEntryCount
+func (s *section) getMember(memberIndex int) *member { return &s.group.members.byIndex[memberIndex] }
+
+func (s *section) isRelayable() bool { return s.group.members.isRelayable(len(s.body)) }
+
+// expectsQuorum reports whether the counted and the outstanding replies can form a quorum.
+func (s *section) expectsQuorum() bool { return (s.outstanding | s.round.Counted()).IsQuorum() }
+
+// getFlags returns the flags of the request to one member.
+func (s *section) getFlags(memberIndex int) wire.Flags {
+	if s.valueSources.Contains(memberIndex) {
+		return s.flags | wire.FlagValues
 	}
-	if b.phase == abd.PhaseWideQuery {
-		waiting = separateDeletes(waiting)
+	return s.flags
+}
+
+// recordTransmission records that the request has been queued for a member.
+func (s *section) recordTransmission(memberIndex int, isRelayed bool, lastSequence uint64) {
+	s.outstanding |= quorum.SetOf(memberIndex)
+	if isRelayed {
+		s.relayed |= quorum.SetOf(memberIndex)
 	}
-	q.table.builder.Reset(b.phase, min(len(waiting), maxEntryCount))
-	for ; takenCount < len(waiting) && b.entryCount < maxEntryCount && b.size < maxBatchBytes; takenCount++ {
-		if takenCount%prefetchLength == 0 {
-			prefetchTasks(waiting, takenCount, prefetchArguments)
-		}
-		if waiting[takenCount].hasEnded() {
-			continue
-		}
-		b.tasks = append(b.tasks, waiting[takenCount])
-		t := &b.tasks[len(b.tasks)-1]
-		t.entryIndex = uint16(q.table.builder.Add(t.operation))
-		if t.call.firstSendTime == 0 {
-			t.call.firstSendTime = q.now
-		}
-		b.minTimeout = min(b.minTimeout, t.call.getTimeout())
+	s.lastSequences[memberIndex] = lastSequence
+}
+
+// addCombinedReply adds the replies of repliers to the undecided sections that are in covered. It adds none unless
+// bodies consists of exactly the answers for covered.
+func (b *batch) addCombinedReply(repliers *host, covered wire.SectionSet, clock uint64, bodies []byte) error {
+	answerCount := 0
+	for sectionIndex := range (covered & b.present).All() {
+		s := b.getSection(sectionIndex)
+		s.outstanding &^= quorum.SetOf(repliers.members[sectionIndex].index)
 		if b.phase != abd.PhaseStore {
-			b.writeBytes += q.table.builder.AddReservation(t.operation, int(t.entryIndex))
-			hasOtherWrites = hasOtherWrites || (!t.operation.Kind.IsRead() && t.operation.Kind != KindDelete)
-		}
-		b.entryCount = q.table.builder.EntryCount()
-		b.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
-	}
-	q.waiting[b.phase] = removeFirstTasks(q.waiting[b.phase], takenCount)
-	b.body = q.table.builder.AppendBody(b.body[:0])
-	b.round.Reset(b.phase, b.entryCount, &b.group.View, q.wallClock)
-	b.round.HasOtherWrites = hasOtherWrites
-}
-
-// separateDeletes reorders the start of waiting, and returns a prefix with the oldest task that has either only Deletes
-// or none. A member grants or refuses the reservation of a query as a whole, and Deletes have a higher limit (R5).
-func separateDeletes(waiting []task) []task {
-	waiting = waiting[:min(len(waiting), wire.MaxBatchEntries)]
-	isDelete := func(t *task) bool { return !t.hasEnded() && t.operation.Kind == KindDelete }
-	takesDeletes, takenCount := isDelete(&waiting[0]), 0
-	var others []task
-	for index := range waiting {
-		if index == 0 || isDelete(&waiting[index]) == takesDeletes {
-			waiting[takenCount] = waiting[index]
-			takenCount++
-		} else {
-			others = append(others, waiting[index])
+			answerCount += s.entryCount
 		}
 	}
-	copy(waiting[takenCount:], others)
-	return waiting[:takenCount]
-}
-
-// removeFirstTasks takes time in proportion to count. It keeps the capacity unless the backlog is too long for that.
-func removeFirstTasks(tasks []task, count int) []task {
-	const maxMovesPerRemoval = 4
-	if len(tasks)-count <= maxMovesPerRemoval*count {
-		return slices.Delete(tasks, 0, count)
+	if covered&^b.present != 0 {
+		return fmt.Errorf("%w: combined reply covers the sections %#x of %#x", wire.ErrMalformed, covered, b.present)
 	}
-	clear(tasks[:count])
-	return tasks[count:]
-}
-
-func (q *groupQueue) findBatch(sequence uint64) *batch {
-	for phase := range q.batches {
-		for _, b := range q.batches[phase] {
-			if b.sequence == sequence {
-				return b
-			}
+	answers := b.addAnswers()
+	if err := answers.Parse(bodies, answerCount); err != nil {
+		return err
+	}
+	firstIndex := 0
+	for sectionIndex := range covered.All() {
+		s := b.getSection(sectionIndex)
+		if b.undecided>>sectionIndex&1 != 0 {
+			s.round.AddCombinedReply(repliers.members[sectionIndex].index, clock, answers, firstIndex)
 		}
+		firstIndex += s.entryCount
 	}
 	return nil
-}
-
-func (q *groupQueue) releaseFinishedBatches(phase abd.Phase) {
-	q.batches[phase] = slices.DeleteFunc(q.batches[phase], func(b *batch) bool {
-		if len(b.tasks) > 0 {
-			return false
-		}
-		q.inFlightBytes[phase] -= b.size
-		if phase == abd.PhaseQuery {
-			q.flusher.inFlightQueryCount--
-		}
-		batchPools[phase].Put(b)
-		return true
-	})
-	if len(q.waiting[phase]) > 0 {
-		q.flusher.markReady(q)
-	}
 }

@@ -67,10 +67,10 @@ type Call struct {
 
 	// loop is the loop that Submit selected.
 	loop *loop
-	// owner is the callTable of loop from the admission until the call ends, and nil otherwise.
-	owner      atomic.Pointer[callTable]
+	// owner is the callList of loop from the admission until the call ends, and nil otherwise.
+	owner      atomic.Pointer[callList]
 	isCanceled atomic.Bool
-	// index is the index of the call in callTable.pending.
+	// index is the index of the call in callList.pending.
 	index int
 	// abandonmentCheckTime is the start of the last iteration in which IsAbandoned returned false.
 	abandonmentCheckTime time.Duration

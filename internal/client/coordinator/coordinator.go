@@ -1,8 +1,8 @@
 // Package coordinator schedules the operations of package abd on the members of a cluster. It has no durable state.
 //
 // Submit hands a whole call to one event loop, which keeps a queue for each group. A flush puts the queued operations
-// of all groups into batches, and writes them with one system call per connection. Replies move the operations to
-// their next phase, and the calls that have ended are completed together.
+// into one batch per set of hosts and phase, with a section for each group, and writes them with one system call per
+// connection. Replies move the operations to their next phase, and the calls that have ended are completed together.
 package coordinator
 
 import (
@@ -159,7 +159,7 @@ func (c *Coordinator) selectLoop(operation *Operation) *loop {
 // again before Cancel returns.
 func (c *Coordinator) Cancel(call *Call) {
 	if owner := call.loop; owner != nil && !call.isCanceled.Swap(true) {
-		owner.inbox.postEvent(func() { owner.calls.cancelCall(call) })
+		owner.inbox.postEvent(func() { owner.admitter.cancelCall(call) })
 	}
 }
 

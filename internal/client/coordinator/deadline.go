@@ -17,65 +17,65 @@ type timeoutErrors struct {
 }
 
 // getExpiryCheckTime returns the time at which expireCalls is next due.
-func (c *callTable) getExpiryCheckTime() time.Duration { return max(c.expiryTime, c.minExpiryTime) }
+func (a *admitter) getExpiryCheckTime() time.Duration { return max(a.expiryTime, a.minExpiryTime) }
 
 // expireCalls ends the calls whose deadlines have passed.
-func (c *callTable) expireCalls() {
-	c.expiryTime = never
+func (a *admitter) expireCalls() {
+	a.expiryTime = never
 	// Ending a call moves the last one to its index, which a backward pass has already visited.
-	for _, call := range slices.Backward(c.pending) {
-		if c.now >= call.expiryTime {
-			c.abortCall(call, (*groupQueue).describeTimeout)
+	for _, call := range slices.Backward(a.calls.pending) {
+		if a.now >= call.expiryTime {
+			a.abortCall(call, (*group).describeTimeout)
 		} else {
-			c.expiryTime = min(c.expiryTime, call.expiryTime)
+			a.expiryTime = min(a.expiryTime, call.expiryTime)
 		}
 	}
-	c.minExpiryTime = c.now + minExpirySpacing + time.Duration(len(c.pending))*expirySpacingPerCall
+	a.minExpiryTime = a.now + minExpirySpacing + time.Duration(len(a.calls.pending))*expirySpacingPerCall
 }
 
 // cancelCall ends call, unless it has ended since Coordinator.Cancel.
-func (c *callTable) cancelCall(call *Call) {
-	if call.owner.Load() == c && call.isCanceled.Load() {
-		c.abortCall(call, (*groupQueue).describeTimeout)
+func (a *admitter) cancelCall(call *Call) {
+	if call.owner.Load() == a.calls && call.isCanceled.Load() {
+		a.abortCall(call, (*group).describeTimeout)
 	}
 }
 
 // abortAllCalls fails every pending operation with cause.
-func (c *callTable) abortAllCalls(cause error) {
-	for len(c.pending) > 0 {
-		c.abortCall(c.pending[0], func(*groupQueue, *Operation) error { return cause })
+func (a *admitter) abortAllCalls(cause error) {
+	for len(a.calls.pending) > 0 {
+		a.abortCall(a.calls.pending[0], func(*group, *Operation) error { return cause })
 	}
 }
 
 // abortCall fails the remaining operations of a call, in a time that does not depend on the number of other calls.
-func (c *callTable) abortCall(aborted *Call, getCause func(*groupQueue, *Operation) error) {
+func (a *admitter) abortCall(aborted *Call, getCause func(*group, *Operation) error) {
 	aborted.abortCount.Add(1)
 	for index := range aborted.Operations {
 		if operation := &aborted.Operations[index]; operation.IsPending {
-			queue := c.queues.getQueue(operation)
-			queue.hasEndedTasks = true
-			if c.now >= aborted.expiryTime {
-				queue.recordTimeout(aborted, operation.Phase())
+			g := a.groups.getGroupOf(operation)
+			g.queue.hasEndedTasks = true
+			if a.now >= aborted.expiryTime {
+				g.overload.recordTimeout(aborted, operation.Phase())
 			}
 			ended := task{operation: operation, call: aborted, operationIndex: int32(index)}
-			queue.executeAction(&ended, operation.Fail(getCause(queue, operation)))
+			a.groups.executeAction(g, &ended, operation.Fail(getCause(g, operation)))
 		}
 	}
 }
 
-func (q *groupQueue) describeTimeout(operation *Operation) error {
-	if q.timeout.time != q.now {
-		parts := []string{fmt.Sprintf("no quorum of group %v before the deadline", q.group.ID)}
-		for memberIndex, member := range q.group.Members {
-			if err := q.links[memberIndex].getFailure(); err != nil {
-				parts = append(parts, fmt.Sprintf("%s: %v", member.Address, err))
+func (g *group) describeTimeout(operation *Operation) error {
+	if members := &g.members; g.timeouts.time != members.now {
+		parts := []string{fmt.Sprintf("no quorum of group %v before the deadline", members.description.ID)}
+		for memberIndex := range members.byIndex {
+			if err := members.byIndex[memberIndex].getFailure(); err != nil {
+				parts = append(parts, fmt.Sprintf("%s: %v", members.byIndex[memberIndex].address, err))
 			}
 		}
 		noQuorum := errors.New(strings.Join(parts, "; "))
-		q.timeout = timeoutErrors{q.now, noQuorum, fmt.Errorf("%w: %w", register.ErrUnavailable, noQuorum)}
+		g.timeouts = timeoutErrors{members.now, noQuorum, fmt.Errorf("%w: %w", register.ErrUnavailable, noQuorum)}
 	}
 	if operation.IsSent() {
-		return q.timeout.noQuorum
+		return g.timeouts.noQuorum
 	}
-	return q.timeout.unavailable
+	return g.timeouts.unavailable
 }

@@ -12,87 +12,103 @@ import (
 var ErrAbandoned = fmt.Errorf("%w: the write was not sent, because its deadline passed or its caller may have given up",
 	register.ErrUnavailable)
 
-// decideBatch advances the tasks of b, which has replies from a quorum. A task that those do not decide waits for
+// decider passes the replies of a quorum to the operations, and executes their actions.
+type decider struct {
+	*loopContext
+	groups *groupTable
+	// writer chooses the tags of the calls without a Writer.
+	writer abd.Writer
+}
+
+// decideSection advances the tasks of s, which has replies from a quorum. A task that those do not decide waits for
 // further replies or, if isFinal, repeats its phase.
-func (q *groupQueue) decideBatch(b *batch, isFinal bool) {
-	q.prefetchForDecision(b)
-	if isFinal && q.getAwaitedMembers(b)&^b.round.Counted() == 0 {
-		b.round.MarkExhaustive()
+func (d *decider) decideSection(s *section, isFinal bool) {
+	if isFinal && s.getAwaitedMembers()&^s.round.Counted() == 0 {
+		s.round.MarkExhaustive()
 	}
-	undecided := b.tasks[:0]
-	for index := range b.tasks {
-		if index%prefetchLength == 0 {
-			prefetchTasks(b.tasks, index, prefetchResultBuffer)
-		}
-		t := &b.tasks[index]
+	undecidedCount := 0
+	for index := range s.tasks {
+		prefetchLaterTasks(s.tasks, index, prefetchResultBuffer)
+		t := &s.tasks[index]
 		if t.hasEnded() {
 			continue
 		}
 		var action abd.Action
-		if b.phase == abd.PhaseStore {
-			action = t.operation.HandleStoreResult(b.round.IsAcknowledged(int(t.entryIndex)), isFinal)
+		if s.phase == abd.PhaseStore {
+			action = t.operation.HandleStoreResult(s.round.IsAcknowledged(int(t.entryIndex)), isFinal)
 		} else {
-			action = q.decideQuery(b, t, isFinal && !q.awaitsReservation(b, t))
+			action = d.decideQuery(s, t, isFinal && !s.awaitsReservation(t))
 		}
 		if action == abd.ActionAdmitWrite {
-			action = q.admitWrite(b, t)
+			action = d.admitWrite(s, t)
 		}
 		if action == abd.ActionNone {
-			undecided = append(undecided, *t)
+			s.tasks[undecidedCount] = *t
+			undecidedCount++
 		} else {
-			q.executeAction(t, action)
+			d.groups.executeAction(s.group, t, action)
 		}
 	}
-	clear(b.tasks[len(undecided):])
-	b.tasks = undecided
-	q.evaluateMembers(b)
+	clear(s.tasks[undecidedCount:])
+	s.tasks = s.tasks[:undecidedCount]
+	d.evaluateMembers(s)
 }
 
-// decideQuery passes the answers of b to the operation of t.
-func (q *groupQueue) decideQuery(b *batch, t *task, isFinal bool) abd.Action {
+// decideQuery passes the answers of s to the operation of t.
+func (d *decider) decideQuery(s *section, t *task, isFinal bool) abd.Action {
 	operation := t.operation
 	var result abd.QueryResult
-	b.round.Select(int(t.entryIndex), operation, &result)
+	s.round.Select(int(t.entryIndex), operation, &result)
 	if !t.reserveResult(result.ValueLength()) {
 		return operation.Fail(ErrResultLimit)
 	}
 	if operation.Kind == KindLookup && operation.GroupIndex() == 0 {
-		shard := q.routes.directory.GetShard(operation.Hash())
-		operation.Location = &Location{Shard: shard, Group: b.group.ID.String(), Replicas: b.group.Addresses()}
+		shard, owner := d.routes.directory.GetShard(operation.Hash()), s.description
+		operation.Location = &Location{Shard: shard, Group: owner.ID.String(), Replicas: owner.Addresses()}
 	}
 	t.valueLength = int32(result.ValueLength())
-	t.call.queryEndTime, t.call.queryEndAddress = q.now, q.replyAddress
+	t.call.queryEndTime, t.call.queryEndAddress = d.now, d.replyAddress
 	action := operation.HandleQueryResult(&result, isFinal)
 	switch {
-	case action == abd.ActionAwaitClocks && q.canAwaitClocks(b):
+	case action == abd.ActionAwaitClocks && s.canAwaitClocks():
 		return abd.ActionNone
 	case action == abd.ActionAwaitClocks:
 		return abd.ActionSyncDirectory
 	case operation.IsWriteBack():
 		t.valueLength = int32(operation.StoredValueLength()) // An earlier group may have returned the value (R10).
-		q.stats.WriteBackCount++
-	case action == abd.ActionReturn && operation.Kind.IsRead() && b.phase == abd.PhaseQuery &&
-		operation.GroupIndex() == 0 && !q.isBulk:
-		q.stats.OneRoundReadCount++
+		d.stats.WriteBackCount++
+	case action == abd.ActionReturn && operation.Kind.IsRead() && s.phase == abd.PhaseQuery &&
+		operation.GroupIndex() == 0 && !s.group.queue.isBulk:
+		d.stats.OneRoundReadCount++
 	}
 	return action
 }
 
-// admitWrite follows ActionAdmitWrite, which b has decided.
-func (q *groupQueue) admitWrite(b *batch, t *task) abd.Action {
-	if t.isTooLate(q.now) {
+// admitWrite follows ActionAdmitWrite, which s has decided.
+func (d *decider) admitWrite(s *section, t *task) abd.Action {
+	if t.isTooLate(d.now) {
 		return t.operation.Fail(ErrAbandoned)
 	}
-	action := t.startWrite(&q.table.writer, &b.round)
+	action := t.startWrite(&d.writer, &s.round)
 	t.valueLength = int32(t.operation.StoredValueLength())
 	return action
 }
 
-// canAwaitClocks reports whether b stays in flight for the clock of a further member (R23). Batches that wait for
-// silent members leave half of maxInFlightBatches to the other operations.
-func (q *groupQueue) canAwaitClocks(b *batch) bool {
-	hasCapacity := 2*len(q.batches[b.phase]) <= maxInFlightBatches && 2*q.inFlightBytes[b.phase] <= maxInFlightBytes
-	return hasCapacity || b.outstanding&q.getResponsiveMembers() != 0
+// evaluateMembers acts on what the replies to s, or their absence, show about the members.
+func (d *decider) evaluateMembers(s *section) {
+	for memberIndex := range (s.overdue & s.outstanding).All() {
+		s.getMember(memberIndex).recordOverdue(s.sendTime)
+	}
+	s.overdue = 0
+	for memberIndex := range (s.round.Counted() & s.round.Mismatched()).All() {
+		s.getMember(memberIndex).startSync(&s.group.queue)
+	}
+	if s.phase != abd.PhaseQuery {
+		return
+	}
+	for memberIndex := range s.round.Counted().All() {
+		s.group.members.health[memberIndex].RecordAnswers(d.now, s.entryCount, s.round.CountStaleAnswers(memberIndex))
+	}
 }
 
 // isTooLate reports whether a write must fail as not applied instead of getting a tag (R8, R24). An iteration applies

@@ -32,10 +32,10 @@ func (r *roundTripMeter) recordReply(sequence uint64, now time.Duration) {
 	r.sequence, r.sampleTime = 0, now
 }
 
-// slowMemberDetector compares the round trips of the members, and sets link.isSlow.
+// slowMemberDetector compares the round trips of the members, and sets member.isSlow.
 type slowMemberDetector struct {
 	*loopContext
-	queues *queueTable
+	groups *groupTable
 	// isReporting enables the log records and the statistics. It is set for the first loop, which is always active.
 	isReporting bool
 	// diagnosisTime is the time at which diagnoseMembers is next due.
@@ -46,33 +46,33 @@ type slowMemberDetector struct {
 func (d *slowMemberDetector) diagnoseMembers() {
 	d.diagnosisTime = d.now + diagnosisInterval
 	fastest := maxRetryDelay
-	for member := range d.queues.listMembers {
-		if member.roundTrip.sampleTime != 0 {
-			fastest = min(fastest, member.roundTrip.average)
+	for m := range d.groups.listMembers {
+		if m.roundTrip.sampleTime != 0 {
+			fastest = min(fastest, m.roundTrip.average)
 		}
 	}
-	for member := range d.queues.listMembers {
-		if !member.queue.group.hasShards { // No request would show that the member has recovered.
-			member.isSlow, member.roundTrip = false, roundTripMeter{}
+	for m := range d.groups.listMembers {
+		// Without shards, no request would show that the member has recovered.
+		if !d.groups.sets[m.id.setIndex].groups[m.id.sectionIndex].members.description.hasShards {
+			m.isSlow, m.roundTrip = false, roundTripMeter{}
 			continue
 		}
 		limit := slowRoundTrip + slowFactor*fastest
-		if member.isSlow {
+		if m.isSlow {
 			limit /= 2
 		}
-		isSlow := member.roundTrip.average > limit || member.health.HasOutage(d.now, member.queue.getExpectedDelay())
-		if isSlow != member.isSlow && d.isReporting {
-			member.logDiagnosis(isSlow)
+		isSlow := m.roundTrip.average > limit || m.hasOutage()
+		if isSlow != m.isSlow && d.isReporting {
+			m.logDiagnosis(isSlow)
 		}
-		member.isSlow = isSlow
+		m.isSlow = isSlow
 	}
 }
 
 // logDiagnosis writes in the background, because a full log pipe must not stop the loop.
-func (m *link) logDiagnosis(isSlow bool) {
-	config, failure := m.queue.config, m.getFailure()
-	logger := config.Logger.With("address", m.getAddress(), "group", m.queue.group.ID,
-		"round_trip", m.roundTrip.average)
+func (m *member) logDiagnosis(isSlow bool) {
+	config, failure := m.config, m.getFailure()
+	logger := config.Logger.With("address", m.address, "group", m.target.Group, "round_trip", m.roundTrip.average)
 	config.Runtime.Go(func() {
 		switch {
 		case !isSlow:

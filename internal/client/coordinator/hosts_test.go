@@ -1,8 +1,8 @@
 package coordinator
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -150,17 +150,39 @@ func (c *hostConn) Close()             { c.isClosed.Store(true) }
 func (*hostConn) IsAcknowledged() bool { return true }
 
 func (c *hostConn) Send(header, body []byte) bool {
-	parsed, _, err := wire.ParseRequest(header)
-	frame := sentFrame{RequestHeader: parsed, body: bytes.Clone(body), conn: &c.scriptedConn}
+	parsed, table, err := wire.ParseRequest(header)
+	frame := sentFrame{RequestHeader: parsed, body: slices.Concat(table, body), conn: &c.scriptedConn}
 	c.hosts.hostMutex.Lock()
 	defer c.hosts.hostMutex.Unlock()
 	if c.port <= hostNodeCount {
 		c.host.directFrameCount++
 	}
-	if parsed.Flags&wire.FlagFlushEnd == 0 {
+	switch {
+	case parsed.Kind.IsHostKind():
+		time.AfterFunc(hostRoundTrip, func() { c.receiveHostFrame(frame) })
+	case parsed.Flags&wire.FlagFlushEnd == 0:
 		time.AfterFunc(hostRoundTrip, func() { c.receiveFrame(frame)() })
 	}
 	return err == nil
+}
+
+// receiveHostFrame combines the replies that the sections get at once.
+func (c *hostConn) receiveHostFrame(frame sentFrame) {
+	sections, err := wire.AppendSections(nil, &frame.RequestHeader, frame.body)
+	if err != nil || c.port <= hostNodeCount {
+		c.hosts.t.Errorf("port %d got a host frame with error %v, expected a valid one for a relay", c.port, err)
+	}
+	var combined combinedReply
+	for index, section := range sections {
+		if !section.IsOmitted() {
+			header := section.ExpandHeader(&frame.RequestHeader, index)
+			c.receiveFrame(sentFrame{RequestHeader: header, body: section.Body, conn: frame.conn, combined: &combined})()
+		}
+	}
+	if combined.covered != 0 {
+		header := wire.AppendCombinedHeader(nil, frame.Kind, frame.ID, uint64(time.Now().UnixMicro()), combined.covered)
+		frame.conn.deliverFrame(append(header, combined.bodies...))
+	}
 }
 
 // receiveFrame returns the response of the port, which must run without hostMutex.
@@ -183,6 +205,7 @@ func (c *hostConn) receiveFrame(frame sentFrame) (respond func()) {
 		refusal := wire.ReplyHeader{Kind: frame.Kind, ID: frame.ID, Status: wire.StatusNoRoute}
 		return func() { _ = c.handler.HandleFrame(c, refusal.Append(nil)) } // The header is valid.
 	case state == portPaused || nodeState == portPaused:
+		frame.combined = nil
 		n.pausedFrames = append(n.pausedFrames, func() { c.receiveFrame(frame)() })
 		return func() {}
 	case frame.Kind == wire.GetStatus.Kind:

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
@@ -31,16 +30,34 @@ type inbox struct {
 	isFlushScheduled    bool
 	isStarted, isClosed bool
 
-	replies replyBuffer
+	replyMutex sync.Mutex
+	replies    replyBuffer
 	// callCount is the number of calls of Submit and SubmitAsync that have not ended.
 	callCount  atomic.Int64
 	closedLoop pacing.ClosedLoopDetector
 }
 
-// replyBuffer holds the reply frames for a loop, each behind its length in 4 bytes.
+// replyBuffer holds the events of the connections of a loop, in their order.
 type replyBuffer struct {
-	mutex  sync.Mutex
+	// frames holds the concatenated frames, and ends the source and the end offset of each.
 	frames []byte
+	ends   []frameEnd
+}
+
+type frameEnd struct {
+	source *replySource
+	offset int
+}
+
+// all iterates over the frames and their sources.
+func (b *replyBuffer) all(yield func(*replySource, []byte) bool) {
+	offset := 0
+	for _, end := range b.ends {
+		if !yield(end.source, b.frames[offset:end.offset]) {
+			return
+		}
+		offset = end.offset
+	}
 }
 
 // submitCall hands call to the loop, or returns the reason for which all its operations must fail.
@@ -98,16 +115,17 @@ func (in *inbox) postEvent(event func()) {
 	in.loop.signal.Notify()
 }
 
-// postReply copies a query or store reply for the loop's next iteration.
-func (in *inbox) postReply(frame []byte) {
+// postReply copies a query or store reply for the loop's next iteration. An empty frame reports a disconnection.
+func (in *inbox) postReply(source *replySource, frame []byte) {
+	in.replyMutex.Lock()
 	replies := &in.replies
-	replies.mutex.Lock()
-	wasEmpty := len(replies.frames) == 0
-	replies.frames = append(binary.LittleEndian.AppendUint32(replies.frames, uint32(len(frame))), frame...)
-	replies.mutex.Unlock()
+	wasEmpty := len(replies.ends) == 0
+	replies.frames = append(replies.frames, frame...)
+	replies.ends = append(replies.ends, frameEnd{source, len(replies.frames)})
+	in.replyMutex.Unlock()
 	switch {
 	case !wasEmpty:
-	case in.callCount.Load() <= 1:
+	case in.callCount.Load() <= 1 && len(frame) > 0:
 		in.loop.tryIteration(true)
 	default:
 		in.loop.signal.Notify()
@@ -123,18 +141,12 @@ func (in *inbox) takeInput(spare input) (taken input) {
 	return taken
 }
 
-// takeReplies returns replyBuffer.frames, and collects later frames in the memory of spare.
-func (in *inbox) takeReplies(spare []byte) (frames []byte) {
-	in.replies.mutex.Lock()
-	defer in.replies.mutex.Unlock()
-	frames, in.replies.frames = in.replies.frames, spare[:0]
-	return frames
-}
-
-// cutFrame returns the first frame of a result of takeReplies, and the remaining frames.
-func cutFrame(frames []byte) (frame, remaining []byte) {
-	end := 4 + binary.LittleEndian.Uint32(frames)
-	return frames[4:end], frames[end:]
+// takeReplies returns the replies so far, and collects later ones in the memory of spare.
+func (in *inbox) takeReplies(spare replyBuffer) (taken replyBuffer) {
+	in.replyMutex.Lock()
+	defer in.replyMutex.Unlock()
+	taken, in.replies = in.replies, replyBuffer{frames: spare.frames[:0], ends: spare.ends[:0]}
+	return taken
 }
 
 // publishFlushSchedule tells endSubmission whether the loop will flush without a wakeup.

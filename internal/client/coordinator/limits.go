@@ -23,7 +23,7 @@ const (
 	operationOverheadBytes = 256
 	// maxInboxOperationCount bounds the operations that a loop has not yet put into a queue.
 	maxInboxOperationCount = maxQueuedBytes / operationOverheadBytes
-	// maxBacklogLength bounds a backlog to 16 KiB.
+	// maxBacklogLength bounds a backlog to 32 KiB.
 	maxBacklogLength = 1024
 	// unmeteredValueBytes is the size up to which values are not passed to Call.ReserveResult.
 	unmeteredValueBytes = 1 << 10
@@ -53,7 +53,7 @@ const maxWakeChainLength = 32
 // Limits on batches.
 const (
 	maxBatchBytes = 256 << 10
-	// A phase has at most this many batches and bytes in flight, which stays below a connection's queue limit.
+	// A group has at most this many sections and bytes of a phase in flight, which stays below a connection's queue limit.
 	maxInFlightBatches = 16
 	maxInFlightBytes   = 2 << 20
 	// maxOutageEntryCount bounds a batch for a group without a quorum. Encoding and resending its whole backlog would

@@ -11,6 +11,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // loop is a task that runs the operations of its calls, for all groups. Each iteration passes the input of the inbox to
@@ -19,7 +20,7 @@ type loop struct {
 	coordinator *Coordinator
 	index       int
 	signal      platform.Signal
-	// isFull is the result of queueTable.isFull at the end of the last iteration.
+	// isFull is the result of groupTable.isFull at the end of the last iteration.
 	isFull atomic.Bool
 	// concurrency is used only by run.
 	concurrency pacing.ConcurrencyPolicy
@@ -28,16 +29,21 @@ type loop struct {
 	// mutex is held for an iteration, and guards the remaining fields. The data path never waits for it.
 	mutex       sync.Mutex
 	context     loopContext
-	calls       callTable
-	queues      queueTable
+	calls       callList
 	relays      relayTable
+	groups      groupTable
+	admitter    admitter
+	sender      sender
+	decider     decider
 	flusher     flusher
+	receiver    receiver
+	retrier     retrier
 	slowMembers slowMemberDetector
 	// wakeTime is the time at which run starts an iteration without a notification.
 	wakeTime time.Duration
-	// input and frames are the buffers of the current iteration. The next one swaps them with those of the inbox.
-	input  input
-	frames []byte
+	// input and replies are the buffers of the current iteration. The next one swaps them with those of the inbox.
+	input   input
+	replies replyBuffer
 }
 
 // loopContext is the state that all parts of a loop share. Each part embeds a pointer to it.
@@ -50,30 +56,52 @@ type loopContext struct {
 	// now is the start of the current iteration, and wallClock is the same time in Unix microseconds.
 	now       time.Duration
 	wallClock uint64
-	// routes is changed only by queueTable.setRoutes.
+	// routes is changed only by groupTable.setRoutes.
 	routes *routingTable
 	// replyAddress is the address of the member whose reply is being applied. It is empty after the last reply.
 	replyAddress string
-	stats        Stats
+	// lastSequence is the last result of takeSequence.
+	lastSequence uint64
+	// timerTime is at most the earliest timer of any group or batch.
+	timerTime time.Duration
+	stats     Stats
 }
 
 func (c *loopContext) usesRelays() bool { return len(c.routes.groups) >= c.config.MinRelayedGroupCount }
 
+// takeSequence returns a number that identifies a batch, a barrier or a probe, and exceeds those of the earlier ones.
+func (c *loopContext) takeSequence() uint64 {
+	c.lastSequence++
+	return c.lastSequence
+}
+
+// scheduleTimer makes retrier.runTimers due no later than dueTime.
+func (c *loopContext) scheduleTimer(dueTime time.Duration) { c.timerTime = min(c.timerTime, dueTime) }
+
+// newSentRequest returns the element of a backlog for the request with sequence that sections have just been sent.
+func (c *loopContext) newSentRequest(sequence uint64, sections wire.SectionSet) sentRequest {
+	return sentRequest{sequence: sequence, lastSequence: c.lastSequence, sendTime: c.now, unanswered: sections}
+}
+
+// newLoop connects the parts of a loop. Each refers only to those before it.
 func newLoop(c *Coordinator, index int) *loop {
 	l := &loop{coordinator: c, index: index, signal: c.config.Runtime.NewSignal()}
 	l.inbox = inbox{coordinator: c, loop: l}
-	l.context = loopContext{config: &c.config, client: c.client, inbox: &l.inbox, routes: c.routes.Load()}
-	context := &l.context
-	l.calls = callTable{loopContext: context, queues: &l.queues, expiryTime: never}
-	l.queues = queueTable{
-		loopContext: context, calls: &l.calls, flusher: &l.flusher, relays: &l.relays,
-		retryTime: never, writer: abd.NewWriter(c.config.Runtime.Random()),
-	}
-	l.relays = relayTable{loopContext: context, queues: &l.queues}
+	l.context = loopContext{config: &c.config, client: c.client, inbox: &l.inbox, routes: c.routes.Load(), timerTime: never}
+	context, groups := &l.context, &l.groups
+	l.calls = callList{loopContext: context}
+	l.relays = relayTable{loopContext: context}
+	l.groups = groupTable{loopContext: context, calls: &l.calls, relays: &l.relays}
+	l.admitter = admitter{loopContext: context, calls: &l.calls, groups: groups, expiryTime: never}
+	l.sender = sender{loopContext: context, groups: groups, frames: hostFrameWriter{loopContext: context}}
+	l.decider = decider{loopContext: context, groups: groups, writer: abd.NewWriter(c.config.Runtime.Random())}
 	l.flusher = flusher{
-		loopContext: context, relays: &l.relays, policy: pacing.FlushPolicy{Parameters: c.config.Pacing},
+		loopContext: context, groups: groups, relays: &l.relays, sender: &l.sender,
+		builder: batchBuilder{loopContext: context}, policy: pacing.FlushPolicy{Parameters: c.config.Pacing},
 	}
-	l.slowMembers = slowMemberDetector{loopContext: context, queues: &l.queues, isReporting: index == 0}
+	l.receiver = receiver{loopContext: context, groups: groups, sender: &l.sender, decider: &l.decider, flusher: &l.flusher}
+	l.retrier = retrier{loopContext: context, groups: groups, sender: &l.sender, decider: &l.decider}
+	l.slowMembers = slowMemberDetector{loopContext: context, groups: groups, isReporting: index == 0}
 	return l
 }
 
@@ -133,38 +161,36 @@ func (l *loop) tryIteration(mayComplete bool) {
 func (l *loop) runIteration() (wakeTime time.Duration) {
 	l.processInput()
 	now := l.context.now
-	if now >= l.calls.getExpiryCheckTime() {
-		l.calls.expireCalls()
+	if now >= l.admitter.getExpiryCheckTime() {
+		l.admitter.expireCalls()
 	}
-	if now >= l.queues.retryTime {
-		l.queues.runTimers()
+	if now >= l.context.timerTime {
+		l.retrier.runTimers()
 	}
 	if now >= l.slowMembers.diagnosisTime {
 		l.slowMembers.diagnoseMembers()
-		l.relays.closeUnusedRelays()
+		l.relays.closeUnusedRelays(l.groups.listMembers)
 	}
 	flushTime := l.flusher.flushQueues(len(l.calls.pending), len(l.calls.completions))
-	l.isFull.Store(l.queues.isFull())
-	return min(flushTime, l.queues.retryTime, l.calls.getExpiryCheckTime())
+	l.isFull.Store(l.groups.isFull())
+	return min(flushTime, l.context.timerTime, l.admitter.getExpiryCheckTime())
 }
 
 // processInput applies the replies, admits the new calls and runs the events. It reads the clock after it has taken
 // them, so all of them arrived before loopContext.now.
 func (l *loop) processInput() {
 	l.input = l.inbox.takeInput(l.input)
-	l.frames = l.inbox.takeReplies(l.frames)
+	l.replies = l.inbox.takeReplies(l.replies)
 	clock := l.context.config.Runtime
 	l.context.now, l.context.wallClock = clock.Now(), platform.ReadUnixMicroseconds(clock)
 	if routes := l.coordinator.routes.Load(); routes != l.context.routes {
-		l.queues.setRoutes(routes)
+		l.groups.setRoutes(routes)
 	}
-	for remaining := l.frames; len(remaining) > 0; {
-		var frame []byte
-		frame, remaining = cutFrame(remaining)
-		l.queues.handleReply(frame)
+	for source, frame := range l.replies.all {
+		l.receiver.handleFrame(source, frame)
 	}
 	l.context.replyAddress = ""
-	l.calls.admitCalls(l.input.calls)
+	l.admitter.admitCalls(l.input.calls)
 	for _, event := range l.input.events {
 		event()
 	}
@@ -189,7 +215,7 @@ func (l *loop) adjustLoopCount(utilization float64) {
 // shutDown fails every call and closes every connection. The inbox accepts no further call.
 func (l *loop) shutDown() {
 	l.processInput()
-	l.calls.abortAllCalls(register.ErrClosed)
-	l.queues.closeConnections()
+	l.admitter.abortAllCalls(register.ErrClosed)
+	l.groups.closeConnections()
 	l.relays.closeConnections()
 }

@@ -5,97 +5,138 @@ import (
 	"slices"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/health"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// memberSelection is the destination of a first query.
-type memberSelection struct {
-	queried quorum.Set
-	// valueSources is the subset of queried that returns values.
-	valueSources quorum.Set
-}
-
-// selectMembers normally returns the three healthiest members. While all are healthy, every coordinator selects the
-// same three, so only those wake up for queries. Different groups start at different members, which spreads the load
-// over the zones.
-//
-// In a cluster with relays, a call would wait for the slowest of many hosts. Its queries therefore go to every member
-// that answers, also a late one, and three return values, so that any quorum decides them (journal/store-phase.md).
-func (q *groupQueue) selectMembers(b *batch) (selection memberSelection) {
-	order, availableCount := q.health.Rank(q.now, q.getExpectedDelay(), q.group.firstMemberIndex)
-	// A backlog drains only if new queries avoid it. Their hedges would otherwise take the capacity that it needs.
-	var backlogDelays [quorum.MemberCount]time.Duration
-	for memberIndex := range q.links {
-		backlogDelays[memberIndex] = q.links[memberIndex].getBacklogDelay(abd.PhaseQuery)
-	}
-	if backlogDelays != [quorum.MemberCount]time.Duration{} {
-		slices.SortStableFunc(order[:availableCount], func(a, b int) int {
-			return cmp.Compare(backlogDelays[a], backlogDelays[b])
-		})
-	}
-	queriedCount, sourceCount := quorum.Size, 1
-	if q.isRelayable(len(b.body)) && b.entryCount <= maxRedundantEntryCount {
-		queriedCount, sourceCount = max(availableCount, quorum.Size), quorum.Size
-	}
-	queried, zone := order[:queriedCount], q.config.Zone
-	for position, memberIndex := range queried {
-		selection.queried |= quorum.SetOf(memberIndex)
-		if zone != "" && zone == q.group.Members[memberIndex].Zone && backlogDelays[memberIndex] == 0 {
-			queried[0], queried[position] = memberIndex, queried[0]
-		}
-	}
-	for _, memberIndex := range queried[:sourceCount] {
-		selection.valueSources |= quorum.SetOf(memberIndex)
-	}
-	return selection
+// phaseDelays holds moving averages of the time from a request to its quorum in one group.
+type phaseDelays struct {
+	query, store pacing.MovingAverage
 }
 
 // getHedgeDelay returns the time after which a request of phase is overdue.
-func (q *groupQueue) getHedgeDelay(phase abd.Phase) time.Duration {
-	duration := q.queryDuration
+func (d *phaseDelays) getHedgeDelay(phase abd.Phase) time.Duration {
+	duration := d.query
 	if phase == abd.PhaseStore {
-		duration = max(duration, q.storeDuration)
+		duration = max(duration, d.store)
 	}
 	return minHedgeDelay + 2*duration.Mean()
 }
 
 // getExpectedDelay returns the time within which a healthy member answers any request.
-func (q *groupQueue) getExpectedDelay() time.Duration { return q.getHedgeDelay(abd.PhaseStore) }
+func (d *phaseDelays) getExpectedDelay() time.Duration { return d.getHedgeDelay(abd.PhaseStore) }
 
-func (q *groupQueue) filterMembers(isIncluded func(member *link) bool) (members quorum.Set) {
-	for memberIndex := range q.links {
-		if isIncluded(&q.links[memberIndex]) {
+// memberTable holds the members of one group, and chooses those that get a request.
+type memberTable struct {
+	*loopContext
+	description *groupDescription
+	// isBulk reports that the connections of the members carry large values.
+	isBulk  bool
+	delays  phaseDelays
+	health  health.Group
+	byIndex [quorum.MemberCount]member
+}
+
+// setDescription applies a later description of the group, or the first.
+func (t *memberTable) setDescription(description *groupDescription) {
+	cluster := t.routes.directory.Manifest.ClusterID
+	for memberIndex, described := range description.Members {
+		current := &t.byIndex[memberIndex]
+		switch {
+		case t.description == nil || current.address != described.Address:
+			current.route = relayRoute{}
+		case t.description.View[memberIndex] != description.View[memberIndex]:
+			current.route.discoveryTime = 0 // The member may have restarted with another relay port.
+		}
+		current.address = described.Address
+		current.target = wire.Target{Cluster: cluster, Group: description.ID, MemberIndex: memberIndex}
+		current.direct.peer.SetAddress(described.Address)
+	}
+	t.description = description
+}
+
+// newRequest returns a request of phase without a body.
+func (t *memberTable) newRequest(phase abd.Phase, sequence uint64) request {
+	created := request{kind: getRequestKind(phase), sequence: sequence, description: t.description}
+	if t.isBulk || (t.config.IsBackground && phase == abd.PhaseStore) {
+		created.flags = wire.FlagBulk
+	}
+	return created
+}
+
+// isRelayable reports whether a request with bodyBytes takes a relay where there is one.
+func (t *memberTable) isRelayable(bodyBytes int) bool {
+	return t.usesRelays() && !t.isBulk && bodyBytes <= maxRelayedBytes
+}
+
+// selectQueried returns the destination of a first query, and its subset that returns values.
+//
+// That is normally the three healthiest members. While all are healthy, every coordinator selects the same three, so
+// only those wake up for queries. Different groups start at different members, which spreads the load over the zones.
+//
+// In a cluster with relays, a call would wait for the slowest of many hosts. A query with isRedundant therefore goes to
+// every member that answers, also a late one, and three return values, so that any quorum decides it
+// (journal/store-phase.md).
+func (t *memberTable) selectQueried(isRedundant bool) (queried, valueSources quorum.Set) {
+	order, availableCount := t.health.Rank(t.now, t.delays.getExpectedDelay(), t.description.firstMemberIndex)
+	// A backlog drains only if new queries avoid it. Their hedges would otherwise take the capacity that it needs.
+	var backlogAges [quorum.MemberCount]time.Duration
+	toleratedAge := t.delays.getHedgeDelay(abd.PhaseQuery) + backlogTolerance
+	for _, memberIndex := range order[:max(availableCount, quorum.Size)] {
+		backlogAges[memberIndex] = t.byIndex[memberIndex].getBacklogAge(wire.KindQuery, toleratedAge)
+	}
+	if backlogAges != [quorum.MemberCount]time.Duration{} {
+		slices.SortStableFunc(order[:availableCount], func(a, b int) int {
+			return cmp.Compare(backlogAges[a], backlogAges[b])
+		})
+	}
+	queriedCount, sourceCount := quorum.Size, 1
+	if isRedundant {
+		queriedCount, sourceCount = max(availableCount, quorum.Size), quorum.Size
+	}
+	zone := t.config.Zone
+	for position, memberIndex := range order[:queriedCount] {
+		queried |= quorum.SetOf(memberIndex)
+		if zone != "" && zone == t.description.Members[memberIndex].Zone && backlogAges[memberIndex] == 0 {
+			order[0], order[position] = memberIndex, order[0]
+		}
+	}
+	for _, memberIndex := range order[:sourceCount] {
+		valueSources |= quorum.SetOf(memberIndex)
+	}
+	return queried, valueSources
+}
+
+func (t *memberTable) filter(isIncluded func(*member) bool) (members quorum.Set) {
+	for memberIndex := range t.byIndex {
+		if isIncluded(&t.byIndex[memberIndex]) {
 			members |= quorum.SetOf(memberIndex)
 		}
 	}
 	return members
 }
 
-func (q *groupQueue) getResponsiveMembers() quorum.Set {
-	now, expectedDelay := q.now, q.getExpectedDelay()
-	return q.filterMembers(func(member *link) bool { return member.health.IsResponsive(now, expectedDelay) })
+func (t *memberTable) getResponsive() quorum.Set {
+	return t.health.GetResponsive(t.now, t.delays.getExpectedDelay())
 }
 
 // hasOutage reports whether a quorum of the members is down or silent.
-func (q *groupQueue) hasOutage() bool {
-	now, expectedDelay := q.now, q.getExpectedDelay()
-	return q.filterMembers(func(member *link) bool { return member.health.HasOutage(now, expectedDelay) }).IsQuorum()
+func (t *memberTable) hasOutage() bool { return t.filter((*member).hasOutage).IsQuorum() }
+
+// getBroadcastReceivers returns all members but the silent ones, which get only an occasional frame.
+func (t *memberTable) getBroadcastReceivers() quorum.Set {
+	return t.health.GetReceivers(t.now, t.delays.getExpectedDelay())
 }
 
-// getBroadcastMembers returns all members but the silent ones, which get only an occasional frame.
-func (q *groupQueue) getBroadcastMembers() quorum.Set {
-	now, expectedDelay := q.now, q.getExpectedDelay()
-	return q.filterMembers(func(member *link) bool {
-		return !member.health.IsSilent(now, expectedDelay) || member.health.IsProbeDue(now)
-	})
-}
-
-// getProbedMembers returns the members whose round trip has not been measured for probeInterval. A congested group
-// gets no probes.
-func (q *groupQueue) getProbedMembers() quorum.Set {
-	if q.now < max(q.congestion.endTime, q.probe.endTime) || q.congestion.queryDelay.Mean() > maxProbedRoundTrip {
-		return 0
+// getUnmeasured returns those of candidates whose round trip has not been measured for probeInterval.
+func (t *memberTable) getUnmeasured(candidates quorum.Set) (members quorum.Set) {
+	for memberIndex := range candidates.All() {
+		if !t.isBulk && t.byIndex[memberIndex].roundTrip.needsProbe(t.now) {
+			members |= quorum.SetOf(memberIndex)
+		}
 	}
-	return q.filterMembers(func(member *link) bool { return !q.isBulk && member.roundTrip.needsProbe(q.now) })
+	return members
 }

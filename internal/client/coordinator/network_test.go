@@ -49,6 +49,13 @@ type sentFrame struct {
 	wire.RequestHeader
 	body []byte
 	conn *scriptedConn
+	// combined, if set, collects the reply if a combined one can cover it.
+	combined *combinedReply
+}
+
+type combinedReply struct {
+	covered wire.SectionSet
+	bodies  []byte
 }
 
 type scriptedConn struct {
@@ -115,10 +122,19 @@ func (n *scriptedNetwork) sendReply(frame sentFrame, body []byte) {
 	if header.Stamp.Hash() == frame.StampHash {
 		header.Flags = wire.FlagExpectedStamp
 	}
-	if err := frame.conn.handler.HandleFrame(frame.conn, append(header.Append(nil), body...)); err != nil {
-		n.t.Errorf("HandleFrame: %v", err)
+	if combined := frame.combined; combined != nil && header.Flags == wire.FlagExpectedStamp {
+		_, sectionIndex := wire.SplitSectionID(frame.ID)
+		combined.covered, combined.bodies = combined.covered|1<<sectionIndex, append(combined.bodies, body...)
+		return
 	}
-	platform.EndBatch(frame.conn, frame.conn.handler)
+	frame.conn.deliverFrame(append(header.Append(nil), body...))
+}
+
+func (c *scriptedConn) deliverFrame(frame []byte) {
+	if err := c.handler.HandleFrame(c, frame); err != nil {
+		c.network.t.Errorf("HandleFrame: %v", err)
+	}
+	platform.EndBatch(c, c.handler)
 }
 
 // answerFrames acknowledges stores, and answers each entry of a query with value. With nil, the names are absent.

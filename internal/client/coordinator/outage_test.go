@@ -11,23 +11,23 @@ import (
 )
 
 // fillBatchSlots submits calls that get no answer, so that later ones wait. It returns their queue.
-func (n *scriptedNetwork) fillBatchSlots() *groupQueue {
+func (n *scriptedNetwork) fillBatchSlots() *taskQueue {
 	for range maxInFlightBatches {
 		n.submitCall(KindGet, 1, nil)
 		time.Sleep(flushDelay)
 	}
 	synctest.Wait()
-	return n.coordinator.loops[0].queues.open[0]
+	return &n.coordinator.loops[0].groups.all[0].queue
 }
 
 func TestF68BacklogIsSentInSmallBatchesUntilTheGroupAnswers(t *testing.T) {
 	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
-		queue := n.fillBatchSlots()
+		n.fillBatchSlots()
 		backlog := n.submitCall(KindGet, wire.MaxBatchEntries, nil)
 		time.Sleep(DefaultTimeout - 8*flushDelay)
 		synctest.Wait()
-		batches := queue.batches[abd.PhaseQuery]
-		if actual := batches[len(batches)-1].entryCount; actual != maxOutageEntryCount {
+		batches := n.coordinator.loops[0].groups.sets[0].batches
+		if actual := batches[len(batches)-1].sections[0].entryCount; actual != maxOutageEntryCount {
 			t.Errorf("entryCount = %d during the outage, expected %d", actual, maxOutageEntryCount)
 		}
 		for range 2 {

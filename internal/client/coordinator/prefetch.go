@@ -3,13 +3,14 @@ package coordinator
 import (
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // The state of a call leaves the cache while the call waits, and the tasks of one batch come from many calls. Each pass
 // therefore starts loading the later items early, so that their cache misses overlap.
 
 // prefetchQueues loads the first of calls, and the ends of the lists of new queries if calls will reach most of them.
-func (t *queueTable) prefetchQueues(calls []*Call) {
+func (t *groupTable) prefetchQueues(calls []*Call) {
 	calls = calls[:min(len(calls), prefetchLength)]
 	for _, call := range calls {
 		prefetch.Value(call)
@@ -18,32 +19,28 @@ func (t *queueTable) prefetchQueues(calls []*Call) {
 	for _, call := range calls {
 		operationCount += len(call.Operations)
 	}
-	if operationCount < len(t.open) {
+	if operationCount < len(t.all) {
 		return
 	}
-	for _, queue := range t.open {
-		prefetch.Value(&queue.waiting[abd.PhaseQuery])
+	for _, g := range t.all {
+		prefetch.Value(&g.queue.waiting[abd.PhaseQuery])
 	}
-	for _, queue := range t.open {
-		queue.prefetchListEnd(abd.PhaseQuery)
+	for _, g := range t.all {
+		g.queue.prefetchListEnd(abd.PhaseQuery)
 	}
 }
 
-func (q *groupQueue) prefetchListEnd(phase abd.Phase) {
+func (q *taskQueue) prefetchListEnd(phase abd.Phase) {
 	const taskCount = 8
 	waiting := q.waiting[phase]
 	prefetch.Slice(waiting[len(waiting):min(len(waiting)+taskCount, cap(waiting))])
 }
 
-// prefetchForDecision loads what decideBatch needs, apart from the tasks.
-func (q *groupQueue) prefetchForDecision(b *batch) {
-	b.round.PrefetchAnswers()
-	if b.phase == abd.PhaseStore {
-		prefetch.Value(&q.writeLatency)
-		return
-	}
-	prefetch.Value(&q.readLatency)
-	q.prefetchListEnd(abd.PhaseStore)
+// prefetchForDecision loads what decider.decideSection first needs of the sections of b that are in decidable.
+func (b *batch) prefetchForDecision(decidable wire.SectionSet) {
+	prefetchFirstTasks(decidable, prefetchResultBuffer, func(sectionIndex int) []task {
+		return b.getSection(sectionIndex).tasks
+	})
 }
 
 // prefetchCalls is called for each index in a pass over calls, after prefetchQueues.
@@ -68,22 +65,39 @@ func prefetchLaterOperation(operations []Operation, index int) {
 	}
 }
 
-// prefetchTasks is called for each index that is a multiple of prefetchLength in a pass over tasks. It loads their
-// calls, their operations and the memory that prefetchBuffers selects.
-func prefetchTasks(tasks []task, index int, prefetchBuffers func(*Operation)) {
-	getChunk := func(chunkOffset int) []task {
-		start := index + chunkOffset*prefetchLength
-		return tasks[min(start, len(tasks)):min(start+prefetchLength, len(tasks))]
+// prefetchFirstTasks precedes a pass over the tasks that getTasks returns for each of sections. It loads the first
+// calls and operations of each, and the memory that prefetchBuffers selects.
+func prefetchFirstTasks(sections wire.SectionSet, prefetchBuffers func(*Operation), getTasks func(int) []task) {
+	for sectionIndex := range sections.All() {
+		tasks := getTasks(sectionIndex)
+		prefetchOperations(tasks[:min(len(tasks), 2*prefetchLength)])
 	}
-	current := getChunk(0)
-	if index == 0 {
-		prefetch.Slice(current)
-		prefetchOperations(current)
+	for sectionIndex := range sections.All() {
+		prefetchTaskBuffers(getChunk(getTasks(sectionIndex), 0), prefetchBuffers)
 	}
-	prefetch.Slice(getChunk(2))
-	prefetchOperations(getChunk(1))
-	for index := range current {
-		if t := &current[index]; !t.hasEnded() {
+}
+
+// prefetchLaterTasks continues prefetchFirstTasks. It is called for each index in the pass over tasks.
+func prefetchLaterTasks(tasks []task, index int, prefetchBuffers func(*Operation)) {
+	if index%prefetchLength == 0 && len(tasks) > prefetchLength {
+		prefetchChunks(tasks[index:], prefetchBuffers)
+	}
+}
+
+func prefetchChunks(tasks []task, prefetchBuffers func(*Operation)) {
+	prefetch.Slice(getChunk(tasks, 3))
+	prefetchOperations(getChunk(tasks, 2))
+	prefetchTaskBuffers(getChunk(tasks, 1), prefetchBuffers)
+}
+
+func getChunk(tasks []task, chunkIndex int) []task {
+	start := chunkIndex * prefetchLength
+	return tasks[min(start, len(tasks)):min(start+prefetchLength, len(tasks))]
+}
+
+func prefetchTaskBuffers(tasks []task, prefetchBuffers func(*Operation)) {
+	for index := range tasks {
+		if t := &tasks[index]; !t.hasEnded() {
 			prefetchBuffers(t.operation)
 		}
 	}

@@ -1,193 +1,154 @@
 package coordinator
 
 import (
+	"iter"
 	"slices"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/health"
-	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/abd"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// queuesPerGroup gives large values a queue of their own, and with it their own connections.
-const queuesPerGroup = 2
+// queueSummary is what the flusher and the loop need to know of all taskQueues.
+type queueSummary struct {
+	// ready holds, for each set index, the groups that may be able to send. readySets lists those with any.
+	ready     []wire.SectionSet
+	readySets []uint32
+	// hasUrgentQueue reports that a ready group would gain nothing from waiting for the next flush.
+	hasUrgentQueue bool
+	// queuedBytes is the sum of taskQueue.queuedBytes.
+	queuedBytes int
+	// inFlightQueryCount is the number of undecided sections of abd.PhaseQuery.
+	inFlightQueryCount int
+}
 
-// groupQueue holds the tasks of one loop that need one group.
-type groupQueue struct {
+// taskQueue holds the tasks of one group that are in no batch, and limits those that are. The limits are per group, so
+// that one which is slow does not delay the others of its hostSet.
+type taskQueue struct {
 	*loopContext
-	table  *queueTable
+	summary  *queueSummary
+	calls    *callList
+	position groupPosition
+	// isBulk reports that the tasks have large values.
 	isBulk bool
-	// isReady reports that the queue is in flusher.readyQueues.
-	isReady       bool
+	// isReady reports that the group is in queueSummary.ready.
+	isReady bool
+	// hasEndedTasks reports that a call with a task of the group was aborted.
 	hasEndedTasks bool
-	// queuedWriteBytes is the part of queuedBytes that is not for reads.
+	// queuedBytes covers all pending operations of the group, and queuedWriteBytes those that are not reads.
 	queuedBytes, queuedWriteBytes int
 
-	waiting [abd.PhaseCount][]task
-	// batches are in flight, oldest first.
-	batches       [abd.PhaseCount][]*batch
-	inFlightBytes [abd.PhaseCount]int
+	waiting      [abd.PhaseCount][]task
+	inFlight     [abd.PhaseCount]struct{ sectionCount, byteCount int }
+	lastSendTime time.Duration
 	// deferred tasks wait for a directory sync, at most until resumeTime, before they repeat their phase.
 	deferred   []task
 	resumeTime time.Duration
+	// held tasks wait for overloadControl to admit them.
+	held []task
 
-	calls   *callTable
-	flusher *flusher
-	// index is the index of the queue in queueTable.byIndex.
-	index        int
-	group        *groupDescription
-	lastSequence uint64
-	lastSendTime time.Duration
-	// queryDuration and storeDuration are moving averages of the time from a request to its quorum.
-	queryDuration, storeDuration pacing.MovingAverage
-	congestion                   congestion
-	probe                        admissionProbe
-	health                       health.Group
-	links                        [quorum.MemberCount]link
-	timeout                      timeoutErrors
-	readLatency, writeLatency    LatencyHistogram
+	readLatency, writeLatency LatencyHistogram
 }
 
-func newGroupQueue(table *queueTable, index int, isBulk bool) *groupQueue {
-	q := &groupQueue{
-		loopContext: table.loopContext, table: table, calls: table.calls, flusher: table.flusher,
-		index: index, isBulk: isBulk, storeDuration: pacing.MovingAverage(2 * minHedgeDelay),
-	}
-	if len(table.open) > 0 { // The first requests would otherwise be overdue on any network with a longer round trip.
-		q.queryDuration, q.storeDuration = table.open[0].queryDuration, table.open[0].storeDuration
-	}
-	for memberIndex := range q.links {
-		q.links[memberIndex].initialize(q, memberIndex)
-	}
-	q.setGroup(q.routes.groups[index/queuesPerGroup])
-	return q
-}
-
-func (q *groupQueue) setGroup(group *groupDescription) {
-	for memberIndex, member := range group.Members {
-		switch route := &q.links[memberIndex].relayRoute; {
-		case q.group == nil || q.group.Members[memberIndex].Address != member.Address:
-			*route = relayRoute{}
-		case q.group.View[memberIndex] != group.View[memberIndex]:
-			route.discoveryTime = 0 // The member may have restarted with another relay port.
-		}
-		q.links[memberIndex].direct.peer.SetAddress(member.Address)
-	}
-	q.group = group
-}
-
-func (q *groupQueue) addQueuedBytes(operation *Operation, deltaBytes int) {
+func (q *taskQueue) addQueuedBytes(operation *Operation, deltaBytes int) {
 	q.queuedBytes += deltaBytes
 	if !operation.Kind.IsRead() {
 		q.queuedWriteBytes += deltaBytes
 	}
-	q.table.queuedBytes += deltaBytes
+	q.summary.queuedBytes += deltaBytes
 }
 
 // addTask queues a task for the next batch of its phase.
-func (q *groupQueue) addTask(t *task) {
+func (q *taskQueue) addTask(t *task) {
 	phase := t.operation.Phase()
 	q.waiting[phase] = append(q.waiting[phase], *t)
 	if !q.isReady || q.isBulk || len(q.waiting[phase]) == fullQueueLength {
-		q.flusher.markReady(q)
+		q.markReady()
 	}
+}
+
+// addTasks queues the tasks that have not ended.
+func (q *taskQueue) addTasks(tasks []task) {
+	for index := range tasks {
+		if !tasks[index].hasEnded() {
+			q.addTask(&tasks[index])
+		}
+	}
+}
+
+func (q *taskQueue) markReady() {
+	summary, setIndex := q.summary, q.position.setIndex
+	summary.hasUrgentQueue = summary.hasUrgentQueue || q.isUrgent()
+	if summary.ready[setIndex] == 0 {
+		summary.readySets = append(summary.readySets, setIndex)
+	}
+	summary.ready[setIndex] |= q.position.getSectionBit()
+	q.isReady = true
 }
 
 // isUrgent reports whether the queue would gain nothing from further operations.
-func (q *groupQueue) isUrgent() bool {
+func (q *taskQueue) isUrgent() bool {
 	return q.isBulk || max(len(q.waiting[abd.PhaseQuery]), len(q.waiting[abd.PhaseStore])) >= fullQueueLength
 }
 
-func (q *groupQueue) canSend(phase abd.Phase) bool {
-	return len(q.waiting[phase]) > 0 && len(q.batches[phase]) < maxInFlightBatches &&
-		q.inFlightBytes[phase] < maxInFlightBytes
+// isAtLimit reports whether the sections of phase in flight have reached a limit.
+func (q *taskQueue) isAtLimit(phase abd.Phase) bool {
+	return q.inFlight[phase].sectionCount >= maxInFlightBatches || q.inFlight[phase].byteCount >= maxInFlightBytes
 }
 
-// computeSendTime returns the earliest flush that the queue takes part in, or never if it cannot send. While a query
-// is in flight, the queue spaces its batches so that a slow group needs only half of maxInFlightBatches.
-func (q *groupQueue) computeSendTime() time.Duration {
-	sendTime := never
-	for phase := range abd.PhaseCount {
-		if q.canSend(phase) {
-			sendTime = min(sendTime, q.flusher.phaseTimes[phase])
-		}
-	}
-	if len(q.batches[abd.PhaseQuery]) > 0 {
-		return max(sendTime, q.lastSendTime+q.queryDuration.Mean()/(maxInFlightBatches/2))
-	}
-	return sendTime
+func (q *taskQueue) canSend(phase abd.Phase) bool {
+	return len(q.waiting[phase]) > 0 && !q.isAtLimit(phase)
 }
 
-// sendBatches sends the waiting tasks of the phases that are due by dueTime.
-func (q *groupQueue) sendBatches(dueTime time.Duration) {
-	q.lastSendTime = q.now
-	for phase := range abd.PhaseCount {
-		for q.flusher.phaseTimes[phase] <= dueTime && q.canSend(phase) {
-			q.sendBatch(phase)
-		}
+// countInFlight adds deltaCount sections of phase with sectionBytes each.
+func (q *taskQueue) countInFlight(phase abd.Phase, deltaCount, sectionBytes int) {
+	q.inFlight[phase].sectionCount += deltaCount
+	q.inFlight[phase].byteCount += deltaCount * sectionBytes
+	if phase == abd.PhaseQuery {
+		q.summary.inFlightQueryCount += deltaCount
 	}
 }
 
 // deferTask holds a task whose replies did not agree with the cached directory.
-func (q *groupQueue) deferTask(t *task) {
+func (q *taskQueue) deferTask(t *task) {
 	if len(q.deferred) == 0 {
 		q.resumeTime = q.now + syncWaitTimeout
-		q.table.scheduleTimer(q.resumeTime)
+		q.scheduleTimer(q.resumeTime)
 	}
 	q.deferred = append(q.deferred, *t)
 }
 
-func (q *groupQueue) resumeDeferredTasks() {
-	for _, t := range q.deferred {
-		if !t.hasEnded() {
-			q.addTask(&t)
-		}
-	}
+func (q *taskQueue) resumeDeferredTasks() {
+	q.addTasks(q.deferred)
 	q.deferred = nil
 }
 
-// removeEndedTasks takes amortized constant time per ended task, so that the backlog of a group without a quorum does
-// not delay the other groups. Tasks mostly expire in the order of their list. It reads the lists beyond their ended
-// prefixes only once over half of their tasks have ended.
-func (q *groupQueue) removeEndedTasks() {
-	listedCount := 0
-	removeEndedPrefix := func(tasks *[]task) {
-		endedCount := 0
-		for endedCount < len(*tasks) && (*tasks)[endedCount].hasEnded() {
-			endedCount++
-		}
-		*tasks = removeFirstTasks(*tasks, endedCount)
-		listedCount += len(*tasks)
-	}
-	removeEndedPrefix(&q.deferred)
-	removeEndedPrefix(&q.probe.held)
-	for phase := range abd.PhaseCount {
-		removeEndedPrefix(&q.waiting[phase])
-		for _, sent := range q.batches[phase] {
-			removeEndedPrefix(&sent.tasks)
-		}
-		q.releaseFinishedBatches(phase)
-	}
-	if maxPendingCount := q.queuedBytes / operationOverheadBytes; listedCount > 2*maxPendingCount {
-		q.removeTasks((*task).hasEnded)
-	}
+// endTask returns an operation that has ended to its caller.
+func (q *taskQueue) endTask(t *task) {
+	q.countResult(t)
+	q.calls.releaseTask(t)
 }
 
-// removeTasks removes the tasks for which isRemoved returns true from every list of the queue.
-func (q *groupQueue) removeTasks(isRemoved func(*task) bool) {
-	var candidate task
-	isDeleted := func(t task) bool {
-		candidate = t // The address of t would cost an allocation per task.
-		return isRemoved(&candidate)
+// refuseTask ends an operation that has not been sent, and is not in queuedBytes.
+func (q *taskQueue) refuseTask(t *task) {
+	q.stats.OverloadCount++
+	t.operation.Fail(errQueueFull)
+	q.endTask(t)
+}
+
+// listTasks iterates over the lists of the queue.
+func (q *taskQueue) listTasks() iter.Seq[*[]task] {
+	return slices.Values([]*[]task{
+		&q.deferred, &q.held, &q.waiting[abd.PhaseQuery], &q.waiting[abd.PhaseWideQuery], &q.waiting[abd.PhaseStore],
+	})
+}
+
+// removeFirstTasks takes time in proportion to count. It keeps the capacity unless the backlog is too long for that.
+func removeFirstTasks(tasks []task, count int) []task {
+	const maxMovesPerRemoval = 4
+	if len(tasks)-count <= maxMovesPerRemoval*count {
+		return slices.Delete(tasks, 0, count)
 	}
-	q.deferred = slices.DeleteFunc(q.deferred, isDeleted)
-	q.probe.held = slices.DeleteFunc(q.probe.held, isDeleted)
-	for phase := range abd.PhaseCount {
-		q.waiting[phase] = slices.DeleteFunc(q.waiting[phase], isDeleted)
-		for _, sent := range q.batches[phase] {
-			sent.tasks = slices.DeleteFunc(sent.tasks, isDeleted)
-		}
-		q.releaseFinishedBatches(phase)
-	}
+	clear(tasks[:count])
+	return tasks[count:]
 }

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -12,29 +14,42 @@ import (
 // relayConnection carries the frames of all the members on one host.
 type relayConnection struct {
 	connection
-	address       string
-	lastReplyTime time.Duration
-	// silenceStartTime is the time of the first request since lastReplyTime, or 0.
+	// refusesHostFrames reports that the current connection leads to a relay of release 0.4.0.
+	refusesHostFrames bool
+	lastReplyTime     time.Duration
+	// silenceStartTime is the time of the first request since lastReplyTime or the last disconnection, or 0.
 	silenceStartTime time.Duration
+	dials            dialBudget
 	// probed is the last member for which permitProbe started a probe, at probeTime.
-	probed    *link
+	probed    *member
 	probeTime time.Duration
+	address   string
+}
+
+func (r *relayConnection) recordRequest() { r.silenceStartTime = cmp.Or(r.silenceStartTime, r.now) }
+
+func (r *relayConnection) recordReply() {
+	r.lastReplyTime, r.silenceStartTime, r.dials = r.now, 0, dialBudget{}
+}
+
+func (r *relayConnection) recordDisconnect() {
+	r.refusesHostFrames, r.silenceStartTime, r.dials = false, 0, dialBudget{}
 }
 
 // permitProbe reports whether a member that is silent or disconnected may get a direct request that no quorum needs.
 // The members of a host get them one at a time. Its outage would otherwise cost each coordinator more packets than the
 // load does, and its return a handshake with every node.
-func (r *relayConnection) permitProbe(member *link, now time.Duration) bool {
+func (r *relayConnection) permitProbe(candidate *member) bool {
 	if previous := r.probed; previous != nil {
 		isAwaited := previous.direct.peer.IsOpen() && previous.isSilent()
-		switch needsDial := !member.direct.peer.IsOpen(); {
+		switch needsDial := !candidate.direct.peer.IsOpen(); {
 		case !needsDial && previous.lastReplyTime > r.probeTime && !isAwaited:
 			return true // The host runs, so its relay has failed.
-		case now-r.probeTime < relayProbeInterval || (needsDial && isAwaited && !r.isHostRunning()):
+		case r.now-r.probeTime < relayProbeInterval || (needsDial && isAwaited && !r.isHostRunning()):
 			return false
 		}
 	}
-	r.probed, r.probeTime = member, now
+	r.probed, r.probeTime = candidate, r.now
 	return true
 }
 
@@ -43,10 +58,32 @@ func (r *relayConnection) isHostRunning() bool {
 	return r.lastReplyTime > r.probeTime || errors.Is(r.peer.Err(), platform.ErrConnectionRefused)
 }
 
+// dialBudget limits the direct connections that are opened during one silence of a relay. If the cause is a stall of
+// the host, the network or the coordinator, the nodes are as late as their relay, and handshakes would prolong it.
+type dialBudget struct {
+	// isUnlimited reports that a node has answered directly, so that only the relay has failed.
+	isUnlimited bool
+	// permitted is the last member that may be dialed. The next one may be at nextTime, which is interval later.
+	permitted          *member
+	nextTime, interval time.Duration
+}
+
+// permitDial permits one member at a time, at intervals that double up to relayProbeInterval.
+func (b *dialBudget) permitDial(candidate *member, now time.Duration) bool {
+	if b.isUnlimited || candidate == b.permitted {
+		return true
+	}
+	if now < b.nextTime {
+		return false
+	}
+	b.interval = min(max(2*b.interval, minHedgeDelay), relayProbeInterval)
+	b.permitted, b.nextTime = candidate, now+b.interval
+	return true
+}
+
 // relayTable holds a loop's one connection to each relay.
 type relayTable struct {
 	*loopContext
-	queues      *queueTable
 	connections []*relayConnection
 }
 
@@ -56,13 +93,7 @@ func (t *relayTable) getRelay(address string) *relayConnection {
 		return t.connections[index]
 	}
 	added := &relayConnection{address: address}
-	added.initialize(t.loopContext, address, func() {
-		for member := range t.queues.listMembers {
-			if member.relayRoute.relay == added {
-				member.bypassRelay()
-			}
-		}
-	})
+	added.connection = newConnection(t.loopContext, address, replySource{relay: added})
 	t.connections = append(t.connections, added)
 	return added
 }
@@ -86,11 +117,11 @@ func getHost(address string) string {
 	return host
 }
 
-// closeUnusedRelays forgets the relays to which no route leads, as after the restart of a host with another port.
-func (t *relayTable) closeUnusedRelays() {
+// closeUnusedRelays forgets the relays that none of members uses, as after the restart of a host with another port.
+func (t *relayTable) closeUnusedRelays(members iter.Seq[*member]) {
 	isUsed := make(map[*relayConnection]bool, len(t.connections))
-	for member := range t.queues.listMembers {
-		isUsed[member.relayRoute.relay] = true
+	for user := range members {
+		isUsed[user.route.relay] = true
 	}
 	t.connections = slices.DeleteFunc(t.connections, func(relay *relayConnection) bool {
 		if !isUsed[relay] {

@@ -1,129 +1,144 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// runTimers does what is due without a reply, and lowers queueTable.retryTime to the queue's next timer.
-func (q *groupQueue) runTimers() {
-	if q.hasEndedTasks {
-		q.hasEndedTasks = false
-		q.removeEndedTasks()
-	}
-	for phase := range abd.PhaseCount {
-		for _, b := range q.batches[phase] {
-			if q.now >= b.retryTime {
-				q.retryBatch(b)
-			}
-			if len(b.tasks) > 0 {
-				q.table.scheduleTimer(b.retryTime)
+// retrier does what is due without a reply.
+type retrier struct {
+	*loopContext
+	groups  *groupTable
+	sender  *sender
+	decider *decider
+	// refreshTime is the time at which an overdue section last started a refresh of the directory.
+	refreshTime time.Duration
+}
+
+// runTimers runs the due timers of all groups and batches, and schedules the next ones.
+func (r *retrier) runTimers() {
+	r.timerTime = never
+	for _, set := range r.groups.sets {
+		for _, g := range set.groups {
+			if g.queue.hasEndedTasks {
+				g.queue.hasEndedTasks = false
+				set.removeEndedTasks(g)
 			}
 		}
-		q.releaseFinishedBatches(phase)
-	}
-	if q.now >= q.resumeTime {
-		q.resumeDeferredTasks()
-	} else if len(q.deferred) > 0 {
-		q.table.scheduleTimer(q.resumeTime)
+		for _, b := range set.batches {
+			if r.now >= b.retryTime {
+				r.retryBatch(set, b)
+			}
+			r.scheduleTimer(b.retryTime)
+		}
+		set.releaseDecidedBatches()
+		for _, g := range set.groups {
+			if len(g.queue.deferred) > 0 && r.now >= g.queue.resumeTime {
+				g.queue.resumeDeferredTasks()
+			} else if len(g.queue.deferred) > 0 {
+				r.scheduleTimer(g.queue.resumeTime)
+			}
+		}
 	}
 }
 
-// retryBatch handles a batch whose replies are overdue.
-func (q *groupQueue) retryBatch(b *batch) {
-	b.retryCount++
-	if b.retryCount == 1 {
-		b.overdue = b.outstanding &^ q.filterMembers(func(member *link) bool { return member.isRelayLate(b) })
+// retryBatch handles the sections of b whose replies are overdue.
+func (r *retrier) retryBatch(set *hostSet, b *batch) {
+	b.retryTime = never
+	for sectionIndex := range b.undecided.All() {
+		s := b.getSection(sectionIndex)
+		if r.now >= s.retryTime {
+			r.retrySection(set, s)
+		}
+		if len(s.tasks) > 0 {
+			b.scheduleRetry(s, s.retryTime)
+		}
+		b.endSectionIfEmpty(s)
 	}
-	if b.round.Counted().IsQuorum() {
-		q.decideBatch(b, true)
-		if len(b.tasks) == 0 {
+}
+
+func (r *retrier) retrySection(set *hostSet, s *section) {
+	s.retryCount++
+	s.dialTime = 0
+	if s.retryCount == 1 {
+		s.overdue = s.outstanding &^ s.group.members.filter(s.isRelayLate)
+	}
+	if s.round.Counted().IsQuorum() {
+		r.decider.decideSection(s, true)
+		if len(s.tasks) == 0 {
 			return
 		}
 	}
-	// Only a batch that lacks a quorum bypasses a silent relay. Direct frames would add to the load of a late one.
-	for memberIndex := range (b.outstanding & b.relayed).All() {
-		if member := &q.links[memberIndex]; !member.relayRoute.isUsable || member.hasRelayFailed() {
-			member.relayRoute.isUsable = false
-			b.outstanding &^= quorum.SetOf(memberIndex)
-		}
+	s.bypassFailedRelays()
+	if r.now-s.sendTime >= resendInterval {
+		s.sendBarriers()
 	}
-	if q.now-b.sendTime >= resendInterval {
-		q.sendBarriers(b)
-	}
-	hedgeTime := q.computeHedgeTime(b)
-	if q.now >= hedgeTime {
-		q.hedge(b)
+	hedgeTime := s.computeHedgeTime()
+	if r.now >= hedgeTime {
+		r.sender.hedge(s)
 		hedgeTime = never
 	}
-	b.retryDelay = min(2*b.retryDelay, maxRetryDelay)
-	b.retryTime = min(q.now+max(b.retryDelay, q.computeBackoffDelay(b)), hedgeTime)
-	// An outage outlasts the batches of calls with short deadlines.
-	if q.now-q.table.refreshTime >= cluster.RefreshInterval &&
-		(q.now-b.sendTime >= cluster.RefreshInterval || q.hasOutage()) {
-		q.table.refreshTime = q.now
-		q.client.StartRefresh(q.group.ID, q.listDirectPeers())
-	}
+	s.retryDelay = min(2*s.retryDelay, maxRetryDelay)
+	s.retryTime = min(r.now+max(s.retryDelay, r.computeBackoffDelay(set, s)), hedgeTime, cmp.Or(s.dialTime, never))
+	r.refreshIfDue(s)
 }
 
-func (q *groupQueue) listDirectPeers() (peers []*rpc.Peer) {
-	for memberIndex := range q.links {
-		peers = append(peers, q.links[memberIndex].direct.peer)
-	}
-	return peers
+// isRelayLate reports whether s went to receiver through a relay that has since answered for none of its nodes.
+func (s *section) isRelayLate(receiver *member) bool {
+	relay := receiver.route.relay
+	return s.relayed.Contains(receiver.index) && relay != nil && relay.lastReplyTime <= s.sendTime+s.retryDelay/2
 }
 
-// computeBackoffDelay returns the least delay before the next retry of b. Each retry can dial, resend and refresh, so
-// at a fixed rate the waiting clients of an overloaded node would keep it overloaded. The batch that reaches a limit on
-// the batches in flight does not back off, because no new operation is sent until a batch ends.
-func (q *groupQueue) computeBackoffDelay(b *batch) time.Duration {
-	batches := q.batches[b.phase]
-	isAtLimit := len(batches) >= maxInFlightBatches || q.inFlightBytes[b.phase] >= maxInFlightBytes
-	if isAtLimit && b == batches[len(batches)-1] {
-		return 0
-	}
-	if b.isOverloaded {
-		return min((q.now-b.sendTime)/2, maxBackoffDelay)
-	}
-	return min((q.now-b.sendTime-DefaultTimeout)/2, maxBackoffDelay)
-}
-
-// hedge sends b to every member from which it has no valid reply and expects none.
-func (q *groupQueue) hedge(b *batch) {
-	b.isHedged = true
-	if q.transmit(b, quorum.AllMembers&^b.outstanding&^b.round.Counted(), wire.FlagValues) {
-		q.stats.HedgeCount++
-	}
-}
-
-// hedgeIfShort hedges without delay, once per batch, when the expected replies cannot form a quorum.
-func (q *groupQueue) hedgeIfShort(b *batch) {
-	if !b.isHedged && !(b.outstanding | b.round.Counted()).IsQuorum() {
-		q.hedge(b)
-	}
-}
-
-// handleLostRequests stops waiting for the requests that one connection to a member carried. Those that went through a
-// relay are repeated at the member's own address.
-func (q *groupQueue) handleLostRequests(memberIndex int, wereRelayed bool) {
-	member := quorum.SetOf(memberIndex)
-	q.links[memberIndex].queryBacklog.requests, q.links[memberIndex].storeBacklog.requests = nil, nil
-	q.recordProbeLoss(member)
-	for phase := range q.batches {
-		for _, b := range q.batches[phase] {
-			if b.outstanding&member == 0 || (b.relayed&member != 0) != wereRelayed {
-				continue
-			}
-			b.outstanding &^= member
-			if wereRelayed {
-				q.transmit(b, member, wire.FlagValues)
-			}
-			q.hedgeIfShort(b)
+// bypassFailedRelays stops waiting for the members behind a silent relay, so that the next hedge goes to their own
+// addresses. Only a section that lacks a quorum does so, because direct frames would add to the load of a late relay.
+func (s *section) bypassFailedRelays() {
+	for memberIndex := range (s.outstanding & s.relayed).All() {
+		if receiver := s.getMember(memberIndex); !receiver.route.isUsable ||
+			(receiver.hasRelayFailed() && !s.postponeDial(receiver)) {
+			receiver.route.isUsable = false
+			s.outstanding &^= quorum.SetOf(memberIndex)
 		}
 	}
+}
+
+// refreshIfDue asks other nodes for the directory if s is old. An outage outlasts the sections of calls with short
+// deadlines.
+func (r *retrier) refreshIfDue(s *section) {
+	members := &s.group.members
+	if r.now-r.refreshTime < cluster.RefreshInterval ||
+		(r.now-s.sendTime < cluster.RefreshInterval && !members.hasOutage()) {
+		return
+	}
+	r.refreshTime = r.now
+	var peers []*rpc.Peer
+	for memberIndex := range members.byIndex {
+		peers = append(peers, members.byIndex[memberIndex].direct.peer)
+	}
+	r.client.StartRefresh(members.description.ID, peers)
+}
+
+// computeBackoffDelay returns the least delay before the next retry of s. Each retry can dial, resend and refresh, so
+// at a fixed rate the waiting clients of an overloaded node would keep it overloaded. The section that reaches a limit
+// on those in flight does not back off, because no new operation of its group is sent until one ends.
+func (r *retrier) computeBackoffDelay(set *hostSet, s *section) time.Duration {
+	age := r.now - s.sendTime
+	if !s.isOverloaded {
+		age -= DefaultTimeout
+	}
+	if queue := &s.group.queue; age > 0 && queue.isAtLimit(s.phase) {
+		var newest *section
+		for _, other := range set.listSections(queue.position.sectionIndex) {
+			if other.phase == s.phase {
+				newest = other
+			}
+		}
+		if s == newest {
+			return 0
+		}
+	}
+	return min(age/2, maxBackoffDelay)
 }

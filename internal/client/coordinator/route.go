@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/hostport"
@@ -20,125 +21,100 @@ type relayRoute struct {
 	discoveryTime, probeTime time.Duration
 }
 
-// selectRelay reports whether a request with bodyBytes should go through the member's relay. If the route has failed,
+// selectRelay reports whether the relayable request r should go through the member's relay. If the route has failed,
 // it probes it for later requests.
-func (m *link) selectRelay(bodyBytes int) bool {
-	q, route, now := m.queue, &m.relayRoute, m.queue.now
-	if !q.isRelayable(bodyBytes) {
-		return false
-	}
-	if *route == (relayRoute{}) {
-		route.relay = q.table.relays.findRelayOfHost(m.getAddress())
+func (m *member) selectRelay(r *request) bool {
+	route := &m.route
+	if route.relay == nil && *route == (relayRoute{}) {
+		route.relay = m.relays.findRelayOfHost(m.address)
 		route.isUsable = route.relay != nil // The relay refuses the request at once if the member is not its own.
 	}
 	switch {
 	case route.isUsable && m.isSilent() && m.hasRelayFailed():
 		route.isUsable = false
 	case route.isUsable:
-		route.relay.silenceStartTime = cmp.Or(route.relay.silenceStartTime, now)
+		route.relay.recordRequest()
 		return true
-	case route.relay != nil && now >= route.probeTime:
-		m.probeRelay()
+	case route.relay != nil && m.now >= route.probeTime:
+		m.probeRelay(r.description)
 	}
 	return false
 }
 
 // probeRelay sends an empty query, whose reply makes the route usable.
-func (m *link) probeRelay() {
-	m.relayRoute.probeTime = m.queue.now + relayProbeInterval
-	m.relayRoute.relay.send(m.newHeader(request{kind: wire.KindQuery, group: m.queue.group}, true), nil)
-}
-
-// isRelayable reports whether a request with bodyBytes takes a relay where there is one.
-func (q *groupQueue) isRelayable(bodyBytes int) bool {
-	return q.usesRelays() && !q.isBulk && bodyBytes <= maxRelayedBytes
+func (m *member) probeRelay(description *groupDescription) {
+	m.route.probeTime = m.now + relayProbeInterval
+	m.route.relay.send(m.newHeader(&request{kind: wire.KindQuery, sequence: m.takeSequence(), description: description}), nil)
 }
 
 // permitFallback reports whether a relayable request that no quorum needs may go to the member's own address.
-func (m *link) permitFallback() bool {
-	relay := m.relayRoute.relay
-	return relay == nil || relay.lastReplyTime == 0 || (m.direct.peer.IsOpen() && !m.isSilent()) ||
-		relay.permitProbe(m, m.queue.now)
+func (m *member) permitFallback() bool {
+	relay := m.route.relay
+	return relay == nil || relay.lastReplyTime == 0 || (m.direct.peer.IsOpen() && !m.isSilent()) || relay.permitProbe(m)
+}
+
+// isDialPostponed reports whether a relayable request that a quorum needs must not yet open a direct connection.
+func (m *member) isDialPostponed() bool {
+	return m.hasRelayFailed() && !m.direct.peer.IsOpen() && !m.route.relay.dials.permitDial(m, m.now)
 }
 
 // getEndpoint returns the destination of a control call. It uses the relay only if that saves a dial.
-func (m *link) getEndpoint() rpc.Endpoint {
-	if m.relayRoute.isUsable && !m.direct.peer.IsOpen() {
-		return rpc.Endpoint{Peer: m.relayRoute.relay.peer, Target: m.getTarget()}
+func (m *member) getEndpoint() rpc.Endpoint {
+	if m.route.isUsable && !m.direct.peer.IsOpen() {
+		return rpc.Endpoint{Peer: m.route.relay.peer, Target: m.target}
 	}
-	return rpc.Endpoint{Peer: m.direct.peer, Target: m.getTarget()}
+	return rpc.Endpoint{Peer: m.direct.peer, Target: m.target}
 }
 
-// startRelayDiscovery asks the member for its relay port, if that is due.
-func (m *link) startRelayDiscovery() {
-	q, route := m.queue, &m.relayRoute
-	if q.now < route.discoveryTime {
+// startRelayDiscovery asks the member for its relay port, if that is due. all iterates over the members of the loop.
+func (m *member) startRelayDiscovery(description *groupDescription, all iter.Seq[*member]) {
+	if m.now < m.route.discoveryTime {
 		return
 	}
-	address, endpoint := m.getAddress(), m.getEndpoint()
-	route.discoveryTime = never
-	q.config.Runtime.Go(func() {
+	address, endpoint := m.address, m.getEndpoint()
+	m.route.discoveryTime = never
+	m.config.Runtime.Go(func() {
 		status, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
-		q.inbox.postEvent(func() {
+		m.inbox.postEvent(func() {
 			switch {
 			case err != nil:
-				route.discoveryTime = min(route.discoveryTime, q.now+probeInterval)
-			case address != m.getAddress():
+				m.route.discoveryTime = min(m.route.discoveryTime, m.now+probeInterval)
+			case address != m.address:
 			case status.Message.RelayPort == 0:
-				m.setRelay(nil)
+				m.setRelay(nil, all)
 			default:
-				m.setRelay(q.table.relays.getRelay(hostport.Format(getHost(address), status.Message.RelayPort)))
-				m.probeRelay() // The next request to this host may be for another member.
+				m.setRelay(m.relays.getRelay(hostport.Format(getHost(address), status.Message.RelayPort)), all)
+				m.probeRelay(description) // The next request to this host may be for another member.
 			}
 		})
 	})
 }
 
-// setRelay records the relay that the member has reported. If the previous one is down, its other members have probably
-// restarted too.
-func (m *link) setRelay(reported *relayConnection) {
-	previous := m.relayRoute.relay
+// setRelay records the relay that the member has reported. If the previous one is down, its other members among all
+// have probably restarted too.
+func (m *member) setRelay(reported *relayConnection, all iter.Seq[*member]) {
+	previous := m.route.relay
 	if reported == previous {
 		return
 	}
-	m.relayRoute.relay, m.relayRoute.isUsable = reported, false
+	m.route.relay, m.route.isUsable = reported, false
 	if previous == nil || previous.peer.Err() == nil {
 		return
 	}
-	for member := range m.queue.table.listMembers {
-		if route := &member.relayRoute; route.relay == previous {
-			*route = relayRoute{relay: reported, probeTime: m.queue.now} // A zero route would guess previous.
+	for other := range all {
+		if other.route.relay == previous {
+			other.route = relayRoute{relay: reported, probeTime: m.now} // A zero route would guess previous.
 		}
 	}
 }
 
-// recordRelayedReply reports whether a reply with this status is the member's own, and not the relay's.
-func (m *link) recordRelayedReply(status wire.Status) bool {
-	route := &m.relayRoute
-	if route.relay != nil {
-		route.relay.lastReplyTime, route.relay.silenceStartTime, route.isUsable = m.queue.now, 0, true
-	}
-	if status == wire.StatusNoRoute || status == wire.StatusWrongTarget {
-		m.bypassRelay()
-		return false
-	}
-	return true
-}
-
-// isRelayLate reports whether b went to the member through a relay that has since answered for none of its nodes.
-func (m *link) isRelayLate(b *batch) bool {
-	relay := m.relayRoute.relay
-	return b.relayed.Contains(m.memberIndex) && relay != nil && relay.lastReplyTime <= b.sendTime+b.retryDelay/2
+// recordRelayedReply records that a reply of the member has come through relay.
+func (r *relayRoute) recordRelayedReply(relay *relayConnection) {
+	r.isUsable = r.isUsable || r.relay == relay
 }
 
 // hasRelayFailed reports whether the member's relay has been silent for all its nodes for two hedge delays.
-func (m *link) hasRelayFailed() bool {
-	q, relay := m.queue, m.relayRoute.relay
-	return relay != nil && relay.silenceStartTime != 0 &&
-		q.now-relay.silenceStartTime >= 2*q.getHedgeDelay(abd.PhaseQuery)
-}
-
-func (m *link) bypassRelay() {
-	m.relayRoute.isUsable = false
-	m.queue.handleLostRequests(m.memberIndex, true)
+func (m *member) hasRelayFailed() bool {
+	relay := m.route.relay
+	return relay != nil && m.now-cmp.Or(relay.silenceStartTime, m.now) >= 2*m.delays.getHedgeDelay(abd.PhaseQuery)
 }

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/korimo/quoreg/internal/client/health"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -77,6 +80,22 @@ func describeGroup(group directory.Group) *groupDescription {
 		description.stampHashes[memberIndex] = group.View.GetStamp(memberIndex).Hash()
 	}
 	return description
+}
+
+// sortMembersByHost returns the names of the group's hosts in ascending order, and the index of the member on each.
+// Members with the same name are in the order of their addresses, which keeps those of one supervisor together.
+func (d *groupDescription) sortMembersByHost() (names [quorum.MemberCount]string, indexes [quorum.MemberCount]int) {
+	getName := func(index int) string { return cmp.Or(d.Members[index].Host, getHost(d.Members[index].Address)) }
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes[:], func(a, b int) int {
+		return cmp.Or(cmp.Compare(getName(a), getName(b)), cmp.Compare(d.Members[a].Address, d.Members[b].Address))
+	})
+	for position, index := range indexes {
+		names[position] = getName(index)
+	}
+	return names, indexes
 }
 
 // updateRoutes publishes the routing table for current. Calls do not overlap.

@@ -60,9 +60,9 @@ type Stats struct {
 	ErrorCount, OverloadCount uint64
 	// BatchCount counts query and store batches, and BatchedOperationCount the operations in them.
 	BatchCount, BatchedOperationCount uint64
-	// FrameCount counts the query and store frames sent to nodes.
+	// FrameCount counts the query and store frames sent to nodes and relays. A host frame counts once.
 	FrameCount uint64
-	// HedgeCount counts the times that a batch was sent to further members.
+	// HedgeCount counts the times that the request to a group was sent to further members.
 	HedgeCount uint64
 	// QueueDropCount counts the frames dropped because a member's queue was full or its connection was down.
 	QueueDropCount uint64
@@ -149,21 +149,21 @@ func (l *loop) addStats(total *Stats) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	total.Add(&l.context.stats)
-	l.queues.addGroupStats(total, l.slowMembers.isReporting)
+	l.groups.addGroupStats(total, l.slowMembers.isReporting)
 }
 
-// addGroupStats adds each queue to total. It sets RoundTrip and IsSlow of MemberStats only if includesDiagnosis.
-func (t *queueTable) addGroupStats(total *Stats, includesDiagnosis bool) {
-	for _, queue := range t.open {
+// addGroupStats adds each group to total. It sets RoundTrip and IsSlow of MemberStats only if includesDiagnosis.
+func (t *groupTable) addGroupStats(total *Stats, includesDiagnosis bool) {
+	for _, g := range t.all {
 		group := GroupStats{
-			Group: queue.group.ID.String(), ReadLatency: queue.readLatency, WriteLatency: queue.writeLatency,
+			Group: g.members.description.ID.String(), ReadLatency: g.queue.readLatency, WriteLatency: g.queue.writeLatency,
 		}
-		for memberIndex := range queue.links {
-			member, stats := &queue.links[memberIndex], &group.Members[memberIndex]
+		for memberIndex := range g.members.byIndex {
+			member, stats := &g.members.byIndex[memberIndex], &group.Members[memberIndex]
 			*stats = MemberStats{
-				Address: member.getAddress(), HedgeCount: member.hedgeCount, ErrorCount: member.errorCount,
+				Address: member.address, HedgeCount: member.hedgeCount, ErrorCount: member.errorCount,
 			}
-			if includesDiagnosis && !queue.isBulk {
+			if includesDiagnosis && !g.queue.isBulk {
 				stats.RoundTrip, stats.IsSlow = member.roundTrip.average, member.isSlow
 			}
 		}
@@ -174,7 +174,7 @@ func (t *queueTable) addGroupStats(total *Stats, includesDiagnosis bool) {
 }
 
 // countResult counts the operation of t, which has ended.
-func (q *groupQueue) countResult(t *task) {
+func (q *taskQueue) countResult(t *task) {
 	switch err, latency := t.operation.Err, q.now-t.call.submitTime; {
 	case err == nil && t.operation.Kind.IsRead():
 		q.stats.ReadCount++

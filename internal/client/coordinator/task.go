@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -28,7 +27,7 @@ func (p *callProgress) getTimeout() time.Duration { return p.expiryTime - p.subm
 
 // task is a loop's state of an Operation. Lists hold tasks by value, so that a pass over one reads adjacent memory.
 //
-// Invariant: a pending operation has exactly one valid task, which is in a list of queueTable.getQueue(operation).
+// Invariant: a pending operation has exactly one valid task, in the queue or a section of groupTable.getGroupOf.
 type task struct {
 	operation *Operation
 	call      *Call
@@ -47,34 +46,12 @@ type task struct {
 // such a task when they next reach it.
 func (t *task) hasEnded() bool { return t.abortCount != t.call.abortCount.Load() }
 
-// measureQueuedBytes returns the share of a pending operation in groupQueue.queuedBytes, which does not change.
+// measureQueuedBytes returns the share of a pending operation in taskQueue.queuedBytes, which does not change.
 func measureQueuedBytes(operation *Operation) int {
 	if operation.Kind.HasInputValue() {
 		return operationOverheadBytes + len(operation.Name) + len(operation.Value)
 	}
 	return operationOverheadBytes + len(operation.Name)
-}
-
-// executeAction moves a task, which has left its list in q, to where the action of its operation needs it.
-func (q *groupQueue) executeAction(t *task, action abd.Action) {
-	switch queuedBytes := measureQueuedBytes(t.operation); action {
-	case abd.ActionSend:
-		next := q.table.getQueue(t.operation)
-		q.addQueuedBytes(t.operation, -queuedBytes)
-		next.addQueuedBytes(t.operation, queuedBytes) // A task that comes from another queue is never refused.
-		next.addTask(t)
-	case abd.ActionSyncDirectory:
-		q.deferTask(t)
-	case abd.ActionReturn:
-		q.addQueuedBytes(t.operation, -queuedBytes)
-		if q.congestion.limitBytes != 0 || q.congestion.lacksSuccess {
-			q.raiseLimit(t, queuedBytes)
-		}
-		q.countResult(t)
-		q.calls.releaseTask(t)
-	default:
-		panic(fmt.Sprintf("action %d would lose the operation on name %q", action, t.operation.Name))
-	}
 }
 
 // reserveResult reports whether a value of valueLength bytes may become the result of t.

@@ -35,7 +35,7 @@ func TestResubmittedCallIgnoresRepliesToItsCanceledSubmission(t *testing.T) {
 				t.Errorf("value of %q = %q, expected %q", operation.Name, operation.Value, "current")
 			}
 		}
-		if queuedBytes := n.coordinator.loops[0].queues.queuedBytes; queuedBytes != 0 {
+		if queuedBytes := n.coordinator.loops[0].groups.summary.queuedBytes; queuedBytes != 0 {
 			t.Errorf("queuedBytes = %d without a call, expected 0", queuedBytes)
 		}
 	})

@@ -12,7 +12,7 @@ func TestRelayWithoutARouteIsForgotten(t *testing.T) {
 		first := n.coordinator.loops[0]
 		first.inbox.postEvent(func() {
 			first.relays.getRelay("127.0.0.1:98")
-			first.queues.open[0].links[0].relayRoute.relay = first.relays.getRelay("127.0.0.1:99")
+			first.groups.all[0].members.byIndex[0].route.relay = first.relays.getRelay("127.0.0.1:99")
 		})
 		time.Sleep(2 * diagnosisInterval)
 		first.inbox.postEvent(func() {

@@ -60,6 +60,9 @@ func (m *Member) RecordRequest(now time.Duration) {
 	m.silenceStartTime = cmp.Or(m.silenceStartTime, now)
 }
 
+// CancelRequest records that the requests since the last reply will get none, for a reason other than the member.
+func (m *Member) CancelRequest() { m.silenceStartTime = 0 }
+
 // RecordReply records any reply. A member that took longer than expectedDelay stays avoided if it is, so that no
 // operation has to wait for it to find that out.
 func (m *Member) RecordReply(now, expectedDelay time.Duration) {
@@ -157,4 +160,24 @@ func (g *Group) Rank(
 		slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
 	}
 	return order, availableCount
+}
+
+// GetResponsive returns the members for which IsResponsive holds.
+func (g *Group) GetResponsive(now, expectedDelay time.Duration) (members quorum.Set) {
+	for index := range g {
+		if g[index].IsResponsive(now, expectedDelay) {
+			members |= quorum.SetOf(index)
+		}
+	}
+	return members
+}
+
+// GetReceivers returns the members that are not silent, and the silent ones whose probe is due.
+func (g *Group) GetReceivers(now, expectedDelay time.Duration) (members quorum.Set) {
+	for index := range g {
+		if !g[index].IsSilent(now, expectedDelay) || g[index].IsProbeDue(now) {
+			members |= quorum.SetOf(index)
+		}
+	}
+	return members
 }

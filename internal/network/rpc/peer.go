@@ -66,7 +66,7 @@ type Peer struct {
 	acknowledgedTime time.Duration // The last time at which the other host was known to have every request.
 	lastCallID       uint64
 	calls            []*call
-	header           [wire.RequestHeaderBytes]byte
+	header           []byte // It is reusable memory.
 
 	// The first maxTransferCount of transfers may be sent.
 	transfers         []*call
@@ -101,12 +101,17 @@ func (p *Peer) SetAddress(address string) {
 // Send queues a query or store for the next Flush. It returns false if the frame was dropped, because the queue is
 // full or the last connection failed too recently to dial again.
 func (p *Peer) Send(header wire.RequestHeader, body []byte, now time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return (p.conn != nil || now >= p.redialTime) && p.send(header, body, now)
+	return p.SendWithTable(header, nil, body, now)
 }
 
-func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) bool {
+// SendWithTable is Send for a body that consists of table and bodies, as that of a host frame does.
+func (p *Peer) SendWithTable(header wire.RequestHeader, table, bodies []byte, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return (p.conn != nil || now >= p.redialTime) && p.send(header, table, bodies, now)
+}
+
+func (p *Peer) send(header wire.RequestHeader, table, body []byte, now time.Duration) bool {
 	if p.isClosed {
 		return false
 	}
@@ -124,7 +129,8 @@ func (p *Peer) send(header wire.RequestHeader, body []byte, now time.Duration) b
 	if p.silenceStartTime == 0 {
 		p.silenceStartTime = now
 	}
-	return p.conn.Send(header.Append(p.header[:0]), body)
+	p.header = append(header.Append(p.header[:0]), table...)
+	return p.conn.Send(p.header, body)
 }
 
 // isSilenceTooLong starts to ask the connection after half of the timeout, because a recent request may be
@@ -206,7 +212,7 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	isControl := header.Kind > wire.KindStore
+	isControl := header.Kind > wire.KindStore && !header.Kind.IsHostKind()
 	p.mutex.Lock()
 	if conn == p.conn {
 		p.silenceStartTime, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
@@ -284,7 +290,7 @@ func (p *Peer) roundTrip(endpoint Endpoint, header wire.RequestHeader, body []by
 // startCall sends the request of pending, or sets its error.
 func (p *Peer) startCall(pending *call, header wire.RequestHeader, body []byte) (isSent bool) {
 	p.mutex.Lock()
-	isSent = p.send(header, body, p.runtime.Now())
+	isSent = p.send(header, nil, body, p.runtime.Now())
 	switch {
 	case isSent:
 		p.calls = append(p.calls, pending)

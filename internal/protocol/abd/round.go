@@ -30,14 +30,32 @@ type Round struct {
 	// wallClock is the coordinator's time of the first send, and medianClock caches that of the replies.
 	wallClock, medianClock uint64
 	replies                [quorum.MemberCount]reply
+	// copies is the memory of AddReply.
+	copies *[quorum.MemberCount]Answers
 }
 
 type reply struct {
-	body []byte
-	// offsets holds the start of each answer in the body of a query reply, and then the end of the body.
-	offsets    []uint32
+	// The member's answer to entry i is that of answers at firstIndex plus i. For a store, answers holds only the
+	// body of the reply.
+	answers    *Answers
+	firstIndex int32
+	staleCount int32
 	clock      uint64
-	staleCount int
+}
+
+// Answers holds a copy of the answers in one frame, which may cover the rounds of several groups.
+type Answers struct {
+	body []byte
+	// offsets holds the start of each answer in body, and then the end of body.
+	offsets []uint32
+}
+
+// Parse replaces the content of a with body. It fails unless body consists of exactly answerCount answers.
+func (a *Answers) Parse(body []byte, answerCount int) (err error) {
+	prefetch.Slice(a.offsets[:min(answerCount, cap(a.offsets))])
+	a.body = append(a.body[:0], body...) // The copy loads body into the cache faster than parsing would.
+	a.offsets, err = wire.AppendAnswerOffsets(a.offsets[:0], a.body, answerCount)
+	return err
 }
 
 // QueryResult is what the counted replies to one query say about one name.
@@ -72,20 +90,21 @@ func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock 
 
 // AddReply copies a reply with wire.StatusOK, which replaces any earlier one from memberIndex.
 func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte) error {
-	added, member := &r.replies[memberIndex], quorum.SetOf(memberIndex)
-	prefetch.Slice(added.offsets[:min(r.entryCount, cap(added.offsets))])
-	added.body = append(added.body[:0], body...) // The copy loads body into the cache faster than parsing would.
+	if r.copies == nil {
+		r.copies = new([quorum.MemberCount]Answers)
+	}
+	answers, member := &r.copies[memberIndex], quorum.SetOf(memberIndex)
 	var err error
 	if r.phase == PhaseStore {
-		err = wire.ValidateStoreReply(body, r.entryCount)
+		answers.body, err = append(answers.body[:0], body...), wire.ValidateStoreReply(body, r.entryCount)
 	} else {
-		added.offsets, err = wire.AppendAnswerOffsets(added.offsets[:0], body, r.entryCount)
+		err = answers.Parse(body, r.entryCount)
 	}
 	if err != nil {
 		r.tally.Remove(memberIndex)
 		return fmt.Errorf("reply of member %d: %w", memberIndex, err)
 	}
-	added.clock, added.staleCount, r.medianClock = header.Clock, 0, 0
+	r.replies[memberIndex], r.medianClock = reply{answers: answers, clock: header.Clock}, 0
 	if header.Flags&wire.FlagNearLimit != 0 {
 		r.nearLimit |= member
 		if header.Flags&wire.FlagHasCapacity == 0 {
@@ -103,15 +122,11 @@ func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte)
 	return nil
 }
 
-// PrefetchAnswers starts loading the counted replies, which may have arrived long ago, into the CPU's cache.
-func (r *Round) PrefetchAnswers() {
-	const maxPrefetchBytes = 4 << 10
-	for memberIndex := range r.Counted().All() {
-		if source := &r.replies[memberIndex]; r.phase != PhaseStore {
-			prefetch.Slice(source.offsets[:min(len(source.offsets), maxPrefetchBytes/16)])
-			prefetch.Slice(source.body[:min(len(source.body), maxPrefetchBytes)])
-		}
-	}
+// AddCombinedReply is AddReply for a reply that has the expected stamp, no other flag, and for a store no body. The
+// answers to a query start at firstIndex of answers, which must not change until the next Reset.
+func (r *Round) AddCombinedReply(memberIndex int, clock uint64, answers *Answers, firstIndex int) {
+	r.replies[memberIndex], r.medianClock = reply{answers: answers, firstIndex: int32(firstIndex), clock: clock}, 0
+	r.tally.AddExpected(memberIndex)
 }
 
 // MarkExhaustive records that no other member is expected to answer, so that a second query would add no reply. A read
@@ -125,13 +140,13 @@ func (r *Round) Counted() quorum.Set { return r.tally.Counted() }
 func (r *Round) Mismatched() quorum.Set { return r.mismatched }
 
 // CountStaleAnswers returns the number of selected entries in which the member's tag was below the selected one.
-func (r *Round) CountStaleAnswers(memberIndex int) int { return r.replies[memberIndex].staleCount }
+func (r *Round) CountStaleAnswers(memberIndex int) int { return int(r.replies[memberIndex].staleCount) }
 
 // IsAcknowledged reports whether a quorum has stored the entry under the coordinator's placement (R9).
 func (r *Round) IsAcknowledged(entryIndex int) bool {
 	acknowledged := r.Counted()
 	for memberIndex := range (acknowledged & r.mismatched).All() {
-		if body := r.replies[memberIndex].body; len(body) > 0 && body[entryIndex] != 0 {
+		if body := r.replies[memberIndex].answers.body; len(body) > 0 && body[entryIndex] != 0 {
 			acknowledged &^= quorum.SetOf(memberIndex)
 		}
 	}
@@ -149,8 +164,8 @@ func (r *Round) Select(entryIndex int, operation *Operation, result *QueryResult
 }
 
 func (r *Round) getAnswer(memberIndex, entryIndex int) wire.Answer {
-	source := &r.replies[memberIndex]
-	return source.body[source.offsets[entryIndex]:source.offsets[entryIndex+1]]
+	source, index := r.replies[memberIndex].answers, int(r.replies[memberIndex].firstIndex)+entryIndex
+	return source.body[source.offsets[index]:source.offsets[index+1]]
 }
 
 // selectUnanimous handles the usual case, in which three answers count and have the same version.

@@ -1,0 +1,46 @@
+package coordinator
+
+import "time"
+
+// admitter passes new calls to their groups, and takes back those that are canceled or reach their deadline.
+type admitter struct {
+	*loopContext
+	calls  *callList
+	groups *groupTable
+	// expiryTime is at most the earliest deadline of calls. No deadline is checked before minExpiryTime.
+	expiryTime, minExpiryTime time.Duration
+}
+
+// admitCalls queues the operations of calls, or refuses them.
+func (a *admitter) admitCalls(calls []*Call) {
+	a.groups.prefetchQueues(calls)
+	for index, call := range calls {
+		prefetchCalls(calls, index)
+		a.admitCall(call)
+	}
+}
+
+func (a *admitter) admitCall(call *Call) {
+	operations, abortCount := call.Operations, call.abortCount.Load()
+	a.calls.addCall(call)
+	a.expiryTime = min(a.expiryTime, call.expiryTime)
+	for index := range operations {
+		prefetchLaterOperation(operations, index)
+		operation := &operations[index]
+		admitted := task{operation: operation, call: call, abortCount: abortCount, operationIndex: int32(index)}
+		if operation.Err != nil {
+			a.calls.releaseTask(&admitted)
+			continue
+		}
+		current := a.routes.getRoute(operation)
+		operation.SetPlacement(current.placement)
+		g := a.groups.getGroup(current.ownerIndex, operation.IsBulk())
+		if g.queue.queuedBytes >= a.routes.groupLimitBytes || !g.overload.admitsCall(call, operation) {
+			g.queue.refuseTask(&admitted)
+			continue
+		}
+		operation.IsPending = true
+		g.queue.addQueuedBytes(operation, measureQueuedBytes(operation))
+		g.overload.admitTask(&admitted)
+	}
+}
