@@ -19,6 +19,8 @@ import (
 type hotNameSampler struct {
 	// countdown is the number of operations before the next sample. Concurrent frames may lose an update.
 	countdown atomic.Int64
+	// collect passes the samples that were taken elsewhere to add. It runs before each use of the windows.
+	collect func()
 
 	mutex             sync.Mutex
 	current, previous sampleWindow
@@ -74,6 +76,7 @@ func (counts sampleCounts) add(name []byte) {
 
 // rotate starts a new window if there is none or the current one is complete.
 func (s *hotNameSampler) rotate(now time.Duration) {
+	s.collect()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.current.names == nil || now-s.current.startTime >= hotNameWindow {
@@ -85,6 +88,7 @@ func (s *hotNameSampler) rotate(now time.Duration) {
 }
 
 func (s *hotNameSampler) list(now time.Duration) []wire.HotName {
+	s.collect()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.computeRates(s.current.names, s.previous.names, now)
@@ -119,6 +123,7 @@ func (s *hotNameSampler) estimateRate(sampleCount int, now time.Duration) float6
 
 // addShardRates sets the QueryRate of each element of shards, which is indexed by shard.
 func (s *hotNameSampler) addShardRates(shards []wire.ShardUsage, now time.Duration) {
+	s.collect()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for shard := range shards {

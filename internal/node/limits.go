@@ -7,20 +7,6 @@ import "time"
 // lookupBatchLength is the number of names looked up under one acquisition of the table's lock.
 const lookupBatchLength = 256
 
-// mirrorReservationBytes is the growth of the table that the relay may grant without the node. If the lengths of values
-// vary by 100 bytes, it lasts for hundreds of requests.
-const mirrorReservationBytes = 32 << 10
-
-// The copy of the table into the mirror.
-const (
-	// The copy starts after one forwarded query per recordsPerForwardedQuery records. The reference workload, with one
-	// operation per record and second, sends those in 16 ms.
-	recordsPerForwardedQuery = 64
-	// A step of 450 records of 144 bytes delays the node's requests by about 0.3 ms, and 50,000 records take 110 steps.
-	mirrorFillStepBytes = 64 << 10
-	mirrorFillPause     = time.Millisecond
-)
-
 // The latency of stores, by which transfers are paced.
 const (
 	// usualLatencyWindow is the time constant of the usual mean. It is several times as long as a recovery.

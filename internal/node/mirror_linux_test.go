@@ -1,50 +1,109 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/korimo/quoreg/internal/network/mirror"
+	"github.com/korimo/quoreg/internal/network/mirror/mirrortest"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
+// startMirroredNode returns a serving node with recordCount names, and the relay's end of its mirror.
+func startMirroredNode(t *testing.T, options storage.Options, recordCount int) (*testNode, mirrortest.Relay, []string) {
+	n := openConfiguredNode(t, Config{
+		Runtime: testkit.VirtualClockRuntime{}, Storage: options,
+		Relay: RelayConfig{Network: closingNetwork{}, Address: "relay", Memory: platform.NewSharedMemory()},
+	})
+	n.startServing()
+	names := make([]string, recordCount)
+	for index := range names {
+		names[index] = fmt.Sprintf("driver/%d", index)
+	}
+	n.expectStatus(wire.StatusOK, n.encodeStore(0, 1, make([]byte, 100), names...))
+	time.Sleep(time.Second)
+	return n, mirrortest.Open(t, n.mirror.Address()), names
+}
+
+func parseSection(t *testing.T, frame []byte) wire.Section {
+	header, body, err := wire.ParseRequest(frame)
+	testkit.RequireNoError(t, err)
+	return wire.Section{StampHash: header.StampHash, Flags: header.Flags, Body: body}
+}
+
 func TestForwardedQueriesMakeTheMirrorHoldEveryName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const thresholdCount = 50
-		n := openConfiguredNode(t, Config{
-			Runtime: testkit.VirtualClockRuntime{},
-			Relay:   RelayConfig{Network: closingNetwork{}, Address: "relay", Memory: platform.NewSharedMemory()},
-		})
-		n.startServing()
-		reader, err := mirror.OpenReader(platform.NewSharedMemory(), n.mirror.Address())
-		testkit.RequireNoError(t, err)
-		defer reader.Close()
-		names := make([]string, thresholdCount*recordsPerForwardedQuery)
-		for index := range names {
-			names[index] = fmt.Sprintf("driver/%d", index)
-		}
-		n.expectStatus(wire.StatusOK, n.encodeStore(0, 1, make([]byte, 100), names...))
-		frame := n.encodeQuery(wire.FlagValues, names...)
-		header, body, err := wire.ParseRequest(frame)
-		testkit.RequireNoError(t, err)
+		const thresholdCount = 51
+		n, relay, names := startMirroredNode(t, storage.Options{}, 3200)
+		frame := n.encodeQuery(wire.FlagValues, append(names, "absent")...)
 
-		n.countForwardedQueries(thresholdCount - 1)
+		n.mirror.CountForwardedQueries(thresholdCount - 1)
 		time.Sleep(time.Second)
-		if _, isAnswered := reader.Answer(nil, &header, body); isAnswered {
-			t.Fatalf("the mirror has every name after %d queries, expected %d", thresholdCount-1, thresholdCount)
+		if _, isAnswered := relay.Answer(parseSection(t, frame)); isAnswered || n.mirror.CountBytes() > 0 {
+			t.Fatalf("the mirror has names after %d queries, expected %d", thresholdCount-1, thresholdCount)
 		}
 
-		n.countForwardedQueries(1)
-		time.Sleep(2 * mirrorFillPause) // The next store overwrites both copied and other records.
+		n.mirror.CountForwardedQueries(1)
+		synctest.Wait() // The next store overwrites both copied and other records.
 		n.expectStatus(wire.StatusOK, n.encodeStore(0, 2, []byte("overwritten"), names...))
 		time.Sleep(time.Second)
 		expected := n.expectStatus(wire.StatusOK, frame).body
-		if actual, isAnswered := reader.Answer(nil, &header, body); !isAnswered || string(actual) != string(expected) {
+		if actual, isAnswered := relay.Answer(parseSection(t, frame)); !isAnswered || !bytes.Equal(actual, expected) {
 			t.Errorf("isAnswered = %t with %d bytes, expected the node's %d", isAnswered, len(actual), len(expected))
+		}
+	})
+}
+
+func TestFirstWritesNeedNoForwarding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, relay, _ := startMirroredNode(t, storage.Options{}, 1)
+		n.mirror.CountForwardedQueries(1)
+		time.Sleep(time.Second)
+		value := make([]byte, 10_000)
+		for index := range 20 { // Together they exceed one reservation six times.
+			n.expectStatus(wire.StatusOK, n.encodeStore(0, 1, value, fmt.Sprint(index)))
+			synctest.Wait()
+			write := parseSection(t, n.encodeQuery(0, fmt.Sprint(index+1)))
+			write.WriteBytes = uint32(len(value))
+			if _, isAnswered := relay.Answer(write); !isAnswered {
+				t.Fatalf("isAnswered = false for write %d, expected true", index)
+			}
+		}
+	})
+}
+
+func TestMirrorIsFreedNearALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, relay, names := startMirroredNode(t, storage.Options{MaxMemoryBytes: 1 << 20}, 1)
+		n.mirror.CountForwardedQueries(1)
+		for counter, expected := range []bool{true, false, true} {
+			value := make([]byte, counter%2<<20)
+			n.expectStatus(wire.StatusOK, n.encodeStore(0, uint64(1+counter), value, "large"))
+			time.Sleep(time.Second)
+			_, isAnswered := relay.Answer(parseSection(t, n.encodeQuery(0, names...)))
+			if byteCount := n.mirror.CountBytes(); isAnswered != expected || (byteCount > 0) != expected {
+				t.Errorf("with a value of %d bytes, isAnswered = %t from %d bytes", len(value), isAnswered, byteCount)
+			}
+		}
+	})
+}
+
+func TestHotNamesIncludeTheAnswersOfTheRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, relay, names := startMirroredNode(t, storage.Options{}, 1)
+		n.mirror.CountForwardedQueries(1)
+		time.Sleep(time.Second)
+		section := parseSection(t, n.encodeQuery(0, names...))
+		for range 100 * meanSampleGap {
+			relay.Answer(section)
+		}
+		if hot := n.hotNames.list(n.config.Runtime.Now()); len(hot) != 1 || string(hot[0].Name) != names[0] {
+			t.Errorf("hot names = %v, expected only %q", hot, names[0])
 		}
 	})
 }

@@ -47,8 +47,7 @@ type Node struct {
 	pool    *rpc.Pool
 	link    *relay.Link
 	// mirror is nil without a relay.
-	mirror     *mirror.Writer
-	mirrorFill mirrorFillState
+	mirror *mirror.Writer
 
 	// joins carries requests to the lifecycle task, and also wakes it when the state changes.
 	joins            *platform.Inbox[pendingJoin]
@@ -111,6 +110,7 @@ func Open(config Config) (*Node, error) {
 		n.discovery.startDigest = stored.Digest()
 	}
 	n.hotNames.countdown.Store(meanSampleGap)
+	n.hotNames.collect = n.collectRelaySamples
 	n.hotNames.rotate(runtime.Now())
 	runtime.Go(n.runLifecycle)
 	runtime.Go(n.runMaintenance)

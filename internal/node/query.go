@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -23,9 +22,6 @@ type queryScratch struct {
 	// isOutputFull reports that a large value was omitted, because output, which may be nil, would refuse the reply.
 	isOutputFull bool
 	output       platform.BoundedConn
-	// mirror is nil unless it receives the answers. mirrorGeneration precedes the state under which they are given.
-	mirror           *mirror.Writer
-	mirrorGeneration uint64
 }
 
 var queryScratchPool = sync.Pool{New: func() any { return new(queryScratch) }}
@@ -33,12 +29,9 @@ var queryScratchPool = sync.Pool{New: func() any { return new(queryScratch) }}
 func (n *Node) handleQuery(r request, body []byte) error {
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
-	scratch.answers, scratch.replacedBytes, scratch.mirror = scratch.answers[:0], 0, nil
+	scratch.answers, scratch.replacedBytes = scratch.answers[:0], 0
 	scratch.largestReplacedBytes, scratch.isOutputFull = 0, false
 	scratch.output, _ = r.conn.(platform.BoundedConn)
-	if n.mirror != nil && relay.IsRelayed(r.conn) {
-		scratch.mirror, scratch.mirrorGeneration = n.mirror, n.mirror.Generation()
-	}
 	snapshot := n.Snapshot()
 	if err := n.checkServing(snapshot); err != nil {
 		return err
@@ -64,8 +57,9 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))
-	if scratch.mirror != nil {
-		n.countForwardedQueries(entryCount)
+	isMirrored := n.mirror != nil && relay.IsRelayed(r.conn)
+	if isMirrored {
+		n.mirror.CountForwardedQueries(entryCount)
 	}
 	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
 		if r.header.Flags&wire.FlagOnlyDeletes != 0 {
@@ -73,9 +67,8 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		} else {
 			r.lacksSpace = !n.replica.Store.ReserveWrites(int64(growthBytes), int64(scratch.largestReplacedBytes))
 		}
-		if scratch.mirror != nil && !r.lacksSpace && scratch.mirror.NeedsReservation() &&
-			n.replica.Store.ReserveGrowth(mirrorReservationBytes) {
-			scratch.mirror.SetReservation(mirrorReservationBytes)
+		if isMirrored && !r.lacksSpace {
+			n.replica.RenewMirrorReservation()
 		}
 	}
 	r.reply(snapshot, wire.StatusOK, scratch.answers)
@@ -111,9 +104,6 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 			valueFlag = wire.AnswerHasValue
 		}
 		answers = wire.AppendRecordAnswer(answers, record, valueFlag)
-		if scratch.mirror != nil {
-			scratch.mirror.Insert(scratch.mirrorGeneration, query, record)
-		}
 	})
 	scratch.answers = answers
 }

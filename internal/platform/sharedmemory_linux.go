@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/platform/hugepage"
 )
 
 // NewSharedMemory returns the shared memory of the operating system.
@@ -13,12 +17,14 @@ func NewSharedMemory() SharedMemory { return anonymousFiles{} }
 
 type anonymousFiles struct{}
 
-// mappedFile is an anonymous file on which its owner holds a POSIX record lock. An exiting process loses that lock
-// when it closes its descriptors, and its flock locks only afterward, when the kernel releases the files.
+// mappedFile is the mapping of an anonymous file.
 type mappedFile struct {
-	file       *os.File
-	descriptor uintptr
-	content    []byte
+	content []byte
+	file    *os.File
+	// reservation is the range of addresses in which content starts at a multiple of hugepage.Bytes.
+	reservation []byte
+	// releaseClaim is nil unless this process is the owner.
+	releaseClaim func()
 }
 
 func (anonymousFiles) Create(byteCount int) (Region, error) {
@@ -27,8 +33,10 @@ func (anonymousFiles) Create(byteCount int) (Region, error) {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	file := os.NewFile(uintptr(descriptor), fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor))
-	lockErr := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
-	return mapFile(file, byteCount, errors.Join(lockErr, file.Truncate(int64(byteCount))))
+	if err := file.Truncate(int64(byteCount)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return mapFile(file, byteCount)
 }
 
 func (anonymousFiles) Open(name string) (Region, error) {
@@ -40,19 +48,23 @@ func (anonymousFiles) Open(name string) (Region, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return mapFile(file, int(info.Size()), nil)
+	return mapFile(file, int(info.Size()))
 }
 
-// mapFile takes ownership of file. err is the result of preparing it.
-func mapFile(file *os.File, byteCount int, err error) (Region, error) {
-	mapped := &mappedFile{file: file, descriptor: file.Fd()}
-	if err == nil {
-		const protection = unix.PROT_READ | unix.PROT_WRITE
-		mapped.content, err = unix.Mmap(int(mapped.descriptor), 0, byteCount, protection, unix.MAP_SHARED)
-	}
+// mapFile takes ownership of file.
+func mapFile(file *os.File, byteCount int) (Region, error) {
+	reservation, err := unix.Mmap(-1, 0, byteCount+hugepage.Bytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(fmt.Errorf("reserve %d bytes for %s: %w", byteCount, file.Name(), err), file.Close())
 	}
+	start := -uintptr(unsafe.Pointer(&reservation[0])) % hugepage.Bytes
+	mapped := &mappedFile{content: reservation[start:][:byteCount:byteCount], file: file, reservation: reservation}
+	if _, err := unix.MmapPtr(int(file.Fd()), 0, unsafe.Pointer(&reservation[start]), uintptr(byteCount),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+		mapped.Close()
+		return nil, fmt.Errorf("map %d bytes of %s: %w", byteCount, file.Name(), err)
+	}
+	_ = unix.Madvise(mapped.content, unix.MADV_DONTDUMP) // A core dump would make every unused page resident.
 	return mapped, nil
 }
 
@@ -60,11 +72,24 @@ func (f *mappedFile) Bytes() []byte { return f.content }
 
 func (f *mappedFile) Name() string { return f.file.Name() }
 
-func (f *mappedFile) HasOwner() bool {
-	lock := unix.Flock_t{Type: unix.F_RDLCK}
-	return unix.FcntlFlock(f.descriptor, unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+func (f *mappedFile) UseHugePages(offset, byteCount int) {
+	pages := f.content[offset:][:byteCount]
+	for start := 0; start < byteCount; start += hugepage.Bytes {
+		// The kernel collapses no range without a resident page. A read of shared memory allocates one.
+		atomic.LoadUint32((*uint32)(unsafe.Pointer(&pages[start])))
+	}
+	_ = unix.Madvise(pages, unix.MADV_COLLAPSE) // It needs Linux 6.1 and free huge pages. Small pages are only slower.
+}
+
+func (f *mappedFile) Discard(offset, byteCount int) {
+	if pages := f.content[offset:][:byteCount]; unix.Madvise(pages, unix.MADV_REMOVE) != nil {
+		clear(pages)
+	}
 }
 
 func (f *mappedFile) Close() {
-	_, _ = unix.Munmap(f.content), f.file.Close() // Neither can fail for a whole mapping of an anonymous file.
+	if f.releaseClaim != nil {
+		f.releaseClaim()
+	}
+	_, _ = unix.Munmap(f.reservation), f.file.Close() // Neither can fail for a whole mapping of an anonymous file.
 }

@@ -1,135 +1,166 @@
-// Package mirror keeps a node's answers to recent queries in shared memory, from which its relay repeats them (R31).
+// Package mirror keeps a complete copy of a node's table in shared memory, from which its relay answers queries (R31).
 //
 // The node is the only writer of entries. It changes an entry under the table lock that hides the change from its own
-// queries, so the relay can give only an answer that the node would give at the same instant. A region consists of a
-// header, an index with linear probing, and the entries in the order of their allocation:
+// queries, so the relay can give only an answer that the node would give at the same instant.
 //
-//	slot:  high bits of the name's hash (10 bits) | offset of the entry / entryAlignment (22 bits)
-//	entry: sequence (8) | placement fingerprint (8) | capacity (2) | name length (2) | answer length (2) |
-//	       record length (2) | name | wire.Answer with its value
+// A region is sparse. It consists of a header and two banks. Readers use one bank, and the node fills the other when
+// it needs an index of another size or has too many free cells. A bank consists of an index with linear probing, and
+// of cells that are whole cache lines:
+//
+//	slot: bits of the name's hash | offset of the cell in lines
+//	cell: cellState (8) | name | wire.Answer, with its value if that fits
 package mirror
 
 import (
-	"bytes"
-	"encoding/binary"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/prefetch"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
+
+// LayoutVersion changes with the layout, because a supervisor can restart a node from another executable.
+const LayoutVersion = 3
+
+// Address is what a Reader needs to find a mirror.
+type Address struct {
+	RegionName string
+	// ID is random, because a later region can have the same name.
+	ID uint64
+}
+
+// header is the start of a region. Fields with different writers are in different cache lines.
+type header struct {
+	_ [platform.RegionOwnerBytes]byte
+
+	// sequence is odd while the Writer changes settings or shards.
+	sequence atomic.Uint64
+	id       uint64
+	settings settings
+	_        [lineBytes - 16 - unsafe.Sizeof(settings{})]byte
+
+	// reservedBytes is growth of the table that the node has reserved, and that Readers have not yet granted.
+	reservedBytes atomic.Int64
+	// sampleCount is the number of samples since the last Writer.TakeSamples.
+	sampleCount atomic.Uint64
+	_           [lineBytes - 16]byte
+
+	// counts has one element for each Session of the relay.
+	counts  [sessionCount]answerCounts
+	shards  [directory.MaxShardCount]shardState
+	samples [maxSampleCount]sample
+}
+
+// settings is what a Reader needs to answer a query.
+type settings struct {
+	// stampHash is that of the node's replies (R15), or 0 while the node answers all queries itself.
+	stampHash                        uint64
+	bankOffset, bankBytes, slotCount uint64
+	shardCount                       uint32
+	usesHashTags                     bool
+}
+
+// answerCounts counts the requests that one Session has answered, and their queries.
+type answerCounts struct {
+	frameCount, queryCount uint64
+	_                      [lineBytes - 16]byte
+}
+
+// shardState is zero for a shard whose placement does not name the node's group.
+type shardState struct{ fingerprint, sweep uint64 }
+
+// cellState is the first word of a cell:
+//
+//	sequence (37 bits) | capacity in lines (5 bits) | answer length (11 bits) | name length (11 bits)
+//
+// The sequence is even only while a slot refers to the cell, and the cell holds the current record of its name.
+type cellState uint64
 
 const (
-	// LayoutVersion changes with the layout, because a supervisor can restart a node from another executable.
-	LayoutVersion = 2
-
-	regionBytes = 32 << 20
-	headerBytes = 64
-	// bytesPerSlot gives the index a sixteenth of the region. At most half of the slots are occupied.
-	bytesPerSlot     = 64
-	offsetBitCount   = 22
-	offsetMask       = 1<<offsetBitCount - 1
-	entryAlignment   = 8
-	entryHeaderBytes = 24
-	// maxEntryBytes excludes the values for which a node's wakeup is a small part of the cost.
-	maxEntryBytes = 1024
-	// chunkLength is the number of names whose cache misses overlap.
-	chunkLength = 64
-	// prefetchBytes covers an entry with a short name and a value of about 100 bytes.
-	prefetchBytes = 192
+	cellStateBytes = 8
+	lengthBitCount = 11
+	lengthMask     = 1<<lengthBitCount - 1
+	sequenceUnit   = cellState(1) << (2*lengthBitCount + 5)
 )
 
-type header struct {
-	// sequence is odd while the Writer changes the index or stampHash. A Reader ends with an atomic addition of 0 to
-	// it, which unlike a load cannot precede the reads that it validates.
-	sequence atomic.Uint64
-	id       atomic.Uint64
-	// stampHash is that of the node's replies (R15), or 0 while the node answers all queries itself.
-	stampHash atomic.Uint64
-	// reservedBytes is growth of the table that the node has reserved, and that the Reader has not yet granted.
-	reservedBytes atomic.Int64
-	// frameCount and queryCount count what Readers have answered.
-	frameCount, queryCount atomic.Uint64
+func (s cellState) isLocked() bool      { return s&sequenceUnit != 0 }
+func (s cellState) getNameBytes() int   { return int(s & lengthMask) }
+func (s cellState) getAnswerBytes() int { return int(s >> lengthBitCount & lengthMask) }
+func (s cellState) getLineCount() int   { return int(s % sequenceUnit >> (2 * lengthBitCount)) }
+
+// advance returns the state that follows s for a cell with these lengths.
+func (s cellState) advance(lineCount, answerBytes, nameBytes int) cellState {
+	return s&^(sequenceUnit-1) + sequenceUnit + cellState((lineCount<<lengthBitCount|answerBytes)<<lengthBitCount|nameBytes)
 }
 
-// layout is the view of a region. No content of the region makes its methods panic.
-type layout struct {
-	header  *header
-	slots   []uint32
-	content []byte
+// cell is the memory from the start of a cell on. It extends beyond the cell, as far as any cellState can refer.
+type cell [cellStateBytes + 2*lengthMask]byte
+
+func (c *cell) getStateWord() *uint64 { return (*uint64)(unsafe.Pointer(c)) }
+func (c *cell) loadState() cellState  { return cellState(atomic.LoadUint64(c.getStateWord())) }
+
+func (c *cell) getName(state cellState) []byte { return c[cellStateBytes:][:state.getNameBytes()] }
+
+func (c *cell) getAnswer(state cellState) []byte {
+	return c[cellStateBytes+state.getNameBytes():][:state.getAnswerBytes()]
 }
 
-func newLayout(content []byte) layout {
-	return layout{
-		header:  (*header)(unsafe.Pointer(&content[0])),
-		slots:   unsafe.Slice((*uint32)(unsafe.Pointer(&content[headerBytes])), len(content)/bytesPerSlot),
-		content: content,
+// A slot never becomes empty again, so a probe passes every name that remains in the index meanwhile.
+const (
+	emptySlot   = 0
+	removedSlot = 1
+	slotBytes   = 4
+)
+
+// bank is the view of a bank. No content makes its methods panic.
+type bank struct {
+	slots []atomic.Uint32
+	start unsafe.Pointer
+	// offsetMask selects the offset in a slot.
+	offsetMask uint32
+}
+
+// newBank returns the bank that described refers to, unless that is outside content.
+func newBank(content []byte, described *settings) (view bank, isValid bool) {
+	offset, byteCount, slotCount := described.bankOffset, described.bankBytes, described.slotCount
+	limit := uint64(len(content)) - uint64(len(cell{}))
+	if offset > limit || byteCount > limit-offset || slotCount == 0 || slotCount > byteCount/slotBytes {
+		return bank{}, false
 	}
+	start := unsafe.Pointer(&content[offset])
+	return bank{unsafe.Slice((*atomic.Uint32)(start), slotCount), start, uint32(byteCount/lineBytes - 1)}, true
 }
 
-func (l *layout) getSlot(position uint64) *uint32 { return &l.slots[position&uint64(len(l.slots)-1)] }
-
-func encodeSlot(hash uint64, offset int) uint32 {
-	return uint32(hash>>32)&^offsetMask | uint32(offset/entryAlignment)
+func (b *bank) getSlot(position uint64) *atomic.Uint32 {
+	return &b.slots[position&uint64(len(b.slots)-1)]
 }
 
-// getTail returns the content from the entry of slot on.
-func (l *layout) getTail(slot uint32) []byte {
-	return l.content[min(int(slot&offsetMask)*entryAlignment, len(l.content)-entryHeaderBytes):]
+// computeSlotTag returns the high bits of the slots of hash. They are not 0, and do not depend on the hash tag.
+func (b *bank) computeSlotTag(hash uint64) uint32 {
+	return max(uint32(hash>>(32-register.HashTagBits))&^b.offsetMask, b.offsetMask+1)
 }
 
-// prefetchEntries starts to load the entries that hashes probably select, so that their cache misses overlap.
-func (l *layout) prefetchEntries(hashes []uint64) {
-	for _, hash := range hashes {
-		prefetch.Value(l.getSlot(hash))
-	}
-	for _, hash := range hashes {
-		tail := l.getTail(*l.getSlot(hash))
-		prefetch.Slice(tail[:min(len(tail), prefetchBytes)])
-	}
+func (b *bank) getCell(slot uint32) *cell {
+	return (*cell)(unsafe.Add(b.start, uintptr(slot&b.offsetMask)*lineBytes))
 }
 
-// entry is a decoded entry. Its slices alias the region.
-type entry struct {
-	sequence, fingerprint uint64
-	capacity, recordBytes int
-	// answer is empty if the record is too large.
-	name, answer []byte
-}
-
-// getEntrySequence returns the counter that is odd while the Writer overwrites the entry. A commit thus invalidates
-// only the replies that contain one of its names.
-func getEntrySequence(tail []byte) *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&tail[0])) }
-
-func (e *entry) decode(tail []byte) {
-	e.sequence = getEntrySequence(tail).Load()
-	e.fingerprint = binary.LittleEndian.Uint64(tail[8:])
-	lengths := binary.LittleEndian.Uint64(tail[16:])
-	e.capacity, e.recordBytes = int(uint16(lengths)), int(lengths>>48)
-	nameEnd := min(entryHeaderBytes+int(uint16(lengths>>16)), len(tail))
-	e.name, e.answer = tail[entryHeaderBytes:nameEnd], tail[nameEnd:min(nameEnd+int(uint16(lengths>>32)), len(tail))]
-}
-
-func (e *entry) encode(tail []byte) {
-	binary.LittleEndian.PutUint64(tail[8:], e.fingerprint)
-	binary.LittleEndian.PutUint64(tail[16:],
-		uint64(e.capacity)|uint64(len(e.name))<<16|uint64(len(e.answer))<<32|uint64(e.recordBytes)<<48)
-	copy(tail[entryHeaderBytes+copy(tail[entryHeaderBytes:], e.name):], e.answer)
-}
-
-// find decodes the entry of name into found, and returns its slot. Without such an entry, it returns the empty slot
-// for it. A Reader that races with the Writer can see no empty slot, and then gets nil.
-func (l *layout) find(name []byte, hash uint64, found *entry) (slot *uint32, isFound bool) {
-	for distance := range uint64(len(l.slots)) {
-		slot = l.getSlot(hash + distance)
-		value := *slot
-		if value == 0 {
-			return slot, false
-		}
-		if value&^offsetMask == encodeSlot(hash, 0) {
-			if found.decode(l.getTail(value)); bytes.Equal(found.name, name) {
-				return slot, true
-			}
+// probe returns the first position from start whose slot is empty or has the tag of hash, and that slot. If there is
+// none, which only a Reader of a discarded bank can find, it returns removedSlot.
+func (b *bank) probe(hash, start uint64) (position uint64, slot uint32) {
+	tag := b.computeSlotTag(hash)
+	for position = start; position-hash < uint64(len(b.slots)); position++ {
+		if slot = b.getSlot(position).Load(); slot&^b.offsetMask == tag || slot == emptySlot {
+			return position, slot
 		}
 	}
-	return nil, false
+	return position, removedSlot
+}
+
+// prefetchCell starts to load byteCount bytes of the cell that hash probably selects.
+func (b *bank) prefetchCell(hash uint64, byteCount int) {
+	if _, slot := b.probe(hash, hash); slot != emptySlot {
+		prefetch.Range(unsafe.Pointer(b.getCell(slot)), byteCount)
+	}
 }

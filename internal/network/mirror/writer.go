@@ -1,65 +1,71 @@
 package mirror
 
 import (
+	"math"
+	"math/bits"
 	"sync"
-	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
+	"unsafe"
 
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/hugepage"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
+
+// Config configures a Writer.
+type Config struct {
+	Runtime platform.Runtime
+	Memory  platform.SharedMemory
+	// ID becomes Address.ID.
+	ID uint64
+	// MaxBytes bounds Usage.MaxBytes, and determines the address space of the mirror.
+	MaxBytes int64
+}
 
 // Writer is the node's end of a mirror. It is safe for concurrent use.
 type Writer struct {
+	runtime platform.Runtime
 	region  platform.Region
 	address Address
-	// generation changes with each Suspend and Resume.
-	generation atomic.Uint64
+	// The banks have bankBytes each, and start at firstBankOffset.
+	firstBankOffset, bankBytes int
+	// regionMutex keeps the region mapped during a system call on it, for which commits should not wait.
+	regionMutex sync.Mutex
 
-	mutex sync.Mutex
-	layout
+	mutex    sync.Mutex
+	header   *header
+	isClosed bool
 	// stampHash is 0 from Suspend to Resume.
-	stampHash            uint64
-	isDisabled, isClosed bool
-	entryCount           int
-	// freeOffset is the end of the last entry.
-	freeOffset int
-	answer     []byte
+	stampHash uint64
+	// layout is the directory that header.shards describes.
+	layout *directory.Directory
+	banks  bankSet
 	// frameCount and queryCount keep the counts of the header after Close.
 	frameCount, queryCount uint64
 }
 
-// Address is what a Reader needs to find a mirror.
-type Address struct {
-	RegionName string
-	// ID is random, because a later region can have the same name.
-	ID uint64
-}
-
-// NewWriter returns a suspended mirror.
-func NewWriter(memory platform.SharedMemory, id uint64) (*Writer, error) {
-	region, err := memory.Create(regionBytes)
-	if err != nil {
+// NewWriter returns a suspended, empty mirror.
+func NewWriter(config Config) (*Writer, error) {
+	maxBytes := min(max(config.MaxBytes, minBankBytes), maxBankBytes, math.MaxInt/16)
+	w := &Writer{runtime: config.Runtime, bankBytes: 1 << bits.Len(uint(maxBytes-1))}
+	w.firstBankOffset = roundUp(int(unsafe.Sizeof(header{})), min(w.bankBytes, hugepage.Bytes))
+	var err error
+	if w.region, err = config.Memory.Create(w.firstBankOffset + 2*w.bankBytes + len(cell{})); err != nil {
 		return nil, err
 	}
-	w := &Writer{region: region, address: Address{region.Name(), id}, layout: newLayout(region.Bytes())}
-	w.freeOffset = w.getFirstOffset()
-	w.header.id.Store(id)
+	if err := w.region.Claim(); err != nil {
+		w.region.Close()
+		return nil, err
+	}
+	w.address, w.header = Address{w.region.Name(), config.ID}, getHeader(w.region.Bytes())
+	w.header.id = config.ID
 	return w, nil
 }
 
-// Address returns the argument for OpenReader.
+func roundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
+
+// Address returns the argument for Pool.OpenReader.
 func (w *Writer) Address() Address { return w.address }
-
-// CanHold reports whether the mirror has space for all records of a table.
-func (w *Writer) CanHold(recordCount, recordBytes int64) bool {
-	entryBytes := recordBytes + recordCount*(entryHeaderBytes+entryAlignment)
-	return 2*recordCount < int64(len(w.slots)) && entryBytes <= int64(len(w.content)-w.getFirstOffset())
-}
-
-func (w *Writer) getFirstOffset() int { return headerBytes + 4*len(w.slots) }
 
 // withLock runs use unless the mirror is closed.
 func (w *Writer) withLock(use func()) {
@@ -70,159 +76,136 @@ func (w *Writer) withLock(use func()) {
 	}
 }
 
-// changeState applies change to the fields that decide whether Readers answer, and publishes the result.
+// changeState applies change to the state that decides how Readers answer, and publishes the result.
 func (w *Writer) changeState(change func()) {
 	w.header.sequence.Add(1)
 	change()
-	if w.isDisabled {
-		w.header.stampHash.Store(0)
-	} else {
-		w.header.stampHash.Store(w.stampHash)
+	published := &w.header.settings
+	published.stampHash = 0
+	if current := w.banks.current; current != nil {
+		published.stampHash, published.slotCount = w.stampHash, uint64(len(current.slots))
+		published.bankOffset, published.bankBytes = uint64(current.offset), uint64(w.bankBytes)
 	}
 	w.header.sequence.Add(1)
 }
 
-// Suspend precedes a change of the node's state, stamp or placements. Readers answer nothing until Resume.
-func (w *Writer) Suspend() { w.Resume(0, true) }
+// Suspend precedes a change of the node's state, stamp or directory. Readers answer nothing until Resume.
+func (w *Writer) Suspend() {
+	w.withLock(func() { w.changeState(func() { w.stampHash = 0 }) })
+}
 
-// Resume follows that change. stampHash is 0 unless the node is serving. keepsEntries reports that no record has
-// changed except through Update, and that no placement of the node's group has.
-func (w *Writer) Resume(stampHash uint64, keepsEntries bool) {
+// Resume follows that change if the node is serving. layout is its directory, and group never changes.
+func (w *Writer) Resume(stampHash uint64, layout *directory.Directory, group directory.GroupID) {
 	w.withLock(func() {
 		w.changeState(func() {
-			w.generation.Add(1)
 			w.stampHash = stampHash
-			if !keepsEntries {
-				w.removeEntries()
+			if w.layout == nil || !layout.SharesPlacements(w.layout, group) {
+				w.writeShards(layout, group)
 			}
+			w.layout = layout
 		})
 	})
 }
 
-// SetDisabled empties the mirror and keeps it empty, or ends that.
-func (w *Writer) SetDisabled(isDisabled bool) {
-	w.withLock(func() {
-		if isDisabled != w.isDisabled {
-			w.changeState(func() {
-				w.isDisabled = isDisabled
-				w.removeEntries()
-			})
+func (w *Writer) writeShards(layout *directory.Directory, group directory.GroupID) {
+	w.header.settings.shardCount = uint32(layout.Manifest.ShardCount)
+	w.header.settings.usesHashTags = layout.Manifest.Hasher.UsesHashTags
+	for shard := range layout.Manifest.ShardCount {
+		if placement := layout.GetPlacement(shard); placement.Contains(group) {
+			w.header.shards[shard] = shardState{placement.Fingerprint, placement.Sweep}
+		} else if w.layout != nil && w.layout.GetPlacement(shard).Contains(group) { // Other pages stay unused.
+			w.header.shards[shard] = shardState{}
 		}
-	})
+	}
 }
 
 // Close ends the answers of all Readers.
 func (w *Writer) Close() {
 	w.withLock(func() {
-		w.changeState(func() { w.isDisabled, w.isClosed, w.entryCount = true, true, 0 })
-		w.frameCount, w.queryCount = w.header.frameCount.Load(), w.header.queryCount.Load()
+		w.changeState(func() { w.banks = bankSet{} })
+		w.frameCount, w.queryCount = w.sumCounts()
+		w.regionMutex.Lock()
+		defer w.regionMutex.Unlock()
+		w.isClosed = true
 		w.region.Close()
 	})
 }
 
-func (w *Writer) removeEntries() {
-	if w.entryCount > 0 {
-		clear(w.slots)
-		w.entryCount, w.freeOffset = 0, w.getFirstOffset()
-	}
-}
-
-// Generation returns the argument for Insert. The caller reads it before the state and the placements of the node.
-func (w *Writer) Generation() uint64 { return w.generation.Load() }
-
-// Insert adds the answer to query, whose placement matches. record is nil for an absent name. The caller prevents
-// changes to the record during the call.
-func (w *Writer) Insert(generation uint64, query wire.Query, record register.Record) {
+// Prefetch prepares a call of Update for the names with hashes.
+func (w *Writer) Prefetch(hashes []uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isDisabled || w.stampHash == 0 || generation != w.generation.Load() {
-		return
+	if w.banks.current != nil {
+		w.banks.current.prefetchCells(hashes)
 	}
-	var target entry
-	hash := xxhash.Sum64(query.Name())
-	if slot, isFound := w.find(query.Name(), hash, &target); !isFound {
-		w.writeEntry(slot, hash, entry{fingerprint: query.Fingerprint(), name: query.Name()}, record)
+	if w.banks.next != nil {
+		w.banks.next.prefetchCells(hashes)
 	}
 }
 
-// Prefetch prepares the calls of Update for the first of records.
-func (w *Writer) Prefetch(records []register.Record) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.entryCount == 0 {
-		return
-	}
-	var hashes [chunkLength]uint64
-	records = records[:min(len(records), chunkLength)]
-	for index, record := range records {
-		hashes[index] = xxhash.Sum64(record.Name())
-	}
-	w.prefetchEntries(hashes[:len(records)])
-}
-
-// Update replaces the answer for the name of record, if the mirror has one. The caller hides the record from the
+// Update follows a change of the table to records, whose names have hashes. The caller hides the change from the
 // node's own queries during the call.
-func (w *Writer) Update(record register.Record) {
+func (w *Writer) Update(records []register.Record, hashes []uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.entryCount == 0 {
-		return
-	}
-	var target entry
-	hash := xxhash.Sum64(record.Name())
-	if slot, isFound := w.find(record.Name(), hash, &target); isFound {
-		w.writeEntry(slot, hash, target, record)
+	for index, record := range records {
+		if current := w.banks.current; current != nil && !current.storeRecord(record, hashes[index]) {
+			w.replaceCurrentBank(nil)
+		}
+		w.storeInNextBank(record, hashes[index])
 	}
 }
 
-// writeEntry gives target the answer for record, and stores it in slot. A full mirror becomes empty instead.
-func (w *Writer) writeEntry(slot *uint32, hash uint64, target entry, record register.Record) {
-	w.answer = w.answer[:0]
-	if entryHeaderBytes+len(record) <= maxEntryBytes {
-		w.answer = wire.AppendRecordAnswer(w.answer, record, wire.AnswerHasValue)
+// Remove is Update for a name that the table drops.
+func (w *Writer) Remove(name []byte, hash uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.banks.current != nil {
+		w.banks.current.removeName(name, hash)
 	}
-	target.answer, target.recordBytes = w.answer, min(len(record), maxEntryBytes)
-	entryBytes := (entryHeaderBytes + len(target.name) + len(w.answer) + entryAlignment - 1) &^ (entryAlignment - 1)
-
-	if entryBytes <= target.capacity {
-		tail := w.getTail(*slot)
-		getEntrySequence(tail).Add(1)
-		target.encode(tail)
-		getEntrySequence(tail).Add(1)
-		return
+	if w.banks.next != nil {
+		w.banks.next.removeName(name, hash)
 	}
-	w.header.sequence.Add(1)
-	defer w.header.sequence.Add(1)
-	if w.freeOffset+entryBytes > len(w.content) || 2*w.entryCount >= len(w.slots) {
-		w.removeEntries()
-		return
-	}
-	if *slot == 0 {
-		w.entryCount++
-	}
-	*slot, target.capacity = encodeSlot(hash, w.freeOffset), entryBytes
-	w.freeOffset += entryBytes
-	getEntrySequence(w.getTail(*slot)).Store(0)
-	target.encode(w.getTail(*slot))
 }
 
-// NeedsReservation reports whether a Reader has left a request to the node for lack of reserved growth.
-func (w *Writer) NeedsReservation() (isNeeded bool) {
-	w.withLock(func() { isNeeded = w.header.reservedBytes.Load() < 0 })
-	return isNeeded
+// RenewReservation lets Readers answer the queries of writes that enlarge the table by byteCount in total, if they have
+// granted over half of that and reserve accepts the difference. reserve runs without a lock.
+func (w *Writer) RenewReservation(byteCount int64, reserve func(growthBytes int64) bool) {
+	var missingBytes int64
+	w.withLock(func() {
+		if w.banks.current != nil {
+			missingBytes = byteCount - max(w.header.reservedBytes.Load(), 0)
+		}
+	})
+	if missingBytes > byteCount/2 && reserve(missingBytes) {
+		w.withLock(func() {
+			// Readers can only lower the value meanwhile. A negative one results from requests that they have refused.
+			w.header.reservedBytes.Store(min(max(w.header.reservedBytes.Load(), 0)+missingBytes, byteCount))
+		})
+	}
 }
 
-// SetReservation lets Readers answer the queries of writes that enlarge the table by byteCount in total.
-func (w *Writer) SetReservation(byteCount int64) {
-	w.withLock(func() { w.header.reservedBytes.Store(byteCount) })
-}
-
-// CountAnswers returns the number of frames, and of their queries, that Readers have answered.
+// CountAnswers returns the number of requests, and of their queries, that Readers have answered.
 func (w *Writer) CountAnswers() (frameCount, queryCount uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isClosed {
 		return w.frameCount, w.queryCount
 	}
-	return w.header.frameCount.Load(), w.header.queryCount.Load()
+	return w.sumCounts()
+}
+
+func (w *Writer) sumCounts() (frameCount, queryCount uint64) {
+	for index := range w.header.counts {
+		frameCount += w.header.counts[index].frameCount
+		queryCount += w.header.counts[index].queryCount
+	}
+	return frameCount, queryCount
+}
+
+// CountBytes returns the memory of the banks.
+func (w *Writer) CountBytes() int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.banks.countBytes()
 }

@@ -20,10 +20,6 @@ func (d *demultiplexer) HandleFrame(conn platform.Conn, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	if header.kind == kindSample {
-		d.config.HandleSample(request)
-		return nil
-	}
 	index := int(header.sender.index)
 	if index >= len(d.senders) || d.senders[index] == nil || d.senders[index].envelope != header {
 		if err := d.addSender(conn, header); err != nil {

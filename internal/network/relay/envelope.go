@@ -22,8 +22,8 @@ const (
 	kindIdentity
 	// kindMirror is followed by the address of the node's mirror. Its sender is noSender.
 	kindMirror
-	// kindSample is followed by the body of a query that the relay has answered. It has no sender, and gets no reply.
-	kindSample
+	// A relay of release 0.4.0 sends this kind for a mirror of its own layout.
+	_
 	// kindChannel is followed by the regionAddress of the node's rings. Its sender is noSender.
 	kindChannel
 	// kindLog is followed by the argument for Log.AddNode. Its sender is noSender.

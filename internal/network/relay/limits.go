@@ -29,10 +29,6 @@ const (
 	// can commit them by itself.
 	maxCommitWait = 20 * time.Millisecond
 
-	// SampleWeight is the number of answered queries per copy that a node receives for its statistics of names.
-	SampleWeight = 32
-	// maxRetainedAnswerBytes bounds the reply buffer that each sender keeps.
-	maxRetainedAnswerBytes = 64 << 10
 	// maxNodeSilence is the time without a reply to a forwarded request after which a node's mirror is not used. At
 	// 10 ms, ordinary commits on busy hosts exceeded it (journal/mirror.md).
 	maxNodeSilence = 100 * time.Millisecond

@@ -25,10 +25,8 @@ type LinkConfig struct {
 	Handler platform.Handler
 	// GetIdentity returns the current identity of the node.
 	GetIdentity func() Identity
-	// Mirror, unless it is zero, lets the relay answer queries. HandleSample then receives the bodies of one in
-	// SampleWeight of them.
-	Mirror       mirror.Address
-	HandleSample func(body []byte)
+	// Mirror, unless it is zero, lets the relay answer queries.
+	Mirror mirror.Address
 	// GetLogAnnouncement returns the argument for Log.AddNode, or nil. RunCycle follows the frames of each step, and
 	// reports whether the node has staged a batch for Log.Commit. Both may be nil, and must not block.
 	GetLogAnnouncement func() []byte

@@ -120,9 +120,9 @@ func (n *nodeConn) publishRequests(now time.Duration, counts *directionCounts) (
 	return requestCount
 }
 
-func (n *nodeConn) isSilent(runtime platform.Runtime) bool {
+func (n *nodeConn) isSilent(now time.Duration) bool {
 	startTime := time.Duration(n.silenceStartTime.Load())
-	return startTime != 0 && runtime.Now()-startTime > maxNodeSilence
+	return startTime != 0 && now-startTime > maxNodeSilence
 }
 
 // setMirror closes the previous mirror. reader may be nil.

@@ -75,7 +75,7 @@ func (r nodeHandler) addToLog(node *nodeConn, announcement []byte) {
 func (r nodeHandler) openMirror(encodedAddress []byte) (reader *mirror.Reader) {
 	address, err := parseMirrorAddress(encodedAddress)
 	if err == nil {
-		reader, err = mirror.OpenReader(r.config.Memory, address)
+		reader, err = r.mirrors.OpenReader(address)
 	}
 	if err != nil {
 		r.config.Logger.Warn("the relay cannot answer queries for a node", "error", err)

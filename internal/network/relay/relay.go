@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -36,6 +37,7 @@ type Relay struct {
 	runtime  platform.Runtime
 	cycle    *cycle
 	flusher  *flusher
+	mirrors  *mirror.Pool
 	requests directionCounts
 
 	noRouteCount, answerCount atomic.Uint64
@@ -55,7 +57,7 @@ type Relay struct {
 
 // New returns a Relay without connections. The caller accepts them for SenderHandler and NodeHandler.
 func New(config Config) (*Relay, error) {
-	r := &Relay{config: config, runtime: config.Runtime}
+	r := &Relay{config: config, runtime: config.Runtime, mirrors: mirror.NewPool(config.Runtime, config.Memory)}
 	r.routes.Store(new(map[wire.Target]*nodeConn))
 	senders := make([]atomic.Pointer[senderConn], mergerID.index+1)
 	r.sendersByIndex.Store(&senders)

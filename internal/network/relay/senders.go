@@ -19,8 +19,8 @@ type senderConn struct {
 	// what they have added to the urgency of their nodes.
 	batchFrameCount int
 	batchUrgency    urgency
-	// replyHeader is that of the relay's own last reply to the current read, or empty. answers is reusable memory.
-	replyHeader, answers []byte
+	// replyHeader is that of the relay's own last reply to the current read, or empty.
+	replyHeader []byte
 	// sections, nodes and requestHeader are reusable memory.
 	sections      []wire.Section
 	nodes         []*nodeConn
@@ -75,7 +75,7 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 }
 
 func (r senderHandler) forwardRequest(sender *senderConn, node *nodeConn, header, body []byte) {
-	sender.batchUrgency |= node.queueFrame(header, body, true, &r.requests)
+	sender.batchUrgency |= node.queueFrame(header, body, &r.requests)
 	sender.batchFrameCount++
 }
 

@@ -74,21 +74,17 @@ func (n *nodeConn) queueStore(
 	return n.addPending(level)
 }
 
-// queueFrame queues any other frame behind the earlier stores, as a barrier requires. isRequest is false if the frame
-// gets no reply. It returns the urgency that this adds to the node.
-func (n *nodeConn) queueFrame(header, body []byte, isRequest bool, counts *directionCounts) (added urgency) {
+// queueFrame queues any other frame behind the earlier stores, as a barrier requires. It returns the urgency that
+// this adds to the node.
+func (n *nodeConn) queueFrame(header, body []byte, counts *directionCounts) (added urgency) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	level := awaitsCycle
-	if isRequest {
-		n.sendMergedStore(counts)
-		n.requestCount++
-		level = isUrgent
-	}
+	n.sendMergedStore(counts)
+	n.requestCount++
 	if !n.sendFrame(header, body) {
 		counts.dropCount.Add(1)
 	}
-	return n.addPending(level)
+	return n.addPending(isUrgent)
 }
 
 // sendMergedStore ends the open request, if there is one. The caller holds n.mutex.

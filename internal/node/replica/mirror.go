@@ -1,6 +1,25 @@
 package replica
 
-import "github.com/korimo/quoreg/internal/protocol/wire"
+import (
+	"cmp"
+	"math"
+
+	"github.com/korimo/quoreg/internal/network/mirror"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
+)
+
+// mirrorReservationBytes is the growth of the table that the relay may grant between two commits of the node: about 200
+// new records of 100 bytes.
+const mirrorReservationBytes = 32 << 10
+
+// ComputeMirrorLimit returns the memory that the table and the mirror of a node with options may use together. It
+// leaves half of the physical memory to queues and buffers, as the default limit of the table does.
+func ComputeMirrorLimit(options *storage.Options) int64 {
+	const unlimitedBytes = math.MaxInt64 / 2
+	return mirror.MinMemoryBytes +
+		min(cmp.Or(options.MaxMemoryBytes, unlimitedBytes), cmp.Or(options.PhysicalMemoryBytes, unlimitedBytes)/2)
+}
 
 // publishSnapshot replaces previous with next. The relay answers nothing meanwhile (R31).
 func (r *Replica) publishSnapshot(previous, next *Snapshot) {
@@ -10,18 +29,24 @@ func (r *Replica) publishSnapshot(previous, next *Snapshot) {
 	}
 	r.Mirror.Suspend()
 	r.storeSnapshot(previous, next)
-	if next.State != wire.StateServing {
-		r.Mirror.Resume(0, false)
-		return
+	if next.State == wire.StateServing {
+		r.Mirror.Resume(next.StampHash, next.Directory, next.Target.Group)
 	}
-	r.Mirror.Resume(next.StampHash,
-		previous.State == wire.StateServing && next.Directory.SharesPlacements(previous.Directory, next.Target.Group))
 }
 
-// limitMirror follows each commit. It leaves the queries to the node while its replies need wire.FlagNearLimit, and
-// while the table is so large that the mirror would rarely hold all names of a request.
+// limitMirror follows each commit. The mirror gets the memory that the table leaves, and none while the node's replies
+// need wire.FlagNearLimit.
 func (r *Replica) limitMirror() {
 	stats := r.Store.Table().Stats()
-	canHold := r.Mirror.CanHold(stats.RecordCount+stats.TombstoneCount, stats.RecordBytes)
-	r.Mirror.SetDisabled(!canHold || r.Store.IsNearLimit())
+	usage := mirror.Usage{RecordCount: stats.RecordCount + stats.TombstoneCount, RecordBytes: stats.RecordBytes}
+	if r.Snapshot().State == wire.StateServing && !r.Store.IsNearLimit() {
+		usage.MaxBytes = max(ComputeMirrorLimit(&r.Storage)-stats.MemoryBytes, mirror.MinMemoryBytes)
+	}
+	r.Mirror.SetUsage(usage)
+	r.RenewMirrorReservation()
+}
+
+// RenewMirrorReservation replaces the reserved growth that the relay has granted.
+func (r *Replica) RenewMirrorReservation() {
+	r.Mirror.RenewReservation(mirrorReservationBytes, r.Store.ReserveGrowth)
 }

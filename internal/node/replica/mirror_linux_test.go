@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg/internal/network/mirror"
+	"github.com/korimo/quoreg/internal/network/mirror/mirrortest"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/replica/replicatest"
 	"github.com/korimo/quoreg/internal/platform"
@@ -18,42 +19,51 @@ import (
 // mirroredReplica is serving, and its mirror holds testRecord.
 type mirroredReplica struct {
 	*replica.Replica
-	t      *testing.T
-	disk   *vfstest.MemoryDisk
-	reader *mirror.Reader
-	// request and query are those of a coordinator that has the initial directory.
-	request wire.RequestHeader
-	query   wire.Query
+	t     *testing.T
+	disk  *vfstest.MemoryDisk
+	relay mirrortest.Relay
+	// request is that of a coordinator that has the initial directory.
+	request wire.Section
 }
 
 func openMirroredReplica(t *testing.T) *mirroredReplica {
-	writer, err := mirror.NewWriter(platform.NewSharedMemory(), 1)
+	writer, err := mirror.NewWriter(mirror.Config{
+		Runtime: platform.System{}, Memory: platform.NewSharedMemory(), ID: 1, MaxBytes: mirror.MinMemoryBytes,
+	})
 	testkit.RequireNoError(t, err)
 	t.Cleanup(writer.Close)
-	reader, err := mirror.OpenReader(platform.NewSharedMemory(), writer.Address())
-	testkit.RequireNoError(t, err)
-	t.Cleanup(reader.Close)
 	disk := vfstest.NewMemoryDisk(0)
 	opened := replicatest.OpenWithMirror(t, disk, writer)
 	testkit.RequireNoError(t, opened.BeginTransfer())
 	testkit.RequireNoError(t, opened.StartServing())
 	testkit.RequireNoError(t, opened.Commit(testRecord, nil))
 	r := &mirroredReplica{
-		Replica: opened, t: t, disk: disk, reader: reader,
-		request: wire.RequestHeader{StampHash: opened.Snapshot().StampHash},
-		query:   wire.AppendQuery(nil, "driver/1", opened.Directory().GetFingerprint(0), 1, true),
+		Replica: opened, t: t, disk: disk, relay: mirrortest.Open(t, writer.Address()),
+		request: wire.Section{StampHash: opened.Snapshot().StampHash},
 	}
-	writer.Insert(writer.Generation(), r.query, testRecord)
+	r.adoptPlacement()
+	writer.CountForwardedQueries(1)
+	testkit.WaitUntil(t, "the mirror answers", func() bool {
+		_, isAnswered := r.relay.Answer(r.request)
+		return isAnswered
+	})
 	r.expectCounter(7)
 	return r
+}
+
+// adoptPlacement makes the request expect the replica's placement.
+func (r *mirroredReplica) adoptPlacement() {
+	r.request.Body = wire.AppendQuery(nil, "driver/1", r.Directory().GetFingerprint(0), 1, true)
 }
 
 // expectCounter takes 0 for no answer.
 func (r *mirroredReplica) expectCounter(expected uint64) {
 	r.t.Helper()
 	var actual uint64
-	if answer, isAnswered := r.reader.Answer(nil, &r.request, r.query); isAnswered {
-		actual = wire.Answer(answer).Tag().Counter
+	if answer, isAnswered := r.relay.Answer(r.request); isAnswered {
+		if actual = wire.Answer(answer).Tag().Counter; actual == 0 {
+			r.t.Fatalf("the mirror answers that the name is absent, expected counter %d", expected)
+		}
 	}
 	if actual != expected {
 		r.t.Fatalf("counter in the mirror = %d, expected %d", actual, expected)
@@ -76,6 +86,14 @@ func TestMirrorGivesNoAnswerUnderAPreviousPlacement(t *testing.T) {
 	owner := directory.Assignment{Group: 9, Tag: register.Tag{Counter: 2}}
 	testkit.RequireNoError(t, r.MergeDirectory([]directory.Register{directory.NewOwnerRegister(0, owner)}))
 	r.expectCounter(0)
+}
+
+func TestMirrorAnswersAtOnceUnderANewPlacement(t *testing.T) {
+	r := openMirroredReplica(t)
+	testkit.RequireNoError(t, r.MergeDirectory(directory.NewThresholdRegisters(directory.KindFloor, 0, 0, 5)))
+	r.expectCounter(0)
+	r.adoptPlacement()
+	r.expectCounter(7)
 }
 
 func TestMirrorGivesNoAnswerUnderAPreviousView(t *testing.T) {

@@ -68,6 +68,7 @@ func Open(config Config) (*Replica, error) {
 	r.Store = store
 	if config.Mirror != nil {
 		store.Table().SetObserver(config.Mirror)
+		config.Mirror.SetTable(store.Table())
 	}
 	r.snapshot.Store(&Snapshot{})
 	r.dataSequence.Store(store.CommitSequence())

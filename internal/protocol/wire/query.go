@@ -157,6 +157,16 @@ func (a Answer) ValueLength() int {
 // Value returns the value, which is empty without AnswerHasValue. It aliases a.
 func (a Answer) Value() []byte { return a[a.getValueOffset():] }
 
+// HasWholeHeader reports whether a, which may be any bytes, extends to its value.
+func (a Answer) HasWholeHeader() bool {
+	return len(a) >= AnswerHeaderBytes && len(a) >= a.getValueOffset()
+}
+
+// ComputeRecordBytes returns the size of the record that a describes, whose name has nameBytes.
+func (a Answer) ComputeRecordBytes(nameBytes int) int {
+	return register.RecordHeaderBytes + nameBytes + a.getValueOffset() - AnswerHeaderBytes + a.ValueLength()
+}
+
 func (a Answer) getValueOffset() int {
 	if a.Has(answerHasMark) {
 		return AnswerHeaderBytes + register.MarkBytes

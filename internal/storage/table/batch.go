@@ -141,14 +141,13 @@ func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 // mergeChunk merges records in order. lookups holds their hashes. The caller holds the write lock.
 func (t *Table) mergeChunk(records []register.Record, lookups []lookup, generation Generation) {
 	t.findCells(lookups, maxPrefetchBytes)
-	if t.observer != nil {
-		t.observer.Prefetch(records)
-	}
+	t.announceToObserver(lookups)
 	index := 0
 	t.cellMutex.Lock()
 	for index < len(records) && t.tryOverwrite(&lookups[index], records[index], generation) {
 		index++
 	}
+	t.notifyObserverOfOverwrites(records[:index])
 	t.cellMutex.Unlock()
 	for ; index < len(records); index++ { // Any of these merges may move the cells of the later lookups.
 		t.lockLayout()
@@ -166,6 +165,5 @@ func (t *Table) tryOverwrite(target *lookup, record register.Record, generation 
 	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
 	t.generations.setGeneration(target.found, len(stored), generation)
 	copy(stored, record)
-	t.notifyObserver(record)
 	return true
 }

@@ -133,6 +133,7 @@ func (t *Table) dropFromLeaf(hashes register.HashRange, shouldDrop func(*slot) b
 		dropped := &owner.slots[position]
 		for !dropped.isEmpty() && containsHash(hashes, dropped.hash) && shouldDrop(dropped) {
 			t.countRecord(owner, dropped.hash, t.arena.getRecord(dropped), -1)
+			t.notifyObserverOfDrop(dropped)
 			t.freeCell(dropped)
 			owner.removeAt(uint64(position))
 		}

@@ -65,7 +65,8 @@ type Table struct {
 	highestSweep uint64
 
 	// observer is nil until SetObserver.
-	observer Observer
+	observer    Observer
+	observation observation
 	// droppedBytes is the result of CountDroppedBytes.
 	droppedBytes int64
 
@@ -202,24 +203,7 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	t.generations.setGeneration(found, len(cell), generation)
 	copy(cell, record)
 	t.countRecord(owner, hash, record, 1)
-	t.notifyObserver(record)
-}
-
-// Observer keeps a copy of records.
-type Observer interface {
-	// Prefetch announces records that Update may receive next.
-	Prefetch(records []register.Record)
-	Update(record register.Record)
-}
-
-// SetObserver makes Merge pass each user record that it stores to observer, before any Reader can see that record.
-// The caller has not started concurrent use of the table.
-func (t *Table) SetObserver(observer Observer) { t.observer = observer }
-
-func (t *Table) notifyObserver(record register.Record) {
-	if t.observer != nil && !record.IsSystem() {
-		t.observer.Update(record)
-	}
+	t.notifyObserver(record, hash)
 }
 
 // selectReplacement returns the record that replaces stored when received is merged, or nil if stored remains.

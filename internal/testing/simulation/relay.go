@@ -84,7 +84,7 @@ func (m *machine) newRelayConfig() node.RelayConfig {
 	own := c.relays[slices.Index(c.machines, m)%len(c.relays)]
 	return node.RelayConfig{
 		Network: m.host.JoinNetwork(c.sockets), Address: own.address, Port: relayPort, Memory: sharedMemory{c, m.host},
-		Events: c.newEvents(m.host), RingBytes: ringBytes,
+		Events: c.newEvents(m.host), RingBytes: ringBytes, MaxMirrorBytes: maxMirrorBytes,
 	}
 }
 

@@ -203,6 +203,10 @@ func (r *run) countOutcomes() {
 		r.counts[relayedFrameCountName] += int(counted.relay.Stats().Replies.FrameCount)
 		r.counts[mirrorAnswerCountName] += int(counted.relay.Stats().AnswerCount)
 	}
+	r.counts[mirrorBankCountName] = 0
+	for _, counted := range r.regions {
+		r.counts[mirrorBankCountName] += counted.discardCount
+	}
 	for _, counted := range r.recorder.operations {
 		switch {
 		case counted.isScan:

@@ -7,8 +7,13 @@ import (
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
-// mirrorBytes holds the names of a run, but not all of their versions, so mirrors also become full.
-const realMirrorBytes, mirrorBytes = 32 << 20, 16 << 10
+const (
+	// maxMirrorBytes makes a mirror start with 8 slots and copy one record per step, so that it changes its bank
+	// during a run, while stores arrive.
+	maxMirrorBytes = 16 << 10
+
+	mirrorBankCountName = "outcome: discarded bank of a mirror"
+)
 
 // sharedMemory is the platform.SharedMemory of one process.
 type sharedMemory struct {
@@ -16,23 +21,21 @@ type sharedMemory struct {
 	host    *network.Host
 }
 
-// sharedRegion outlives its owner, as a mapping of another process does.
+// sharedRegion outlives its creator, as a mapping of another process does.
 type sharedRegion struct {
-	name    string
-	content []byte
-	// owner is nil once it has closed the region.
-	owner *network.Host
+	name         string
+	content      []byte
+	creator      sharedMemory
+	isClaimed    bool
+	discardCount int
 }
 
-// openedRegion is the mapping of another process than the owner.
+// openedRegion is the mapping of another process than the creator.
 type openedRegion struct{ *sharedRegion }
 
 func (m sharedMemory) Create(byteCount int) (platform.Region, error) {
-	if byteCount == realMirrorBytes {
-		byteCount = mirrorBytes
-	}
 	c := m.cluster
-	created := &sharedRegion{name: strconv.Itoa(len(c.regions)), content: make([]byte, byteCount), owner: m.host}
+	created := &sharedRegion{name: strconv.Itoa(len(c.regions)), content: make([]byte, byteCount), creator: m}
 	c.regions = append(c.regions, created)
 	return created, nil
 }
@@ -49,8 +52,20 @@ func (r *sharedRegion) Bytes() []byte { return r.content }
 
 func (r *sharedRegion) Name() string { return r.name }
 
-func (r *sharedRegion) HasOwner() bool { return r.owner != nil && !r.owner.IsTerminated() }
+func (r *sharedRegion) Claim() error {
+	r.isClaimed = true
+	return nil
+}
 
-func (r *sharedRegion) Close() { r.owner = nil }
+func (r *sharedRegion) HasOwner() bool { return r.isClaimed && !r.creator.host.IsTerminated() }
+
+func (r *sharedRegion) UseHugePages(int, int) {}
+
+func (r *sharedRegion) Discard(offset, byteCount int) {
+	clear(r.content[offset:][:byteCount])
+	r.discardCount++
+}
+
+func (r *sharedRegion) Close() { r.isClaimed = false }
 
 func (openedRegion) Close() {}

@@ -44,7 +44,7 @@ func TestSeedSample(t *testing.T) {
 	for _, name := range []string{
 		relayedFrameCountName, mirrorAnswerCountName, "operation: repeated PutAt", "outcome: superseded",
 		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
-		commandCycleCountName, automaticCycleCountName,
+		commandCycleCountName, automaticCycleCountName, mirrorBankCountName,
 	} {
 		if counts[name] == 0 && !t.Failed() {
 			t.Errorf("no seed had the %s", name)

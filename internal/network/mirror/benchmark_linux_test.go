@@ -1,0 +1,124 @@
+package mirror_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/mirror"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/testkit"
+)
+
+// One host of the main job. Its mirrors have 400 MB, so a random name misses the caches.
+const (
+	hostNodeCount, nodeRecordCount = 40, 50_000
+	frameNameCount, commitLength   = 250, 40
+	benchmarkValueBytes            = 100
+)
+
+// startHost returns the nodes of a host and the names of each.
+func startHost(b *testing.B) (nodes []*testNode, names [][]string) {
+	layout := newDirectory(b, hostNodeCount, register.Hasher{})
+	for _, group := range layout.ListLiveGroups() {
+		nodes = append(nodes, startMember(b, layout, group))
+	}
+	names = make([][]string, hostNodeCount)
+	for number := range hostNodeCount * nodeRecordCount {
+		name := formatName(number)
+		owner := layout.GetPlacement(layout.GetShardOfName(name)).Owner.Group
+		index := slices.IndexFunc(nodes, func(n *testNode) bool { return n.group == owner })
+		names[index] = append(names[index], name)
+	}
+	for index, n := range nodes {
+		commitNames(n, names[index], 1)
+	}
+	return nodes, names
+}
+
+func commitNames(n *testNode, names []string, counter uint64) {
+	var records []byte
+	value := make([]byte, benchmarkValueBytes)
+	for batch := range slices.Chunk(names, 1000) {
+		records = records[:0]
+		for _, name := range batch {
+			records = register.AppendRecord(records, name, register.Tag{Counter: counter}, 0, value)
+		}
+		n.commit(records)
+	}
+}
+
+// BenchmarkAnswerHostFrame reports the time of the relay per name. Three of four queries are reads.
+func BenchmarkAnswerHostFrame(b *testing.B) {
+	nodes, names := startHost(b)
+	pool := mirror.NewPool(platform.System{}, platform.NewSharedMemory())
+	var readers []*mirror.Reader
+	for _, n := range nodes {
+		reader, err := pool.OpenReader(n.Address())
+		testkit.RequireNoError(b, err)
+		b.Cleanup(reader.Close)
+		readers = append(readers, reader)
+	}
+	for _, flags := range []wire.Flags{0, wire.FlagValues} {
+		b.Run(fmt.Sprintf("values=%t", flags != 0), func(b *testing.B) {
+			var sections [hostNodeCount]wire.Section
+			var elapsed time.Duration
+			for b.Loop() {
+				for index := range sections {
+					sections[index] = wire.Section{StampHash: testStampHash, Body: sections[index].Body[:0]}
+				}
+				for range frameNameCount {
+					index := rand.IntN(hostNodeCount)
+					name := names[index][rand.IntN(len(names[index]))]
+					sections[index].Body = nodes[index].appendQuery(sections[index].Body, name, rand.IntN(4) > 0)
+				}
+				startTime, session := time.Now(), pool.AcquireSession(0)
+				for index, reader := range readers {
+					session.Add(reader, index, &sections[index], flags)
+				}
+				if _, answered := session.Answer(); answered != 1<<hostNodeCount-1 {
+					b.Fatalf("answered = %b, expected every section", answered)
+				}
+				session.Release()
+				elapsed += time.Since(startTime)
+			}
+			b.ReportMetric(float64(elapsed)/float64(b.N*frameNameCount), "ns/name")
+		})
+	}
+}
+
+// BenchmarkMergeWithMirror reports the time of a node per overwritten record. The nodes take turns.
+func BenchmarkMergeWithMirror(b *testing.B) {
+	nodes, names := startHost(b)
+	counter, value := uint64(1), make([]byte, 2*benchmarkValueBytes)
+	for _, variant := range []struct {
+		name           string
+		variationBytes int
+		maxBytes       int64
+	}{{"equal lengths", 0, testMaxBytes}, {"varying lengths", 20, testMaxBytes}, {"no mirror", 0, 0}} {
+		for index, n := range nodes {
+			n.maxBytes, counter = variant.maxBytes, counter+1
+			commitNames(n, names[index], counter)
+		}
+		b.Run(variant.name, func(b *testing.B) {
+			var records []byte
+			var elapsed time.Duration
+			for b.Loop() {
+				counter, records = counter+1, records[:0]
+				index := counter % hostNodeCount
+				for range commitLength {
+					records = register.AppendRecord(records, names[index][rand.IntN(len(names[index]))],
+						register.Tag{Counter: counter}, 0, value[:benchmarkValueBytes-rand.IntN(variant.variationBytes+1)])
+				}
+				startTime := time.Now()
+				nodes[index].table.Merge(records, 1)
+				elapsed += time.Since(startTime)
+			}
+			b.ReportMetric(float64(elapsed)/float64(b.N*commitLength), "ns/record")
+		})
+	}
+}

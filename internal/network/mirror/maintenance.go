@@ -1,0 +1,225 @@
+package mirror
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/hugepage"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// Table is the source of a mirror. It passes its changes to the Writer while it excludes RLock.
+type Table interface {
+	RLock()
+	RUnlock()
+	// VisitRange visits about maxBytes of the records from hashes.First to lastHash. It requires RLock.
+	VisitRange(hashes register.HashRange, maxBytes int, visit func(register.Record)) (lastHash uint64)
+}
+
+// Usage describes the table and the memory that it leaves to the mirror.
+type Usage struct {
+	RecordCount, RecordBytes int64
+	// MaxBytes is 0 while the node has to answer all queries itself.
+	MaxBytes int64
+}
+
+// bankSet holds the banks of a Writer, and what decides about them.
+type bankSet struct {
+	// current is the bank of the Readers, and has every record. next has those with a hash below nextHash, and all that
+	// have changed since it was created. Either may be nil.
+	current, next *bankWriter
+	nextHash      uint64
+	// retired holds the banks whose memory has yet to be freed.
+	retired []*bankWriter
+
+	table               Table
+	usage               Usage
+	forwardedQueryCount int64
+	// isRequested is set once the relay has forwarded enough queries. A node without relayed load has no bank.
+	isRequested   bool
+	isMaintaining bool
+}
+
+func (s *bankSet) countBytes() int64 {
+	byteCount := s.current.getResidentBytes() + s.next.getResidentBytes()
+	for _, retired := range s.retired {
+		byteCount += retired.getResidentBytes()
+	}
+	return int64(byteCount)
+}
+
+// SetTable precedes the first call of SetUsage.
+func (w *Writer) SetTable(source Table) { w.withLock(func() { w.banks.table = source }) }
+
+// SetUsage follows each commit. It gives up the banks that exceed usage.MaxBytes, and starts the work that is due.
+func (w *Writer) SetUsage(usage Usage) {
+	w.withLock(func() {
+		w.banks.usage = usage
+		w.banks.usage.MaxBytes = min(usage.MaxBytes, int64(2*w.bankBytes))
+		w.planMaintenance()
+	})
+}
+
+// CountForwardedQueries counts queries that the relay has left to the node. Enough of them start the first copy.
+func (w *Writer) CountForwardedQueries(queryCount int) {
+	w.withLock(func() {
+		s := &w.banks
+		s.forwardedQueryCount += int64(queryCount)
+		if !s.isRequested && s.forwardedQueryCount*recordsPerForwardedQuery > s.usage.RecordCount {
+			s.isRequested = true
+			w.planMaintenance()
+		}
+	})
+}
+
+// planMaintenance retires and creates banks, and starts the task that frees and fills them. The caller holds the mutex.
+func (w *Writer) planMaintenance() {
+	s := &w.banks
+	// If two banks do not fit, the node answers its queries itself until the next one is complete.
+	if s.current != nil && int64(s.current.getResidentBytes()+s.next.getResidentBytes()) > s.usage.MaxBytes {
+		w.replaceCurrentBank(nil)
+	}
+	if int64(s.next.getResidentBytes()) > s.usage.MaxBytes {
+		w.retireNextBank()
+	}
+	if s.isRequested && s.next == nil && len(s.retired) == 0 && (s.current == nil || s.current.needsReplacement()) {
+		w.createNextBank()
+	}
+	if !s.isMaintaining && (s.next != nil || len(s.retired) > 0 || s.current.needsHugePage()) {
+		s.isMaintaining = true
+		w.runtime.Go(w.runMaintenance)
+	}
+}
+
+// scaleLimit reduces limit in proportion for a bank of less than MinMemoryBytes.
+func (w *Writer) scaleLimit(limit int) int { return limit / max(MinMemoryBytes/w.bankBytes, 1) }
+
+// createNextBank does nothing unless an upper bound on the size of that bank fits.
+func (w *Writer) createNextBank() {
+	s := &w.banks
+	slotCount := max(1<<bits.Len64(uint64(2*s.usage.RecordCount)), w.scaleLimit(minSlotCount))
+	cellBytes := min(s.usage.RecordBytes+s.usage.RecordCount*(cellStateBytes+lineBytes), s.usage.RecordCount*maxCellBytes)
+	neededBytes := int64(slotCount)*slotBytes + cellBytes
+	if neededBytes >= minHugeBytes {
+		neededBytes += hugepage.Bytes + hugePageMarginBytes
+	}
+	if 100*neededBytes > startMemoryPercent*min(s.usage.MaxBytes, int64(w.bankBytes)) {
+		return
+	}
+	offset := w.firstBankOffset
+	if s.current != nil && s.current.offset == offset {
+		offset += w.bankBytes
+	}
+	view, _ := newBank(w.region.Bytes(),
+		&settings{bankOffset: uint64(offset), bankBytes: uint64(w.bankBytes), slotCount: uint64(slotCount)})
+	s.next, s.nextHash = &bankWriter{bank: view, offset: offset, usedBytes: roundUp(slotCount*slotBytes, lineBytes)}, 0
+}
+
+// replaceCurrentBank publishes replacement, which may be nil.
+func (w *Writer) replaceCurrentBank(replacement *bankWriter) {
+	if w.banks.current != nil {
+		w.banks.retired = append(w.banks.retired, w.banks.current)
+	}
+	w.changeState(func() { w.banks.current = replacement })
+}
+
+func (w *Writer) retireNextBank() {
+	w.banks.retired, w.banks.next = append(w.banks.retired, w.banks.next), nil
+}
+
+func (w *Writer) storeInNextBank(record register.Record, hash uint64) {
+	if next := w.banks.next; next != nil && !next.storeRecord(record, hash) {
+		w.retireNextBank()
+	}
+}
+
+// runMaintenance works in short steps, between which commits and queries proceed.
+func (w *Writer) runMaintenance() {
+	for step := w.selectStep(); step != nil; step = w.selectStep() {
+		step()
+		platform.Sleep(w.runtime, stepPause)
+	}
+}
+
+// selectStep returns work that needs no lock of its caller, or nil to end the task.
+func (w *Writer) selectStep() (step func()) {
+	w.withLock(func() {
+		w.planMaintenance()
+		switch s := &w.banks; {
+		case len(s.retired) > 0:
+			step = w.planDiscard()
+		case s.current.needsHugePage():
+			step = w.planHugePage(s.current)
+		case s.next.needsHugePage():
+			step = w.planHugePage(s.next)
+		case s.next != nil:
+			source, target, firstHash := s.table, s.next, s.nextHash
+			step = func() { w.copyRecords(source, target, firstHash) }
+		default:
+			s.isMaintaining = false
+		}
+	})
+	return step
+}
+
+// planDiscard returns the step that frees the end of a retired bank. The bank is reused only after that step.
+func (w *Writer) planDiscard() (step func()) {
+	retired, stepBytes := w.banks.retired[0], min(discardStepBytes, w.bankBytes)
+	start := roundUp(retired.getResidentBytes(), stepBytes) - stepBytes
+	return func() {
+		w.withRegion(func() { w.region.Discard(retired.offset+start, stepBytes) })
+		w.withLock(func() {
+			retired.usedBytes, retired.hugeBytes = start, start
+			if start == 0 {
+				w.banks.retired = slices.Delete(w.banks.retired, 0, 1)
+			}
+		})
+	}
+}
+
+func (w *Writer) planHugePage(target *bankWriter) (step func()) {
+	offset := target.offset + target.hugeBytes
+	target.hugeBytes += hugepage.Bytes
+	return func() { w.withRegion(func() { w.region.UseHugePages(offset, hugepage.Bytes) }) }
+}
+
+// withRegion runs use without the mutex, unless the mirror is closed.
+func (w *Writer) withRegion(use func()) {
+	w.regionMutex.Lock()
+	defer w.regionMutex.Unlock()
+	if !w.isClosed {
+		use()
+	}
+}
+
+// copyRecords continues to fill target, unless it has been retired, and publishes it once it is complete.
+func (w *Writer) copyRecords(source Table, target *bankWriter, firstHash uint64) {
+	source.RLock()
+	defer source.RUnlock()
+	var records []register.Record
+	var hashes []uint64
+	lastHash := source.VisitRange(register.HashRange{First: firstHash, Last: math.MaxUint64}, w.scaleLimit(copyStepBytes),
+		func(record register.Record) {
+			// A bank uses no bit of the hash that a hash tag determines.
+			records, hashes = append(records, record), append(hashes, register.HashName(record.Name()))
+		})
+	w.withLock(func() {
+		s := &w.banks
+		for index := 0; index < len(records) && s.next == target; index++ {
+			if index%copyChunkLength == 0 {
+				target.prefetchCells(hashes[index:min(index+copyChunkLength, len(hashes))])
+			}
+			w.storeInNextBank(records[index], hashes[index])
+		}
+		if s.next != target {
+			return
+		}
+		s.nextHash = lastHash + 1
+		if lastHash == math.MaxUint64 {
+			s.next = nil
+			w.replaceCurrentBank(target)
+		}
+	})
+}
