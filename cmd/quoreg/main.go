@@ -48,6 +48,7 @@ type commandLine struct {
 	Group     groupCommand     `cmd:"" group:"Administration" help:"Add, remove or recover a group of 5 nodes."`
 	Rebalance rebalanceCommand `cmd:"" group:"Administration" help:"Finish every move and even out the bytes or the load of the groups."`
 	Reclaim   reclaimCommand   `cmd:"" group:"Administration" help:"Free the tombstones of deleted names now. Nodes also do so by themselves."`
+	Detach    detachCommand    `cmd:"" group:"Administration" help:"Make the directories of crashed nodes independent of their host's log."`
 	Backup    backupCommand    `cmd:"" group:"Administration" help:"Copy every name and value of a running cluster to one file."`
 	Restore   restoreCommand   `cmd:"" group:"Administration" help:"Load a backup, or a part of it, into a cluster of any size."`
 	Import    importCommand    `cmd:"" group:"Administration" help:"Copy records from a running Redis or Valkey, or from JSON lines."`

@@ -21,6 +21,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
@@ -286,7 +287,9 @@ func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global
 	arguments := c.buildSharedArguments(relay.ListenAddress, relay.HTTPAddress, global)
 	return supervisor.Child{
 		Command: "relay", Address: relay.ListenAddress, PIDFile: relay.PIDFile,
-		Arguments:   append(arguments, "--socket="+socketPath, "--commit-interval="+c.CommitInterval.String()),
-		Environment: c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
+		Arguments: append(arguments, "--socket="+socketPath, "--commit-interval="+c.CommitInterval.String()),
+		Environment: append(c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
+			"QUOREG_HOST_DIRECTORY="+c.DataDir,
+			fmt.Sprintf("QUOREG_HOST_LOG_MAX_BYTES=%d", hostlog.ComputeMaxBytes(int64(c.MaxDiskBytes)))),
 	}
 }

@@ -14,8 +14,11 @@ import (
 	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/node"
+	"github.com/korimo/quoreg/internal/node/supervisor"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 )
 
 // relayCommand is the child process of the nodes command.
@@ -24,6 +27,9 @@ type relayCommand struct {
 	Socket         string        `required:"" help:"Path of the Unix socket for nodes, in a directory of its own."`
 	Insecure       bool          `help:"Allow a non-loopback address without TLS."`
 	CommitInterval time.Duration `help:"Least time between two commit cycles under load."`
+	// The nodes command sets the environment variables of these two, which a binary of release 0.4.0 ignores.
+	HostDirectory   string `hidden:""`
+	HostLogMaxBytes int64  `hidden:""`
 	tlsFlags
 	httpFlags
 }
@@ -42,16 +48,25 @@ func (c *relayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	logger = logger.With("relay", listener.Addr().String())
-	server, err := relay.Serve(listener, credentials.ServerConfig(tls.RequireAndVerifyClientCert), c.Socket, relay.Config{
+	config := relay.Config{
 		Runtime: runtime, Memory: platform.NewSharedMemory(), Events: platform.NewEvents(),
 		CommitInterval: c.CommitInterval, Logger: logger,
-	})
+	}
+	getLogStats := func() hostlog.Stats { return hostlog.Stats{} }
+	if c.HostDirectory != "" && config.Memory != nil {
+		options := supervisor.NewLogOptions(platform.System{}, c.HostDirectory)
+		options.Memory, options.MaxBytes, options.Logger = config.Memory, c.HostLogMaxBytes, logger
+		writer := hostlog.NewWriter(options)
+		defer writer.Close()
+		config.Log, getLogStats = node.RelayLog{Writer: writer}, writer.Stats
+	}
+	server, err := relay.Serve(listener, credentials.ServerConfig(tls.RequireAndVerifyClientCert), c.Socket, config)
 	if err != nil {
 		return fmt.Errorf("open the relay's socket: %w", err)
 	}
 	defer server.Close()
 	stopHTTP, err := c.startHTTP(metrics.Config{
-		Source: metrics.NewRelaySource(server.Relay.Stats), Credentials: credentials, CheckReady: ctx.Err,
+		Source: metrics.NewRelaySource(server.Relay.Stats, getLogStats), Credentials: credentials, CheckReady: ctx.Err,
 	}, logger)
 	if err != nil {
 		return err

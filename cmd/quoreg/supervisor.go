@@ -70,7 +70,14 @@ func (c *nodesCommand) superviseChildren(
 			logger.Warn("cannot print the addresses of the nodes", "error", err)
 		}
 	}()
-	return parent.Run(ctx)
+	if err := parent.Run(ctx); err != nil {
+		return err
+	}
+	if attachedNames, err := supervisor.RemoveLogIfUnused(c.DataDir); len(attachedNames) > 0 || err != nil {
+		logger.Warn("the host log remains; run quoreg detach before you copy a node's directory or roll back",
+			"attached", attachedNames, "error", err)
+	}
+	return nil
 }
 
 // printWhenListening does not wait for the relay, without which the nodes serve too.

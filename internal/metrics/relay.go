@@ -1,9 +1,12 @@
 package metrics
 
-import "github.com/korimo/quoreg/internal/network/relay"
+import (
+	"github.com/korimo/quoreg/internal/network/relay"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
+)
 
-// NewRelaySource reports the result of getStats.
-func NewRelaySource(getStats func() relay.Stats) Source {
+// NewRelaySource reports the results of getStats and getLogStats.
+func NewRelaySource(getStats func() relay.Stats, getLogStats func() hostlog.Stats) Source {
 	return func(s scrape) {
 		stats := getStats()
 		requests, replies := stats.Requests, stats.Replies
@@ -17,5 +20,14 @@ func NewRelaySource(getStats func() relay.Stats) Source {
 		s.addCounter("relay_reply_writes_total", "Socket writes to coordinators.", float64(replies.WriteCount))
 		s.addCounter("relay_reply_drops_total", "Frames dropped at a coordinator's full queue.",
 			float64(replies.DropCount))
+		log := getLogStats()
+		s.addGauge("host_log_nodes", "Nodes that are attached to the host log.", float64(log.AttachedNodeCount))
+		s.addGauge("host_log_file_bytes", "Size of the files of the host log.", float64(log.FileBytes))
+		s.addCounter("host_log_commits_total", "Writes to the host log.", float64(log.CommitCount))
+		s.addCounter("host_log_commit_seconds_total", "Duration of those writes and their markers.", log.SyncTotal.Seconds())
+		s.addCounter("host_log_written_bytes_total", "Size of those writes.", float64(log.WrittenBytes))
+		s.addCounter("host_log_batches_total", "Batches of nodes in those writes.", float64(log.EntryCount))
+		s.addCounter("host_log_refusals_total", "Batches that the host log has left to their nodes.",
+			float64(log.RefusalCount))
 	}
 }

@@ -96,6 +96,9 @@ func Open(config Config) (*Node, error) {
 	n.link = n.newRelayLink()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
 	config.Storage.CountHostNodes = n.countHostNodes
+	if config.Relay.Address != "" && config.Relay.Events != nil {
+		config.Storage.HostLog.Memory, config.Storage.HostLog.RequestCycle = config.Relay.Memory, n.link.RequestCycle
+	}
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.handleStateChange,

@@ -31,6 +31,8 @@ func (n *Node) newRelayLink() *relay.Link {
 			current := n.Snapshot()
 			return relay.Identity{Target: current.Target, Incarnation: current.Metadata.Incarnation}
 		},
+		GetLogAnnouncement: func() []byte { return n.replica.Store.LogAnnouncement() },
+		RunCycle:           func() bool { return n.replica.Store.RunCycle() },
 	}
 	if n.mirror != nil {
 		config.Mirror = n.mirror.Address()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -53,6 +54,9 @@ func (n *Node) handleStore(r request, body []byte) error {
 	records := pending.selectMatchingRecords(store)
 	if r.header.Flags&wire.FlagBulk != 0 {
 		return n.replica.Store.CommitBulk(records, pending.callback)
+	}
+	if relay.IsInCycle(r.conn) {
+		return n.replica.Store.CommitInCycle(records, pending.callback)
 	}
 	return n.replica.Store.Commit(records, pending.callback)
 }

@@ -7,14 +7,17 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
-// writtenBatch is a batch that the committer has finished with. Only commitBatch is set if it needed no write, or if
-// the store has failed.
+// writtenBatch is a batch that is ready to be applied. Only commitBatch is set if it needed no write, or if the store
+// has failed.
 type writtenBatch struct {
 	*commitBatch
 	// requested holds the durable records of the requests, without the copies that compaction added.
-	requested             []byte
-	generation            table.Generation
-	endTime, syncDuration time.Duration
+	requested    []byte
+	generation   table.Generation
+	isSynced     bool
+	syncDuration time.Duration
+	// endTime is 0 unless the committer has written the batch.
+	endTime time.Duration
 }
 
 // applier is the second stage of a commit: it merges a batch into the table and calls its callbacks. It handles one
@@ -31,12 +34,12 @@ type applier struct {
 func (a *applier) applyBatch(written writtenBatch, hasBacklog bool) {
 	a.waitUntilIdle()
 	if !hasBacklog {
-		a.mergeAndReply(written)
+		a.finishBatch(written)
 		return
 	}
 	a.isRunning = true
 	a.store.runtime.Go(func() {
-		a.mergeAndReply(written)
+		a.finishBatch(written)
 		a.finished.Notify()
 	})
 }
@@ -50,25 +53,42 @@ func (a *applier) waitUntilIdle() (wasRunning bool) {
 	return wasRunning
 }
 
-func (a *applier) mergeAndReply(written writtenBatch) {
-	store := a.store
-	recordCount := store.table.Merge(written.requested, written.generation)
-
-	store.mutex.Lock()
-	if written.endTime != 0 {
-		store.metrics.recordCommit(recordCount, written.syncDuration)
+// finishBatch applies written, and then lets RunCycle stage the requests that have waited for it.
+func (a *applier) finishBatch(written writtenBatch) {
+	store, queue, isTaken := a.store, &a.store.queue, written.isTaken
+	store.mergeAndReply(written)
+	if !isTaken {
+		return
 	}
-	store.queue.growthBytes -= written.growthBytes
-	store.refreshUsage()
+	store.mutex.Lock()
+	queue.takenBatchCount--
+	needsCycle := queue.takenBatchCount == 0 && queue.awaitsCycle
 	store.mutex.Unlock()
+	if needsCycle {
+		store.options.HostLog.RequestCycle()
+	}
+}
+
+func (s *Store) mergeAndReply(written writtenBatch) {
+	recordCount := s.table.Merge(written.requested, written.generation)
+
+	s.mutex.Lock()
+	if written.isSynced {
+		s.metrics.recordCommit(recordCount, written.syncDuration)
+	}
+	s.queue.growthBytes -= written.growthBytes
+	s.refreshUsage()
+	s.mutex.Unlock()
 
 	for _, done := range written.callbacks {
-		done(store.Err())
+		done(s.Err())
 	}
-	store.options.AfterCallbacks()
+	if len(written.callbacks) > 0 || recordCount > 0 { // Any other batch may overlap the callbacks of RunCycle.
+		s.options.AfterCallbacks()
+	}
 
-	store.mutex.Lock()
-	store.queue.releaseBatch(written.commitBatch)
-	store.refreshUsage() // A callback may have dropped a range.
-	store.mutex.Unlock()
+	s.mutex.Lock()
+	s.queue.releaseBatch(written.commitBatch)
+	s.refreshUsage() // A callback may have dropped a range.
+	s.mutex.Unlock()
 }

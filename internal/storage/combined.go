@@ -2,20 +2,20 @@ package storage
 
 import (
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/table"
 )
 
 // logCombinedRecords makes the log hold the merged tag and mark of the records of current (R28). It adds such records
 // to current, or commits them before it if the volume has no file for both.
 func (c *committer) logCombinedRecords(current *commitBatch) error {
 	source := c.store.table
-	if !source.MayCombine(current.records()) {
+	if (len(current.records()) == 0 && !source.HasUnloggedRecords()) || !source.MayCombine(current.records()) {
 		return nil
 	}
 	c.applier.waitUntilIdle()
 	// The results of replay have to be in the first batch, because its step of compaction can release their parts.
 	canDivide := !source.HasUnloggedRecords()
-	var combined []byte
-	source.VisitCombined(current.records(), func(record register.Record) { combined = append(combined, record...) })
+	combined := collectCombinedRecords(source, current.records())
 	batchBytes := len(current.buffer) + len(combined)
 	if canDivide && len(combined) > 0 && int64(batchBytes) > c.usage.smallestFileBytes-segmentHeaderBytes {
 		if hasRoom, err := c.findRoom(batchBytes); err != nil {
@@ -26,6 +26,11 @@ func (c *committer) logCombinedRecords(current *commitBatch) error {
 	}
 	current.appendRecords(combined)
 	return nil
+}
+
+func collectCombinedRecords(source *table.Table, records []byte) (combined []byte) {
+	source.VisitCombined(records, func(record register.Record) { combined = append(combined, record...) })
+	return combined
 }
 
 // commitCombinedRecords commits combined in parts, and then compacts for a batch of batchBytes. That batch has nothing

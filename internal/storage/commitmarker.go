@@ -7,8 +7,14 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// The payload of the marker is the sequence of a batch, and the generation of its segment. The latter is optional.
-const commitMarkerPayloadBytes = 16
+// markerContent is the payload of the commit marker. The fields after sequence are optional.
+type markerContent struct {
+	// sequence is that of a batch that was durable, and segmentGeneration that of its segment.
+	sequence, segmentGeneration uint64
+	log                         logMark
+}
+
+const commitMarkerPayloadBytes = 32
 
 // commitMarkerFreeBytes is the free space from which the marker is created.
 const commitMarkerFreeBytes = 2 * vfs.BlockBytes
@@ -64,15 +70,16 @@ func (m *commitMarker) createFile(directory *dataDirectory) (isCreated bool, err
 	return err == nil, err
 }
 
-// writeSequence overwrites the marker durably. Only its first sector changes, so a power loss leaves either version.
-func (m *commitMarker) writeSequence(directory *dataDirectory, sequence, generation uint64) error {
+// writeContent overwrites the marker durably. Only its first sector changes, so a power loss leaves either version.
+func (m *commitMarker) writeContent(directory *dataDirectory, content markerContent) error {
 	if m.file == nil {
 		if err := m.openFile(directory); m.file == nil {
 			return err
 		}
 	}
-	payload := appendUint64s(make([]byte, 0, commitMarkerPayloadBytes), sequence, generation)
-	fillEnvelope(m.buffer, commitMarkerMagic, payload)
+	payload := appendUint64s(make([]byte, 0, commitMarkerPayloadBytes),
+		content.sequence, content.segmentGeneration, content.log.generation, content.log.sequence)
+	fillEnvelope(m.buffer, commitMarkerMagic, FormatVersion, payload)
 	return m.file.WriteDurably(m.buffer, 0)
 }
 
@@ -83,22 +90,24 @@ func (m *commitMarker) closeFile() error {
 	return m.file.Close()
 }
 
-// readCommitMarker returns the sequence of a batch that was durable. A missing or corrupt marker gives 0 and is no
-// damage, because it holds no data and releases up to 0.3.0 write none. So does a marker whose segment is
-// older than firstGeneration: such a release may have replaced that segment in a repair, and continued at a lower
-// sequence.
-func (r *fileReader) readCommitMarker(firstGeneration uint64) (uint64, error) {
+// readCommitMarker returns a zero result for a missing or corrupt marker. That is no damage, because the marker holds no
+// data and releases up to 0.3.0 write none. The same holds for a marker whose segment is older than firstGeneration:
+// such a release may have replaced that segment in a repair, and continued at a lower sequence.
+func (r *fileReader) readCommitMarker(firstGeneration uint64) (marked markerContent, _ error) {
 	content, _, err := r.readFile(commitMarkerFileName, vfs.BlockBytes)
 	if err == nil {
 		content, err = decodeEnvelope(commitMarkerMagic, content)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errCorrupt):
-		return 0, nil
+		return marked, nil
 	case err != nil || len(content) < 8:
-		return 0, err
-	case len(content) >= commitMarkerPayloadBytes && decodeUint64(content, 1) < firstGeneration:
-		return 0, nil
+		return marked, err
+	case len(content) >= 16 && decodeUint64(content, 1) < firstGeneration:
+		return marked, nil
+	case len(content) >= commitMarkerPayloadBytes:
+		marked.log = logMark{decodeUint64(content, 2), decodeUint64(content, 3)}
 	}
-	return decodeUint64(content, 0), nil
+	marked.sequence = decodeUint64(content, 0)
+	return marked, nil
 }

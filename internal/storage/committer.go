@@ -6,7 +6,6 @@ import (
 
 	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
@@ -40,6 +39,8 @@ type committer struct {
 	// bulkRefusal is the error for the next bulk request that ends, if an earlier slice of it was refused.
 	bulkRefusal error
 	drops       dropTracker
+	attacher    attacher
+	evacuation  evacuation
 }
 
 // run commits batches until the store is closed and the queue is empty.
@@ -47,39 +48,40 @@ func (c *committer) run() {
 	if c.store.Err() == nil {
 		c.store.recordFailure(c.resetMarker())
 	}
+	c.store.recordFailure(c.detach())
 	for next := c.waitForBatch(); next != nil; next = c.waitForBatch() {
 		c.commitBatch(next)
 		c.stallTime.Store(0)
 	}
 	c.applier.waitUntilIdle()
+	c.store.recordFailure(c.detach())
 }
 
 // resetMarker makes the commit marker name the last replayed batch. In a damaged directory it may name a later one.
 func (c *committer) resetMarker() error {
 	store := c.store
-	if err := c.writeMarker(store.CommitSequence()); err != nil {
+	if err := c.writeMarker(store.CommitSequence(), c.attacher.durableMark); err != nil {
 		return err
 	}
 	store.updateState(func() { store.isMarkerReset = true })
 	return nil
 }
 
-func (c *committer) writeMarker(sequence uint64) error {
-	var generation uint64
+func (c *committer) writeMarker(sequence uint64, mark logMark) error {
+	content := markerContent{sequence: sequence, log: mark}
 	if c.active != nil {
-		generation = c.active.generation
+		content.segmentGeneration = c.active.generation
 	}
-	return c.store.retryDuringShortage(func() error {
-		return c.marker.writeSequence(c.store.directory, sequence, generation)
-	})
+	return c.store.retryDuringShortage(func() error { return c.marker.writeContent(c.store.directory, content) })
 }
 
 // waitForBatch returns the next batch when it is due, or nil after Close.
 func (c *committer) waitForBatch() *commitBatch {
 	store := c.store
 	for {
-		now := store.runtime.Now()
+		now, groupKey := store.runtime.Now(), store.options.HostLog.GetGroupKey()
 		store.mutex.Lock()
+		logDueTime, needsCycle := c.advanceLog(now, groupKey)
 		c.usage, c.isRemovingDamage = store.usage, store.isRemovingDamage
 		c.trackDrops()
 		isClosed := store.isClosed
@@ -88,17 +90,26 @@ func (c *committer) waitForBatch() *commitBatch {
 		}
 		next, dueTime := c.takeDueBatch(now)
 		store.queue.isCommitterWaiting = next == nil
+		isCycleRunning := store.queue.cycleBatch != nil
 		store.mutex.Unlock()
+		if needsCycle {
+			store.options.HostLog.RequestCycle()
+		}
 		switch {
-		case next != nil || isClosed:
+		case next != nil || (isClosed && !isCycleRunning):
 			return next
-		case dueTime == platform.NoTimeout && c.isSlow.Load() && store.Err() == nil:
+		case isClosed:
+			c.signal.Wait(platform.NoTimeout)
+		case dueTime != platform.NoTimeout:
+			c.signal.Wait(min(dueTime, logDueTime) - now)
+		case c.isSlow.Load() && store.Err() == nil:
 			store.recordFailure(c.probeDisk())
-		case dueTime == platform.NoTimeout:
+		case logDueTime != platform.NoTimeout:
+			c.lastCommitDuration = 0
+			c.signal.Wait(logDueTime - now)
+		default:
 			c.lastCommitDuration = 0
 			c.signal.Wait(platform.NoTimeout)
-		default:
-			c.signal.Wait(dueTime - now)
 		}
 	}
 }
@@ -107,18 +118,23 @@ func (c *committer) waitForBatch() *commitBatch {
 // for compaction that no request carries. The caller holds the mutex of the store.
 func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime time.Duration) {
 	queue := &c.store.queue
+	if withdrawn := queue.cycleBatch; withdrawn != nil && queue.cyclePhase == cycleWithdrawn {
+		queue.cycleBatch = nil
+		return queue.takeBatch(withdrawn), 0
+	}
 	dueTime, bulkDueTime := queue.getDueTime(), platform.NoTimeout
-	if len(queue.bulkBatches) > 0 || c.hasBackgroundWork() {
+	hasBulkBatch := len(queue.bulkBatches) > 0 && queue.cycleBatch == nil
+	if hasBulkBatch || c.hasBackgroundWork() {
 		bulkDueTime = c.nextBulkTime
 	}
 	switch {
 	case dueTime <= now && (bulkDueTime > now || !c.isBulkTurn):
 		c.isBulkTurn = true
-		return popBatch(&queue.batches), 0
+		return queue.takeBatch(popBatch(&queue.batches)), 0
 	case bulkDueTime > now:
 		return nil, min(dueTime, bulkDueTime)
-	case len(queue.bulkBatches) > 0:
-		next = popBatch(&queue.bulkBatches)
+	case hasBulkBatch:
+		next = queue.takeBatch(popBatch(&queue.bulkBatches))
 	default:
 		next = queue.allocateBatch()
 	}
@@ -129,7 +145,8 @@ func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime 
 // hasBackgroundWork reports whether a batch without requests would free space. The caller holds the mutex of the store.
 func (c *committer) hasBackgroundWork() bool {
 	canCloseSegment := c.closesActiveEarly() && len(c.store.prepared) > 0
-	hasWork := canCloseSegment || c.compactor.isBehind() || c.compactor.hasCleanup(&c.usage, c.isRemovingDamage)
+	hasWork := canCloseSegment || c.compactor.isBehind() || c.compactor.hasCleanup(&c.usage, c.isRemovingDamage) ||
+		c.hasLogWork()
 	return hasWork && c.store.checkWritable() == nil
 }
 
@@ -170,7 +187,7 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	var pause time.Duration
 	switch interval := c.store.options.CommitInterval; {
 	case written.isBulk:
-		c.nextBulkTime = written.endTime + c.policy.ComputeBulkPause(sync)
+		c.nextBulkTime = max(c.nextBulkTime, written.endTime+c.policy.ComputeBulkPause(sync))
 	case interval > 0:
 		pause = interval - written.syncDuration
 	default:
@@ -186,13 +203,9 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 }
 
 // needsSync reports whether records change the table. If they do not, their state is durable already (R1).
-func (c *committer) needsSync(records []byte) (isChanged bool) {
-	c.store.table.VisitChanges(records, func(_, _ register.Record) bool {
-		isChanged = true
-		return false
-	})
+func (c *committer) needsSync(records []byte) bool {
 	// A callback of the previous batch may be about to drop the stored records.
-	return isChanged || (c.applier.waitUntilIdle() && c.needsSync(records))
+	return changesTable(c.store.table, records) || (c.applier.waitUntilIdle() && c.needsSync(records))
 }
 
 // payCompactionDebt delays the requests while compaction is too far behind them.
@@ -222,7 +235,7 @@ func (c *committer) restartStallTimer() {
 	c.stallTime.Store(int64(c.store.runtime.Now() + commitStallThreshold))
 }
 
-// persistBatch adds a step of compaction to a batch and makes it durable.
+// persistBatch adds a step of evacuation and one of compaction to a batch and makes it durable.
 func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	store, written, commitStartTime := c.store, writtenBatch{commitBatch: current}, c.store.runtime.Now()
 	c.restartStallTimer()
@@ -233,12 +246,17 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	if err := c.selectSegment(current); err != nil {
 		return written, err
 	}
-	c.compactor.addDebt(store.table, requestBytes, &c.usage, c.isRemovingDamage)
+	evacuatedBytes := c.evacuateRecords(current)
+	addedBytes := requestBytes + evacuatedBytes
+	if c.attacher.needsMark {
+		addedBytes += batchHeaderBytes
+	}
+	c.compactor.addDebt(store.table, addedBytes, &c.usage, c.isRemovingDamage)
 	if c.lacksCompactionSpace(0) {
 		c.compactor.narrowPass()
 	}
 	c.compactor.copyLiveRecords(store.table, current, c.active.tableGeneration, int(c.active.computeRoomBytes()))
-	if len(current.records()) > 0 {
+	if len(current.records()) > 0 || c.attacher.needsMark {
 		if err := c.recordLargestRecord(current.records()); err != nil {
 			return written, err
 		}
@@ -250,8 +268,9 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		written.endTime = store.runtime.Now()
 		written.syncDuration = written.endTime - startTime
 		c.recordCommitDuration(written.endTime - commitStartTime)
-		written.requested, written.generation = requested, c.active.tableGeneration
+		written.requested, written.generation, written.isSynced = requested, c.active.tableGeneration, true
 	}
+	c.finishEvacuationStep(evacuatedBytes)
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {
 		store.updateState(func() {
 			store.compacted = append(store.compacted, compacted...)
@@ -276,13 +295,14 @@ func (c *committer) writeBatch(current *commitBatch) error {
 		return c.store.directory.checkFile(active.required)
 	})
 	if err == nil {
-		err = c.writeMarker(sequence)
+		err = c.writeMarker(sequence, c.attacher.mark)
 	}
 	if err != nil {
 		return err
 	}
 	active.appendOffset += int64(len(encoded))
 	c.store.commitSequence.Store(sequence)
+	c.recordLogMark(sequence)
 	return nil
 }
 

@@ -177,7 +177,11 @@ func TestUnknownFormatVersionIsAnError(t *testing.T) {
 		h.closeStore()
 		content, err := h.disk.ReadFile(path)
 		h.requireSuccess(err)
-		binary.LittleEndian.PutUint32(content[envelopeVersionOffset:], FormatVersion+1)
+		unknownVersion := uint32(FormatVersion + 1)
+		if path == manifestPath {
+			unknownVersion = attachedFormatVersion + 1
+		}
+		binary.LittleEndian.PutUint32(content[envelopeVersionOffset:], unknownVersion)
 		binary.LittleEndian.PutUint64(
 			content[envelopeChecksumOffset:],
 			xxhash.Sum64(content[envelopeVersionOffset:vfs.BlockBytes]),

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -20,8 +19,6 @@ const (
 	temporarySuffix      = ".tmp"
 	maxEnvelopeBytes     = 64 << 20
 )
-
-var getZeroBuffer = sync.OnceValue(func() []byte { return vfs.NewAlignedBuffer(bulkSliceBytes) })
 
 // dataDirectory accesses the files of one store by name.
 type dataDirectory struct {
@@ -69,7 +66,7 @@ func (d *dataDirectory) createZeroFile(name string, byteCount int64) error {
 	if err != nil {
 		return err
 	}
-	err = allocateDurably(file, 0, byteCount)
+	err = vfs.AllocateDurably(file, 0, byteCount)
 	if isShortage(err) {
 		err = cmp.Or(d.removeFile(name), err)
 	}
@@ -84,23 +81,7 @@ func (d *dataDirectory) extendFile(name string, file vfs.File, fileBytes, newFil
 	} else if !hasSpace {
 		return vfs.WrapPathError("extend", d.joinPath(name), syscall.ENOSPC)
 	}
-	return allocateDurably(file, fileBytes&^(vfs.BlockBytes-1), newFileBytes)
-}
-
-// allocateDurably extends file from startOffset to endOffset and syncs it. It writes zeros only if the file system
-// cannot allocate blocks otherwise.
-func allocateDurably(file vfs.File, startOffset, endOffset int64) error {
-	err := file.Allocate(endOffset)
-	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINTR) {
-		err = nil
-		for offset := startOffset; offset < endOffset && err == nil; offset += bulkSliceBytes {
-			_, err = file.WriteAt(getZeroBuffer()[:min(bulkSliceBytes, endOffset-offset)], offset)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return file.Sync()
+	return vfs.AllocateDurably(file, fileBytes&^(vfs.BlockBytes-1), newFileBytes)
 }
 
 // restoreReserve creates the file whose space replaceFile uses when another program has filled the volume.

@@ -40,6 +40,9 @@ func (c *committer) prepareFiles(records []byte) error {
 	if computeFileBytes(recordBytes) <= current.smallestFileBytes || !canStart(recordBytes) {
 		return nil
 	}
+	if err := c.evacuateAll(); err != nil {
+		return err
+	}
 	return c.enlargeFiles(enlargementRequest{recordBytes: recordBytes, hasVolume: current.hasVolumeFor(recordBytes)})
 }
 

@@ -15,6 +15,8 @@ const (
 	FormatVersion = 2
 	// oldestFormatVersion is the oldest version that it reads. Every file of that version is valid in FormatVersion.
 	oldestFormatVersion = 1
+	// attachedFormatVersion is that of a manifest that names a host log, which releases up to 0.4.0 would not replay.
+	attachedFormatVersion = 3
 )
 
 // An envelope wraps the manifest, the metadata, the commit marker and each segment header. Its layout is the same in
@@ -41,15 +43,19 @@ var ErrUnknownFormat = errors.New("unknown format version")
 var errCorrupt = errors.New("content is corrupt")
 
 func encodeEnvelope(magic string, payload []byte) []byte {
+	return encodeEnvelopeOfVersion(magic, FormatVersion, payload)
+}
+
+func encodeEnvelopeOfVersion(magic string, version uint32, payload []byte) []byte {
 	envelope := vfs.NewAlignedBuffer(vfs.RoundUpToBlock(envelopeHeaderBytes + len(payload)))
-	fillEnvelope(envelope, magic, payload)
+	fillEnvelope(envelope, magic, version, payload)
 	return envelope
 }
 
 // fillEnvelope encodes payload into envelope, which has zeros after it.
-func fillEnvelope(envelope []byte, magic string, payload []byte) {
+func fillEnvelope(envelope []byte, magic string, version uint32, payload []byte) {
 	copy(envelope, magic)
-	binary.LittleEndian.PutUint32(envelope[envelopeVersionOffset:], FormatVersion)
+	binary.LittleEndian.PutUint32(envelope[envelopeVersionOffset:], version)
 	binary.LittleEndian.PutUint32(envelope[envelopeLengthOffset:], uint32(len(payload)))
 	copy(envelope[envelopeHeaderBytes:], payload)
 	binary.LittleEndian.PutUint64(envelope[envelopeChecksumOffset:], xxhash.Sum64(envelope[envelopeVersionOffset:]))
@@ -76,14 +82,12 @@ func decodeEnvelope(magic string, envelope []byte) ([]byte, error) {
 		) {
 		return nil, errCorrupt
 	}
-	if version := getFormatVersion(envelope); version < oldestFormatVersion || version > FormatVersion {
-		return nil, fmt.Errorf(
-			"%w %d, expected %d to %d",
-			ErrUnknownFormat,
-			version,
-			oldestFormatVersion,
-			FormatVersion,
-		)
+	newestVersion := uint32(FormatVersion)
+	if magic == manifestMagic {
+		newestVersion = attachedFormatVersion
+	}
+	if version := getFormatVersion(envelope); version < oldestFormatVersion || version > newestVersion {
+		return nil, fmt.Errorf("%w %d, expected %d to %d", ErrUnknownFormat, version, oldestFormatVersion, newestVersion)
 	}
 	payload, length := envelope[envelopeHeaderBytes:], int(binary.LittleEndian.Uint32(envelope[envelopeLengthOffset:]))
 	if length > len(payload) {

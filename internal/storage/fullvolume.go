@@ -41,10 +41,10 @@ func (c *committer) computeWrittenBytes() int64 {
 	return c.compactor.fullBytes + c.active.appendOffset
 }
 
-// lacksCompactionSpace reports whether a batch of batchBytes would take a part of the compaction reserve.
+// lacksCompactionSpace reports whether a batch of batchBytes would take space that compaction or evacuation needs.
 func (c *committer) lacksCompactionSpace(batchBytes int) bool {
 	unusedBytes := c.usage.diskBytes - c.computeWrittenBytes() - int64(vfs.RoundUpToBlock(batchBytes))
-	return unusedBytes < c.usage.computeCompactionReserveBytes()
+	return unusedBytes < c.usage.computeCompactionReserveBytes()+c.usage.computeEvacuationBytes(0)
 }
 
 // waitForSpareFiles waits while the maintainer allocates the space that a batch of batchBytes lacks. It reports false
@@ -109,6 +109,9 @@ func (c *committer) computePartBytes() int64 {
 // commitInParts persists and merges the records of current in several batches, which fit in the existing files.
 func (c *committer) commitInParts(current *commitBatch) error {
 	c.applier.waitUntilIdle()
+	if err := c.evacuateAll(); err != nil {
+		return err
+	}
 	for offset, records := 0, current.records(); offset < len(records); {
 		remaining := records[offset:]
 		part := cutPart(remaining, int(c.computePartBytes())-batchHeaderBytes)
@@ -123,7 +126,8 @@ func (c *committer) commitInParts(current *commitBatch) error {
 			part = cutPart(part, int(c.active.computeRoomBytes())-batchHeaderBytes)
 		}
 		admitted := part
-		if !hasSpace || !c.admitsGrowth(part) {
+		// A withdrawn batch had its space when it was staged. If it were refused, a later replay could still load it.
+		if !current.isWithdrawn && (!hasSpace || !c.admitsGrowth(part)) {
 			var refusedEnds []int
 			admitted, refusedEnds = c.removeGrowth(part)
 			if len(refusedEnds) > 0 && c.store.runtime.Now() < c.usage.firstFullTime+fullVolumeDelay {

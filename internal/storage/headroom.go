@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 )
 
 // Other programs and nodes can take the free space of the volume at any time, so a store relies only on the files that
@@ -100,16 +101,21 @@ func (u *usage) canHoldRecord(maxBytes int64, now time.Duration) bool {
 }
 
 // computeTargetDiskBytes returns the size that the files should have at least. Even a large volume can be filled at
-// once, so it always includes the compaction reserve.
+// once, so it always includes the compaction reserve and the space for an evacuation.
 func (u *usage) computeTargetDiskBytes() int64 {
-	if !u.isSpaceScarce() {
-		return u.writtenBytes + u.computeCompactionReserveBytes()
-	}
 	liveBytes, newFileBytes := u.table.RecordBytes, u.computeNewFileBytes()
+	var stagedBytes int64
+	if u.isAttached { // Cycles continue while the maintainer adds a file.
+		stagedBytes = min(newFileBytes, hostlog.MaxBatchBytes)
+	}
+	requiredBytes := u.writtenBytes + u.computeCompactionReserveBytes() + u.computeEvacuationBytes(stagedBytes)
+	if !u.isSpaceScarce() {
+		return requiredBytes
+	}
 	percent := headroomPercent + u.computeWastePercent()
 	targetBytes := max(
 		liveBytes*percent/100+headroomFileCount*max(u.computePassBytes(), newFileBytes),
-		u.writtenBytes+u.computeCompactionReserveBytes()+newFileBytes,
+		requiredBytes+newFileBytes,
 	)
 	budgetBytes := max(u.maxDiskBytes, liveBytes*100/liveDataPercent)
 	return min(targetBytes, budgetBytes*softLimitPercent/100-newFileBytes)

@@ -38,9 +38,37 @@ const (
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond
 
-	// bulkSliceBytes bounds one write of bulk requests, of compaction or of zeros. A commit waits behind at most one
+	// bulkSliceBytes bounds one write of bulk requests, of compaction or of evacuation. A commit waits behind at most one
 	// such write of its own node, which takes 1 ms on a slow disk.
 	bulkSliceBytes = 256 << 10
+)
+
+// Limits of the host log.
+const (
+	// maxLoggedRecordBytes keeps large values from being written twice. Such a record fits in every segment.
+	maxLoggedRecordBytes = 8 << 10
+	// logTickInterval is the period of an attached store's timer. A staged batch waits for one to two ticks.
+	logTickInterval = 100 * time.Millisecond
+	// logMarkDelay is the longest time for which the commit marker lags behind the host log, besides a tick.
+	logMarkDelay = 500 * time.Millisecond
+	// The delay before the repetition of a refused attachment doubles within these bounds.
+	minAttachmentDelay = 10 * time.Millisecond
+	maxAttachmentDelay = 2 * time.Second
+
+	// defaultLogRetention is twice the interval at which each driver of the main job reports.
+	defaultLogRetention = 8 * time.Second
+	spansPerRetention   = 8
+	spansPerEvacuation  = 4
+	// A store detaches after idleRetentionCount retentions without a batch, so an idle host has no log and no timers.
+	idleRetentionCount = 4
+	// minReleaseBytes is the least size of dead spans that is worth a manifest, which costs three syncs.
+	minReleaseBytes = 2 << 20
+	// scanBytesPerRecord is the size of dead spans that is worth scanning one record of the table.
+	scanBytesPerRecord = 16
+	// One step of an evacuation scans about scanStepRecordCount records, which takes 0.3 ms. The next one follows after
+	// evacuationPause, so that a node with one thread runs its cycles in between.
+	scanStepRecordCount = 16 << 10
+	evacuationPause     = 500 * time.Microsecond
 )
 
 // Limits of space.

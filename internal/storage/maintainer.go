@@ -38,7 +38,8 @@ func (m *maintainer) run() {
 	store := m.store
 	for store.Err() == nil {
 		store.mutex.Lock()
-		hasWork := len(store.compacted) > 0 || len(store.prepared) < preparedSegmentCount
+		hasWork := len(store.compacted) > 0 || len(store.prepared) < preparedSegmentCount ||
+			store.log.next != store.log.durable
 		needsSpareFile, needsEnlargement := store.usage.needsSpareFile(), store.enlargement != nil
 		isLastTask := store.runningTaskCount == 1
 		store.mutex.Unlock()
@@ -235,7 +236,7 @@ func (m *maintainer) listSegment(descriptor segmentDescriptor) *segment {
 	m.lastOrdinal++
 	added := &segment{
 		segmentDescriptor: descriptor,
-		tableGeneration:   table.Generation(m.lastOrdinal),
+		tableGeneration:   table.SegmentGeneration(m.lastOrdinal),
 		ordinal:           m.lastOrdinal,
 		fileBytes:         descriptor.preparedBytes,
 		appendOffset:      segmentHeaderBytes,
@@ -336,7 +337,14 @@ func (m *maintainer) writeManifest() error {
 	for _, listed := range m.listed {
 		next.segments = append(next.segments, listed.segmentDescriptor)
 	}
-	return m.store.directory.replaceFile(manifestFileName, next.encode())
+	m.store.mutex.Lock()
+	next.log = m.store.log.next
+	m.store.mutex.Unlock()
+	if err := m.store.directory.replaceFile(manifestFileName, next.encode()); err != nil {
+		return err
+	}
+	m.publishLogReference(next.log)
+	return nil
 }
 
 func (m *maintainer) removeObsoleteFiles() error {

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
@@ -33,7 +36,7 @@ type Options struct {
 	// CountHostNodes, unless it is nil, returns the number of nodes on this machine, which may share the volume.
 	// Reservations call it with the mutex of the store held.
 	CountHostNodes func() int
-	// AfterCallbacks, unless it is nil, is called on the commit task after the callbacks of each batch.
+	// AfterCallbacks, unless it is nil, is called after the callbacks of each batch, on their task.
 	AfterCallbacks func()
 	// BeforeFailure, unless it is nil, is called before Err reports a failure. Any task may call it, also repeatedly.
 	BeforeFailure func()
@@ -42,6 +45,44 @@ type Options struct {
 	// MinSegmentBytes and MaxSegmentBytes bound the segment size, which is a quarter of the live data. They default to
 	// 1 MiB and 16 MiB. No segment is smaller than 16 KiB.
 	MinSegmentBytes, MaxSegmentBytes int64
+	HostLog                          HostLogOptions
+}
+
+// HostLogOptions let a Store commit through the host log. Open replays that log without them too.
+type HostLogOptions struct {
+	// Memory holds the staging area. If it is nil, the store does not attach.
+	Memory platform.SharedMemory
+	// RequestCycle makes the relay call RunCycle and hostlog.Writer.Commit. It must not block.
+	RequestCycle func()
+	// GetGroupKey identifies the node's group and cluster, or returns 0 while the store must not be attached.
+	GetGroupKey func() uint64
+	// Directory defaults to the result of GetLogDirectory, and Name to the last element of Options.Directory.
+	Directory, Name string
+	// MaxBatchBytes defaults to hostlog.MaxBatchBytes.
+	MaxBatchBytes int
+	// Retention is the age from which an evacuation copies a live record. It defaults to 8 s.
+	Retention time.Duration
+}
+
+func (o *HostLogOptions) normalize(fileSystem vfs.FileSystem, dataDirectory string) error {
+	path, err := filepath.Abs(dataDirectory)
+	o.Directory, o.Name = cmp.Or(o.Directory, GetLogDirectory(path)), cmp.Or(o.Name, filepath.Base(path))
+	o.MaxBatchBytes, o.Retention = cmp.Or(o.MaxBatchBytes, hostlog.MaxBatchBytes), cmp.Or(o.Retention, defaultLogRetention)
+	if o.Memory != nil && isOnOtherVolume(fileSystem, path) {
+		o.Memory = nil
+	}
+	if o.Memory == nil {
+		o.RequestCycle, o.GetGroupKey = func() {}, func() uint64 { return 0 }
+	}
+	return err
+}
+
+// isOnOtherVolume reports whether a data directory is a mount point, or a link to another volume than that of the host
+// log. The node then keeps its records on the disk that it was given.
+func isOnOtherVolume(fileSystem vfs.FileSystem, dataDirectory string) bool {
+	own, ownErr := fileSystem.Stat(dataDirectory)
+	parent, parentErr := fileSystem.Stat(filepath.Dir(dataDirectory))
+	return ownErr == nil && parentErr == nil && own.Device != parent.Device
 }
 
 // normalize validates the options and fills in the defaults.
@@ -71,5 +112,5 @@ func (o *Options) normalize() error {
 	case o.CommitInterval < 0:
 		return fmt.Errorf("%w: CommitInterval=%v is negative", register.ErrInvalidArgument, o.CommitInterval)
 	}
-	return nil
+	return o.HostLog.normalize(o.FileSystem, o.Directory)
 }

@@ -15,6 +15,7 @@ type priority int
 
 const (
 	priorityNormal priority = iota
+	priorityCycle
 	priorityDeferred
 	priorityBulk
 )
@@ -31,6 +32,12 @@ type commitBatch struct {
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
 	dueTime time.Duration
 	isBulk  bool
+	// needsCommitter keeps a batch from the host log, whatever its records are.
+	needsCommitter bool
+	// isWithdrawn is set if the host log may hold the batch as well, which a replay would then load.
+	isWithdrawn bool
+	// isTaken is set if the batch counts in batchQueue.takenBatchCount.
+	isTaken bool
 }
 
 func (b *commitBatch) records() []byte { return b.buffer[batchHeaderBytes:] }
@@ -52,12 +59,35 @@ type batchQueue struct {
 	// pauseEndTime is the earliest start of a batch that is smaller than efficientBatchBytes.
 	pauseEndTime       time.Duration
 	isCommitterWaiting bool
+
+	// takenBatchCount counts the batches that the committer has taken from the queue, until they have been applied.
+	takenBatchCount int
+	// cycleBatch, unless it is nil, is the batch that RunCycle has taken.
+	cycleBatch *commitBatch
+	cyclePhase cyclePhase
+	// awaitsCycle is set while the queue holds only requests of CommitInCycle that RunCycle may yet stage.
+	awaitsCycle bool
+}
+
+// hasCommitterWork reports whether the committer can take a batch, now or at its due time.
+func (q *batchQueue) hasCommitterWork() bool {
+	if q.cycleBatch != nil {
+		return q.cyclePhase == cycleWithdrawn
+	}
+	return len(q.bulkBatches) > 0 || (len(q.batches) > 0 && !q.awaitsCycle)
+}
+
+// takeBatch passes a batch that has left the queue to the committer.
+func (q *batchQueue) takeBatch(taken *commitBatch) *commitBatch {
+	taken.isTaken = true
+	q.takenBatchCount++
+	return taken
 }
 
 // getDueTime returns the time at which the committer takes batches[0].
 func (q *batchQueue) getDueTime() time.Duration {
 	switch {
-	case len(q.batches) == 0:
+	case len(q.batches) == 0 || q.awaitsCycle || q.cycleBatch != nil:
 		return platform.NoTimeout
 	case len(q.batches) > 1 || len(q.batches[0].buffer) >= efficientBatchBytes:
 		return 0
@@ -124,8 +154,9 @@ func popBatch(batches *[]*commitBatch) *commitBatch {
 }
 
 // Commit queues a copy of records, which register.ValidateRecords accepts, and never blocks. The records become durable
-// atomically. They are then merged into the table, and done is called on the commit task, in the order of the calls of
-// Commit and with no lock held. Callbacks and merges never overlap. done may call Commit and Table.DropRange.
+// atomically. They are then merged into the table, and done is called on the commit task or by RunCycle,
+// in the order of the calls of Commit and with no lock held. Callbacks and merges never overlap. done may call Commit
+// and Table.DropRange.
 //
 // Commit returns ErrOverloaded if the queue is full, ErrNoSpace if user records add more data than the volume or the
 // physical memory can hold, ErrClosed or the sticky failure. After an error it does not call done.
@@ -157,6 +188,9 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 		return err
 	}
 	previousDueTime := queue.getDueTime()
+	queue.awaitsCycle = class == priorityCycle && s.log.phase == logAttached && len(queue.bulkBatches) == 0 &&
+		(queue.awaitsCycle || len(queue.batches) == 0)
+	s.log.hasDemand = s.log.hasDemand || class == priorityCycle
 	var last *commitBatch
 	if class == priorityBulk {
 		last = queue.appendBulkRecords(records, int(min(s.usage.segmentBytes, bulkSliceBytes)))
@@ -168,6 +202,8 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	} else if len(last.callbacks) == 0 {
 		last.dueTime = s.runtime.Now() + deferredCommitDelay
 	}
+	// The callback of an empty request may take long, and a deferred request may wait.
+	last.needsCommitter = last.needsCommitter || class == priorityDeferred || (len(records) == 0 && class != priorityCycle)
 	last.callbacks = append(last.callbacks, done)
 	last.requestEnds = append(last.requestEnds, len(last.records()))
 	last.chargedBytes += chargedBytes
@@ -175,10 +211,15 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	queue.chargedBytes += chargedBytes
 	queue.growthBytes += growthBytes
 	if queue.isCommitterWaiting && (class == priorityBulk || queue.getDueTime() < previousDueTime) {
-		queue.isCommitterWaiting = false
-		s.committer.signal.Notify()
+		s.wakeCommitter()
 	}
 	return nil
+}
+
+// wakeCommitter requires mutex.
+func (s *Store) wakeCommitter() {
+	s.queue.isCommitterWaiting = false
+	s.committer.signal.Notify()
 }
 
 // admitRequest returns the result of admitGrowth, or the reason for refusing a request. The caller holds mutex.

@@ -45,22 +45,31 @@ func replayDirectory(store *Store) error {
 	if err != nil {
 		return err
 	}
+	var firstGeneration uint64
+	if len(loaded.segments) > 0 {
+		firstGeneration = loaded.segments[0].generation
+	}
+	marked, err := r.readCommitMarker(firstGeneration)
+	if err != nil {
+		return r.classifyError(commitMarkerFileName, err)
+	}
+	if loaded.log.generation != 0 {
+		if err := r.replayHostLog(loaded.log, marked.log); err != nil {
+			return err
+		}
+	}
 	r.sequence, store.maintainer.compactedSequence = loaded.compactedSequence, loaded.compactedSequence
 	for _, descriptor := range slices.Concat(loaded.segments, unlisted) {
 		if err := r.replaySegment(store.maintainer.listSegment(descriptor)); err != nil {
 			return err
 		}
 	}
-	var firstGeneration uint64
-	if len(loaded.segments) > 0 {
-		firstGeneration = loaded.segments[0].generation
-	}
-	markedSequence, err := r.readCommitMarker(firstGeneration)
-	if err != nil {
-		return r.classifyError(commitMarkerFileName, err)
-	}
 	r.checkDurableSequence(manifestFileName, loaded.durableSequence)
-	r.checkDurableSequence(commitMarkerFileName, markedSequence)
+	r.checkDurableSequence(commitMarkerFileName, marked.sequence)
+	if err := r.checkLogMark(marked); err != nil {
+		return err
+	}
+	r.measureReplayedLog()
 	if r.needsMigration {
 		// This atomic rename is the whole migration. It precedes every record that an earlier release would take for
 		// damage, and makes that release refuse the directory.
@@ -105,11 +114,14 @@ func (r *replayer) recycleUnusedFiles() error {
 // ErrCopy matches the result of Damage if the data directory is a copy and shows no other damage.
 var ErrCopy = errors.New("segment is a copy")
 
-// reportDamage keeps the first evidence of lost data, or else the first ErrCopy.
 func (r *replayer) reportDamage(fileName string, evidence error) {
+	r.recordDamage(fmt.Errorf("file %q: %w", r.directory.joinPath(fileName), evidence))
+}
+
+// recordDamage keeps the first evidence of lost data, or else the first ErrCopy.
+func (r *replayer) recordDamage(evidence error) {
 	if r.store.damage == nil || (errors.Is(r.store.damage, ErrCopy) && !errors.Is(evidence, ErrCopy)) {
-		r.store.damage = fmt.Errorf("file %q: %w", r.directory.joinPath(fileName), evidence)
-		r.store.hasDamagedSegments = true
+		r.store.damage, r.store.hasDamagedSegments = evidence, true
 	}
 }
 
@@ -145,12 +157,9 @@ func (r *replayer) listSegmentFiles() (fileNumbers []uint64, err error) {
 	return fileNumbers, err
 }
 
-func (r *replayer) loadManifest() (loaded manifest, err error) {
-	payload, err := r.readEnvelope(manifestFileName, manifestMagic)
-	if err == nil {
-		loaded, err = decodeManifest(payload)
-		r.needsMigration = err == nil && getFormatVersion(r.buffer) < FormatVersion
-	}
+func (r *replayer) loadManifest() (manifest, error) {
+	loaded, version, err := r.readManifest()
+	r.needsMigration = err == nil && version < FormatVersion
 	return loaded, r.classifyError(manifestFileName, err)
 }
 

@@ -76,7 +76,7 @@ func (d *dataDirectory) checkFile(file *requiredFile) error {
 		return fmt.Errorf("%w: file %q was removed", errDirectoryChanged, path)
 	case err != nil:
 		return err
-	case info.Device != file.info.Device || !info.Identity.IsSameFile(file.info.Identity):
+	case !info.IsSameFile(file.info):
 		return fmt.Errorf("%w: file %q was replaced", errDirectoryChanged, path)
 	case info.Size < file.info.Size:
 		return newTruncationError(path, info.Size, file.info.Size)

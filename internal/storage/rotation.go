@@ -7,15 +7,16 @@ import (
 )
 
 // selectSegment makes the active segment one that holds current, which is not divided, or the record at which
-// compaction has stopped if current is empty.
+// compaction or evacuation has stopped if current is empty.
 func (c *committer) selectSegment(current *commitBatch) error {
 	batchBytes := len(current.buffer)
 	if len(current.records()) == 0 {
 		// A pass that has nothing to copy needs no space, and may be the only way to obtain some.
-		if c.compactor.pass.BlockedBytes == 0 && c.active != nil && !c.closesActiveEarly() {
+		blockedBytes := max(c.compactor.pass.BlockedBytes, c.evacuation.pass.BlockedBytes)
+		if blockedBytes == 0 && c.active != nil && !c.closesActiveEarly() && !c.attacher.needsMark {
 			return nil
 		}
-		batchBytes += c.compactor.pass.BlockedBytes
+		batchBytes += blockedBytes
 	}
 	return c.waitForRoom(batchBytes)
 }

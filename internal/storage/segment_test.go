@@ -47,11 +47,13 @@ func FuzzParseSegment(f *testing.F) {
 	f.Add(record, encodeTestBatch(testDescriptor, 1, record)[:batchHeaderBytes], uint16(3*vfs.BlockBytes), uint16(0))
 	f.Add(make([]byte, manifestHeaderBytes+descriptorBytes), []byte{}, uint16(0), uint16(vfs.BlockBytes+1))
 	f.Fuzz(func(t *testing.T, records, patch []byte, patchOffset, truncatedBytes uint16) {
-		if decoded, err := decodeManifest(
-			records,
-		); err == nil &&
+		if decoded, err := decodeManifest(records, FormatVersion); err == nil &&
 			manifestHeaderBytes+descriptorBytes*len(decoded.segments) != len(records) {
 			t.Fatalf("manifest of %d bytes lists %d segments", len(records), len(decoded.segments))
+		}
+		if decoded, err := decodeManifest(records, attachedFormatVersion); err == nil && len(records) !=
+			logReferenceHeaderBytes+len(decoded.log.directory)+manifestHeaderBytes+descriptorBytes*len(decoded.segments) {
+			t.Fatalf("attached manifest of %d bytes is decoded as %+v", len(records), decoded)
 		}
 		header := segmentHeader{segmentDescriptor: testDescriptor}
 		lastBatch := encodeTestBatch(testDescriptor, 2, largeRecord)

@@ -57,7 +57,7 @@ func (c *committer) recordCommitDuration(duration time.Duration) {
 func (c *committer) probeDisk() error {
 	startTime := c.store.runtime.Now()
 	for range 2 {
-		if err := c.writeMarker(c.store.CommitSequence()); err != nil {
+		if err := c.writeMarker(c.store.CommitSequence(), c.attacher.durableMark); err != nil {
 			return err
 		}
 	}

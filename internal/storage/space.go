@@ -30,6 +30,9 @@ type usage struct {
 	writtenBytes int64
 	// droppedBytes is the result of table.CountDroppedBytes.
 	droppedBytes int64
+	// loggedBytes is an upper bound on the records that only the host log holds. isAttached is set if more may follow.
+	loggedBytes int64
+	isAttached  bool
 
 	maxDiskBytes     int64
 	memoryLimitBytes int64
@@ -101,6 +104,7 @@ func (s *Store) refreshUsage() {
 	previousBytes := u.table.RecordBytes
 	u.table, u.droppedBytes = s.table.Stats(), s.table.CountDroppedBytes()
 	s.reservedBytes = max(0, s.reservedBytes-max(0, u.table.RecordBytes-previousBytes))
+	s.refreshLoggedBytes()
 	u.memoryLimitBytes = normalizeLimit(options.MaxMemoryBytes)
 	u.memoryLimitBytes = min(u.memoryLimitBytes, s.computeMemoryCapacity())
 	u.maxDiskBytes = normalizeLimit(options.MaxDiskBytes)

@@ -5,6 +5,8 @@
 // passes them to the applier, which merges them into the table.
 // The maintainer prepares segments ahead of the committer, writes the manifest and recycles compacted segments, so
 // that a commit is always two durable writes: the batch, and then the commit marker.
+//
+// On a host with a relay, RunCycle passes most batches to the log of package hostlog instead (R32).
 package storage
 
 import (
@@ -78,6 +80,7 @@ type Store struct {
 	maintainer maintainer
 
 	commitSequence atomic.Uint64
+	loggedSequence atomic.Uint64
 	failure        atomic.Pointer[error]
 	isNearLimit    atomic.Bool
 	// areRetriesEnabled is set from Start until StopRetries or Close.
@@ -100,6 +103,7 @@ type Store struct {
 	isMarkerReset bool
 
 	queue batchQueue
+	log   logState
 	// prepared holds the empty segments that the durable manifest lists, oldest first.
 	prepared []*segment
 	// compacted holds the segments whose live records are durable in later segments, oldest first.
@@ -180,8 +184,9 @@ func (s *Store) Start() {
 	}
 }
 
-// Close finishes the queued commits and releases the data directory. It returns the sticky failure, if any. Commits
-// queued on a store that was never started fail with ErrClosed. Close must not be called from a commit callback.
+// Close finishes the queued commits, detaches from the host log and releases the data directory. It returns the sticky
+// failure, if any. A store that was never started stays attached, and its queued commits fail with ErrClosed. Close
+// must not be called from a commit callback.
 func (s *Store) Close() error {
 	var wasClosed, wasStarted bool
 	s.updateState(func() { wasClosed, wasStarted, s.isClosed = s.isClosed, s.isStarted, true })
@@ -196,6 +201,7 @@ func (s *Store) Close() error {
 		s.recordFailure(register.ErrClosed)
 		s.committer.run()
 	}
+	s.updateState(func() { s.replaceStaging(nil) })
 	return errors.Join(err, s.closeFiles())
 }
 
@@ -286,7 +292,7 @@ func (s *Store) RemoveDamage() error {
 		if err = s.checkWritable(); err == nil && !s.isStarted {
 			err = errors.New("RemoveDamage was called before Start")
 		}
-		return err != nil || (!s.hasDamagedSegments && s.isMarkerReset)
+		return err != nil || (!s.hasDamagedSegments && s.isMarkerReset && s.log.phase == logDetached)
 	})
 	if err != nil {
 		return err
@@ -314,6 +320,11 @@ func (s *Store) updateState(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update()
+	s.notifyWaiters()
+}
+
+// notifyWaiters requires mutex.
+func (s *Store) notifyWaiters() {
 	for _, waiter := range s.waiters {
 		waiter.Notify()
 	}

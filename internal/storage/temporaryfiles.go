@@ -116,7 +116,7 @@ func (r *replayer) unlistLastSegment(file vfs.File, offset int64) (isUnlisted bo
 	}
 	if freeBytes, err := r.directory.fileSystem.FreeBytes(r.directory.path); freeBytes == 0 || err != nil {
 		// The volume lacks an inode, or another program has taken the blocks.
-		return false, cmp.Or(err, ignoreFullVolume(allocateDurably(file, offset, last.fileBytes)))
+		return false, cmp.Or(err, ignoreFullVolume(vfs.AllocateDurably(file, offset, last.fileBytes)))
 	}
 	// Either manifest may be durable after a failure, so that ends Open before the segment can receive a batch.
 	maintainer.listed = listed[:len(listed)-1]

@@ -86,7 +86,10 @@ func (r *Replica) RecordAcknowledgement() { r.dataSequence.Store(r.Store.CommitS
 
 // GetProgress returns the pair that the node reports (R18). Until the first step 2 of R16, it is the pair at start.
 func (r *Replica) GetProgress() wire.Progress {
-	return wire.Progress{Incarnation: r.Snapshot().Metadata.Incarnation, CommitSequence: r.dataSequence.Load()}
+	return wire.Progress{
+		Incarnation:    r.Snapshot().Metadata.Incarnation,
+		CommitSequence: max(r.dataSequence.Load(), r.Store.LoggedSequence()),
+	}
 }
 
 // GetObservedProgress returns the highest progress recorded for each member.

@@ -13,6 +13,7 @@ import (
 	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
@@ -59,6 +60,7 @@ func Open(config Config) (*Replica, error) {
 			r.limitMirror()
 		}
 	}
+	config.Storage.HostLog.GetGroupKey = r.getGroupKey
 	store, err := storage.Open(config.Runtime, config.Storage)
 	if err != nil {
 		return nil, err
@@ -132,6 +134,15 @@ func (r *Replica) load() error {
 
 // Snapshot returns the current state.
 func (r *Replica) Snapshot() *Snapshot { return r.snapshot.Load() }
+
+// getGroupKey implements storage.HostLogOptions.GetGroupKey. Only a serving node uses the host log.
+func (r *Replica) getGroupKey() uint64 {
+	current := r.Snapshot()
+	if current.State != wire.StateServing {
+		return 0
+	}
+	return max(uint64(current.Target.Cluster)^uint64(current.Target.Group), 1)
+}
 
 // Directory implements rpc.DirectoryStore.
 func (r *Replica) Directory() *directory.Directory { return r.Snapshot().Directory }

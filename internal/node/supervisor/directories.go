@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/node/replica"
@@ -47,11 +46,9 @@ func CheckOmittedNodes(hostDirectory, firstAddress string, nodeCount int) error 
 	if err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(hostDirectory)
-	for _, entry := range entries {
-		index, _ := strconv.Atoi(strings.TrimPrefix(entry.Name(), nodeDirectoryPrefix)) // Other entries get 0.
-		path := GetNodeDirectory(hostDirectory, index)
-		if index >= nodeCount && filepath.Base(path) == entry.Name() && !IsRemoved(path) {
+	indexes, err := listNodeIndexes(hostDirectory)
+	for _, index := range indexes {
+		if path := GetNodeDirectory(hostDirectory, index); index >= nodeCount && !IsRemoved(path) {
 			err = errors.Join(err, checkNotMember(path, hostport.Format(host, firstPort+index)))
 		}
 	}

@@ -115,7 +115,7 @@ func cutRecord(records []byte) (first register.Record, remaining []byte) {
 }
 
 // Merge merges each of the concatenated, valid records into the table (R25, R28), gives generation to those that
-// change, and returns the number of records. generation never decreases between calls.
+// change, and returns the number of records. generation never decreases within its space.
 // Merge takes the lock, for about maxLockedBytes at a time.
 func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 	var lookups [chunkLength]lookup

@@ -13,7 +13,7 @@ const (
 )
 
 // CompactionPass is an incremental pass over the records, system records included, whose generation is at most
-// Through. While it lasts, every call of Merge and AdvancePass must pass a later generation.
+// Through. While it lasts, every call of Merge and AdvancePass must pass a later generation, or one of the other space.
 type CompactionPass struct {
 	Through Generation
 	// BlockedBytes is the size of the record that exceeded the roomBytes of the last AdvancePass, or 0.
@@ -49,8 +49,8 @@ func (t *Table) CountPassPartitions() (partitionCount int) {
 	return partitionCount
 }
 
-// AdvancePass visits the next records of pass and marks them with newGeneration, which is at or before that of every
-// later Merge. It stops after maxPartitionCount leaves, near maxBytes of records, or before a record that would take
+// AdvancePass visits the next records of pass and marks them with newGeneration, which is that of the active
+// segment. It stops after maxPartitionCount leaves, near maxBytes of records, or before a record that would take
 // them above roomBytes. It takes the lock.
 func (t *Table) AdvancePass(
 	pass *CompactionPass, newGeneration Generation, maxPartitionCount, maxBytes, roomBytes int,
@@ -92,7 +92,10 @@ func (t *Table) AdvancePass(
 		for index := range slots {
 			copied := &slots[index]
 			distance := copied.generation.subtract(through)
-			if copied.isEmpty() { // This compiles to a conditional move. A branch would often mispredict.
+			if copied.isEmpty() { // These compile to conditional moves. A branch would often mispredict.
+				distance = 1
+			}
+			if !copied.generation.isInSpaceOf(through) {
 				distance = 1
 			}
 			if distance > 0 {

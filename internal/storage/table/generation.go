@@ -2,19 +2,51 @@ package table
 
 import "slices"
 
-// Generation identifies the segment that holds a record. It wraps around, so fewer than 2^15 may be in use at a time.
+// Generation identifies the segment, or the span of the host log, that holds a record. Its highest bit selects one of
+// these two spaces, and only generations of one space are ordered. They wrap around, so fewer than 2^14 of each may be in
+// use at a time.
 type Generation uint16
 
-// subtract returns the signed distance from other to g.
-func (g Generation) subtract(other Generation) int { return int(int16(g - other)) }
+const (
+	generationSpaceShift = 15
+	logGenerationBit     = 1 << generationSpaceShift
+)
+
+// SegmentGeneration returns the generation of the segment with ordinal.
+func SegmentGeneration(ordinal uint64) Generation { return Generation(ordinal) &^ logGenerationBit }
+
+// LogGeneration returns the generation of the span of the host log with ordinal.
+func LogGeneration(ordinal uint64) Generation { return Generation(ordinal) | logGenerationBit }
+
+// subtract returns the signed distance from other to g, without regard to their spaces.
+func (g Generation) subtract(other Generation) int { return int(int16((g-other)<<1) >> 1) }
+
+// isInSpaceOf reports whether g and other are ordered.
+func (g Generation) isInSpaceOf(other Generation) bool { return (g^other)&logGenerationBit == 0 }
 
 // generationUsage holds the size of the cells of each generation, so that compaction need not scan an empty generation.
-type generationUsage struct {
+type generationUsage [2]spaceUsage
+
+func (u *generationUsage) addBytes(generation Generation, deltaBytes int) {
+	u[generation>>generationSpaceShift].addBytes(generation, deltaBytes)
+}
+
+// sumBytes returns the size of the cells whose generation is at most through.
+func (u *generationUsage) sumBytes(through Generation) (totalBytes int64) {
+	space := &u[through>>generationSpaceShift]
+	for index := range min(through.subtract(space.first)+1, len(space.cellBytes)) {
+		totalBytes += space.cellBytes[index]
+	}
+	return totalBytes
+}
+
+// spaceUsage is the generationUsage of one space.
+type spaceUsage struct {
 	first     Generation
 	cellBytes []int64
 }
 
-func (u *generationUsage) addBytes(generation Generation, deltaBytes int) {
+func (u *spaceUsage) addBytes(generation Generation, deltaBytes int) {
 	if uint(generation.subtract(u.first)) >= uint(len(u.cellBytes)) {
 		u.includeGeneration(generation)
 	}
@@ -22,7 +54,7 @@ func (u *generationUsage) addBytes(generation Generation, deltaBytes int) {
 }
 
 // includeGeneration extends cellBytes to generation, after it has removed the leading generations without cells.
-func (u *generationUsage) includeGeneration(generation Generation) {
+func (u *spaceUsage) includeGeneration(generation Generation) {
 	for len(u.cellBytes) > 0 && u.cellBytes[0] == 0 {
 		u.first, u.cellBytes = u.first+1, u.cellBytes[1:]
 	}
@@ -34,14 +66,6 @@ func (u *generationUsage) includeGeneration(generation Generation) {
 	} else {
 		u.cellBytes = append(u.cellBytes, make([]int64, index+1-len(u.cellBytes))...)
 	}
-}
-
-// sumBytes returns the size of the cells whose generation is at most through.
-func (u *generationUsage) sumBytes(through Generation) (totalBytes int64) {
-	for index := range min(through.subtract(u.first)+1, len(u.cellBytes)) {
-		totalBytes += u.cellBytes[index]
-	}
-	return totalBytes
 }
 
 // setGeneration changes the generation of an occupied slot whose cell has cellBytes.

@@ -37,10 +37,12 @@ func (t *Table) HasUnloggedRecords() bool { return len(t.unloggedRecords) > 0 }
 func (t *Table) VisitCombined(records []byte, visit func(register.Record)) {
 	t.RLock()
 	defer t.RUnlock()
-	for record := range register.Records(t.unloggedRecords) {
-		visit(record)
+	if t.HasUnloggedRecords() { // A store with a host log has none, and calls HasUnloggedRecords on another task.
+		for record := range register.Records(t.unloggedRecords) {
+			visit(record)
+		}
+		t.unloggedRecords = nil
 	}
-	t.unloggedRecords = nil
 	pending := map[string]register.Record{}
 	for record := range register.Records(records) {
 		if record.IsSystem() || record.Mark() > t.highestRaisedMark {

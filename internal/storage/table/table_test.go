@@ -159,7 +159,8 @@ func (m *modelTest) advanceSweep() {
 			m.Fatalf("complete pass through generation %d omitted %q", m.pass.Through, key.name)
 		}
 	}
-	m.pass, m.generation = CompactionPass{Through: m.pass.Through + 1}, m.generation+1
+	m.pass = CompactionPass{Through: SegmentGeneration(uint64(m.pass.Through) + 1)}
+	m.generation = SegmentGeneration(uint64(m.generation) + 1)
 }
 
 func (m *modelTest) checkLookups() {
@@ -226,7 +227,7 @@ func TestTableMatchesModel(t *testing.T) {
 				table:  New(),
 				model:  map[modelKey]modelEntry{},
 			}
-			m.pass.Through, m.generation = math.MaxUint16-6, math.MaxUint16-4
+			m.pass.Through, m.generation = SegmentGeneration(math.MaxUint16-6), SegmentGeneration(math.MaxUint16-4)
 			for step := range 300 {
 				m.mergeRandomRecords()
 				if m.random.IntN(20) == 0 {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
+	"syscall"
 	"unsafe"
 )
 
@@ -74,6 +76,27 @@ func WriteAndSync(file File, content []byte, offset int64) error {
 	return file.Sync()
 }
 
+// zeroBufferBytes bounds one write of zeros, which delays the other writes to the disk.
+const zeroBufferBytes = 256 << 10
+
+var getZeroBuffer = sync.OnceValue(func() []byte { return NewAlignedBuffer(zeroBufferBytes) })
+
+// AllocateDurably extends file from startOffset to endOffset and syncs it. It writes zeros only if the file system
+// cannot allocate blocks otherwise.
+func AllocateDurably(file File, startOffset, endOffset int64) error {
+	err := file.Allocate(endOffset)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINTR) {
+		err = nil
+		for offset := startOffset; offset < endOffset && err == nil; offset += zeroBufferBytes {
+			_, err = file.WriteAt(getZeroBuffer()[:min(zeroBufferBytes, endOffset-offset)], offset)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
 // FileInfo describes a File.
 type FileInfo struct {
 	Size     int64
@@ -82,6 +105,11 @@ type FileInfo struct {
 	Device uint64
 	// ModificationTime is in nanoseconds since the Unix epoch.
 	ModificationTime int64
+}
+
+// IsSameFile reports whether i and other describe one file, while its volume is mounted.
+func (i FileInfo) IsSameFile(other FileInfo) bool {
+	return i.Device == other.Device && i.Identity.IsSameFile(other.Identity)
 }
 
 // Identity distinguishes a file from its copies (R18).

@@ -1,0 +1,88 @@
+package supervisor
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// NewLogOptions describes the host log of the nodes below hostDirectory.
+func NewLogOptions(runtime platform.Runtime, hostDirectory string) hostlog.Options {
+	return hostlog.Options{
+		Runtime: runtime, FileSystem: vfs.OS{}, Directory: filepath.Join(hostDirectory, hostlog.DirectoryName),
+		ReadGeneration: func(name string) (uint64, error) {
+			return storage.ReadLogGeneration(vfs.OS{}, filepath.Join(hostDirectory, name))
+		},
+	}
+}
+
+// RemoveLogIfUnused is hostlog.RemoveIfUnused for the log below hostDirectory, whose nodes have stopped.
+func RemoveLogIfUnused(hostDirectory string) (attachedNames []string, err error) {
+	return hostlog.RemoveIfUnused(NewLogOptions(platform.System{}, hostDirectory))
+}
+
+// ListNodeDirectories returns the data directories below hostDirectory.
+func ListNodeDirectories(hostDirectory string) (paths []string, _ error) {
+	indexes, err := listNodeIndexes(hostDirectory)
+	for _, index := range indexes {
+		paths = append(paths, GetNodeDirectory(hostDirectory, index))
+	}
+	return paths, err
+}
+
+func listNodeIndexes(hostDirectory string) (indexes []int, _ error) {
+	entries, err := os.ReadDir(hostDirectory)
+	for _, entry := range entries {
+		index, _ := strconv.Atoi(strings.TrimPrefix(entry.Name(), nodeDirectoryPrefix)) // Other entries get 0.
+		if filepath.Base(GetNodeDirectory(hostDirectory, index)) == entry.Name() {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, err
+}
+
+// Detach copies the records that a stopped node has in the host log to its segments. Its error matches fs.ErrNotExist
+// if dataDirectory has no intact manifest. It changes no damaged directory, which needs the node's peers.
+func Detach(dataDirectory string) (wasAttached bool, _ error) {
+	options := storage.Options{FileSystem: vfs.OS{}, Directory: dataDirectory}
+	generation, err := storage.ReadLogGeneration(options.FileSystem, dataDirectory)
+	if err != nil {
+		return false, err
+	}
+	if generation == 0 {
+		lock, err := options.FileSystem.Lock(dataDirectory) // A running node may attach at any time.
+		if err != nil {
+			return false, err
+		}
+		return false, lock.Close()
+	}
+	store, err := storage.Open(platform.System{}, options)
+	if err != nil {
+		return true, err
+	}
+	damage := store.Damage()
+	if err := store.Close(); err != nil {
+		return true, err
+	}
+	if damage != nil {
+		return true, fmt.Errorf("%v; restore the directory %q if it was left behind, or start the node with this "+
+			"release, which recovers from its peers", damage, storage.GetLogDirectory(dataDirectory))
+	}
+	// The merge of the replayed records needs the node's sweeps (R28).
+	opened, err := replica.Open(replica.Config{
+		Runtime: platform.System{}, Storage: options, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
+	})
+	if err != nil {
+		return true, err
+	}
+	return true, opened.Store.Close()
+}

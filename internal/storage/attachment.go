@@ -1,0 +1,308 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
+	"github.com/korimo/quoreg/internal/storage/table"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// logPhase is the state of a store's attachment to the host log (R32). The phases follow each other in a cycle, and
+// any of them may lead to logDetaching.
+type logPhase int
+
+const (
+	logDetached logPhase = iota
+	// logRequested awaits a slot from the relay.
+	logRequested
+	// logGranted awaits the manifest that names the log.
+	logGranted
+	// logAttached lets RunCycle stage batches.
+	logAttached
+	// logDetaching evacuates all records, clears the logMark, and then awaits the manifest that omits the log.
+	logDetaching
+)
+
+// logMark is the part of the commit marker that tells how far the node has acknowledged stores from the host log. It is
+// zero unless the durable manifest names generation.
+type logMark struct{ generation, sequence uint64 }
+
+// logState is the node's side of the host log. Store.mutex guards it.
+type logState struct {
+	// staging is nil without a connection to the relay, and after Close.
+	staging *hostlog.Staging
+	phase   logPhase
+	// generation and groupKey are those of the last request for a slot.
+	generation, groupKey uint64
+	// next is the content of the next manifest, and durable that of the current one.
+	next, durable logReference
+	// releaseStaging is the area in which the sequences of next count, or nil if that has been closed.
+	releaseStaging *hostlog.Staging
+	mark           logMark
+	// hasDemand is set by CommitInCycle, and cleared by each request for a slot.
+	hasDemand bool
+
+	// spans divide the unreleased entries, oldest first.
+	spans           []logSpan
+	lastSpanOrdinal uint64
+	// evacuatedBytes is the size of the copies that the current evacuation has made.
+	evacuatedBytes int64
+	// stagedSequence and stagedGeneration belong to the last batch that was staged.
+	stagedSequence   uint64
+	stagedGeneration table.Generation
+	cycleCount       uint64
+}
+
+// LogAnnouncement returns the argument for hostlog.Writer.AddNode, or nil if the store cannot use the host log. The
+// node calls it for each connection to its relay. That ends the attachment of the previous connection, so no relay
+// continues the work of another.
+func (s *Store) LogAnnouncement() []byte {
+	options := &s.options.HostLog
+	if options.Memory == nil {
+		return nil
+	}
+	created, err := hostlog.NewStaging(s.runtime, options.Memory, options.Name, options.MaxBatchBytes)
+	if err != nil {
+		s.options.Logger.Warn("the node cannot use the host log", "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replaceStaging(created)
+	if s.isClosed {
+		s.replaceStaging(nil)
+	}
+	if s.log.staging == nil {
+		return nil
+	}
+	return created.Announcement()
+}
+
+// replaceStaging requires mutex.
+func (s *Store) replaceStaging(next *hostlog.Staging) {
+	log := &s.log
+	if log.staging != nil {
+		log.staging.Close()
+	}
+	log.staging, log.releaseStaging = next, nil
+	s.startDetaching()
+}
+
+// startDetaching requires mutex.
+func (s *Store) startDetaching() {
+	if log := &s.log; log.phase != logDetached && log.phase != logDetaching {
+		log.phase = logDetaching
+		s.queue.stopAwaitingRelay()
+		s.wakeCommitter()
+	}
+}
+
+// IsAttached reports whether the manifest names the host log.
+func (s *Store) IsAttached() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log.durable.generation != 0
+}
+
+// LoggedSequence returns the lowest CommitSequence that implies the stores which the host log has made durable, up to
+// about a second ago. A disk that has rolled back to before those stores has a lower one (R18).
+func (s *Store) LoggedSequence() uint64 { return s.loggedSequence.Load() }
+
+// attacher is the part of the committer that changes logState.phase.
+type attacher struct {
+	nextTickTime time.Duration
+	// A refused request for a slot is repeated at retryTime.
+	retryTime, retryDelay time.Duration
+	// stagedSequence, cycleCount and awaitedCycle are from the last tick.
+	stagedSequence, cycleCount uint64
+	awaitedCycle               bool
+	// lastStagingTime is the last tick that found a new batch.
+	lastStagingTime time.Duration
+	// mark is a copy of logState.mark from the start of the current commit, and durableMark is in the commit marker.
+	mark, durableMark logMark
+	// needsMark makes the next commit write a batch, even an empty one. lastBatchTime is the end of the last batch.
+	needsMark     bool
+	lastBatchTime time.Duration
+}
+
+// advanceLog performs what is due for the host log, and returns the time of its next call. The caller holds the mutex
+// of the store, and then calls HostLogOptions.RequestCycle if needsCycle is set.
+func (c *committer) advanceLog(now time.Duration, groupKey uint64) (dueTime time.Duration, needsCycle bool) {
+	store, log, a := c.store, &c.store.log, &c.attacher
+	if store.checkWritable() != nil || (log.phase == logAttached && groupKey != log.groupKey) {
+		store.startDetaching()
+	}
+	switch log.phase {
+	case logDetached:
+		return platform.NoTimeout, c.requestSlot(now, groupKey)
+	case logRequested:
+		c.takeSlot(now)
+	case logGranted:
+		if log.durable == log.next {
+			log.phase, log.mark, a.lastStagingTime = logAttached, logMark{generation: log.generation}, now
+		}
+	case logAttached:
+		if now >= a.nextTickTime {
+			c.runLogTick(now)
+		}
+	}
+	if log.phase == logDetaching {
+		c.continueDetaching()
+	}
+	a.mark, store.usage.writtenBytes = log.mark, c.computeWrittenBytes()
+	store.refreshLoggedBytes()
+	if now >= a.nextTickTime {
+		a.nextTickTime = now + logTickInterval
+	}
+	if store.Err() != nil {
+		return platform.NoTimeout, false
+	}
+	return a.nextTickTime, false
+}
+
+// requestSlot reports whether it has staged a request.
+func (c *committer) requestSlot(now time.Duration, groupKey uint64) bool {
+	store, log := c.store, &c.store.log
+	// The results of replay that the segments lack have to precede every batch of the log (R28).
+	if !log.hasDemand || now < c.attacher.retryTime || groupKey == 0 || log.staging == nil || log.staging.IsStaged() ||
+		store.checkWritable() != nil || store.damage != nil || store.usage.isVolumeFull ||
+		store.table.HasUnloggedRecords() {
+		return false
+	}
+	log.phase, log.hasDemand, log.generation, log.groupKey = logRequested, false, max(store.runtime.Random(), 1), groupKey
+	log.staging.StageAttachment(log.generation, groupKey)
+	return true
+}
+
+// takeSlot makes the manifest name the log once the marker has the node's slot, so that a missing slot is damage.
+func (c *committer) takeSlot(now time.Duration) {
+	store, log, a := c.store, &c.store.log, &c.attacher
+	switch answer, isAnswered := log.staging.TakeAnswer(); {
+	case !isAnswered:
+	case answer.IsDurable:
+		log.phase, log.releaseStaging, a.retryDelay = logGranted, log.staging, 0
+		log.next = logReference{generation: log.generation, directory: store.options.HostLog.Directory}
+		store.maintainer.signal.Notify()
+	default:
+		a.retryDelay = min(max(2*a.retryDelay, minAttachmentDelay), maxAttachmentDelay)
+		log.phase, a.retryTime = logDetached, now+a.retryDelay
+	}
+}
+
+// runLogTick is the only timer of an attached store, because arming one for each batch would cost more than the batch.
+func (c *committer) runLogTick(now time.Duration) {
+	store, log, queue, a := c.store, &c.store.log, &c.store.queue, &c.attacher
+	if log.stagedSequence != a.stagedSequence {
+		a.lastStagingTime = now
+	} else if queue.cycleBatch != nil || (queue.awaitsCycle && a.awaitedCycle && log.cycleCount == a.cycleCount) {
+		queue.stopAwaitingRelay() // The relay is late by at least a tick.
+	}
+	a.stagedSequence, a.cycleCount, a.awaitedCycle = log.stagedSequence, log.cycleCount, queue.awaitsCycle
+	if log.staging.IsRevoked(log.generation) || now > a.lastStagingTime+idleRetentionCount*store.options.HostLog.Retention {
+		store.startDetaching()
+		return
+	}
+	a.needsMark = a.needsMark || (log.mark != a.durableMark && log.mark.sequence > 0 && now >= a.lastBatchTime+logMarkDelay)
+	c.scheduleEvacuation(now)
+}
+
+// continueDetaching takes the next step of logDetaching. The caller holds the mutex of the store.
+func (c *committer) continueDetaching() {
+	store, log, a := c.store, &c.store.log, &c.attacher
+	switch {
+	case len(log.spans) > 0 || store.queue.cycleBatch != nil:
+		c.startEvacuation(len(log.spans))
+	case a.durableMark != logMark{} || log.mark.sequence > 0:
+		// A current commit marker that names a generation is evidence against a manifest that does not.
+		log.mark, a.needsMark = logMark{}, true
+	case a.needsMark || log.durable != log.next:
+	case log.next != logReference{}:
+		log.mark, log.next = logMark{}, logReference{}
+		store.maintainer.signal.Notify()
+	default:
+		log.phase = logDetached
+		store.notifyWaiters()
+	}
+}
+
+// detach returns when the manifest no longer names the log, or the store has failed. It takes no request meanwhile.
+//
+// A start detaches before its first request, and so ignores later entries of the previous generation. Otherwise:
+//  1. The relay is paused with the node's batch in its buffer.
+//  2. The node restarts, and a reclamation raises the fence above that batch.
+//  3. The relay resumes and writes the batch, which the next replay would load past the fence.
+func (c *committer) detach() error {
+	store, log := c.store, &c.store.log
+	for store.Err() == nil {
+		var isDetached bool
+		store.waitUntil(func() bool {
+			if log.phase == logDetaching {
+				c.continueDetaching()
+			}
+			c.usage, c.attacher.mark, isDetached = store.usage, log.mark, log.phase == logDetached
+			return isDetached || c.hasLogWork() || store.Err() != nil
+		})
+		if isDetached || store.Err() != nil {
+			break
+		}
+		if err := c.commitUrgentEvacuation(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasLogWork reports whether the host log needs a batch, even without requests.
+func (c *committer) hasLogWork() bool { return c.evacuation.spanCount > 0 || c.attacher.needsMark }
+
+// recordLogMark follows the commit marker of the batch with sequence.
+func (c *committer) recordLogMark(sequence uint64) {
+	a := &c.attacher
+	if a.mark.sequence != a.durableMark.sequence || a.needsMark {
+		c.store.loggedSequence.Store(sequence)
+	}
+	a.durableMark, a.needsMark, a.lastBatchTime = a.mark, false, c.store.runtime.Now()
+}
+
+// publishLogReference follows the manifest with durable. Only then may the relay reuse the released entries.
+func (m *maintainer) publishLogReference(durable logReference) {
+	store, log := m.store, &m.store.log
+	store.mutex.Lock()
+	previous, isOriginal := log.durable, store.damage == nil
+	store.mutex.Unlock()
+	if previous == durable {
+		return
+	}
+	if durable.generation == 0 && isOriginal { // The original of a copy may still need the entries.
+		if err := hostlog.MarkDetached(store.options.FileSystem, previous.directory, previous.generation); err != nil {
+			store.options.Logger.Warn("the host log keeps the node's entries for its grace period", "error", err)
+		}
+	}
+	store.updateState(func() {
+		if log.durable = durable; log.releaseStaging != nil && durable.releasedSequence > 0 {
+			log.releaseStaging.Release(durable.releasedSequence)
+		}
+	})
+	store.committer.signal.Notify()
+}
+
+// GetLogDirectory returns the host log that a node with dataDirectory uses.
+func GetLogDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "..", hostlog.DirectoryName)
+}
+
+// ReadLogGeneration implements hostlog.Options.ReadGeneration for the data directory at path, whose node may be running.
+func ReadLogGeneration(fileSystem vfs.FileSystem, path string) (uint64, error) {
+	reader := fileReader{directory: &dataDirectory{fileSystem: fileSystem, path: path}}
+	loaded, _, err := reader.readManifest()
+	if errors.Is(err, errCorrupt) {
+		return 0, fs.ErrNotExist
+	} else if err != nil {
+		return 0, err
+	}
+	return loaded.log.generation, reader.directory.sync()
+}

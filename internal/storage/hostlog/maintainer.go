@@ -1,0 +1,327 @@
+package hostlog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// maintainer is the task that opens the log, and prepares, checks and removes its files, so that a commit is always two
+// durable writes. Other tasks use only its signals.
+type maintainer struct {
+	writer        *Writer
+	signal, ended platform.Signal
+	// hasEarlierFiles is set if the directory may hold files of an earlier run.
+	hasEarlierFiles bool
+	// limitBytes is the size that Options.MaxBytes and the volume allowed the files at the last poll.
+	limitBytes  int64
+	lastOrdinal uint64
+	// retryTime is the earliest repetition of a failed operation.
+	nextPollTime, retryTime time.Duration
+	// lastWarning keeps a repeated failure from being logged again.
+	lastWarning string
+}
+
+func (m *maintainer) run() {
+	w := m.writer
+	defer m.ended.Notify()
+	names, _ := directory{w.options.FileSystem, w.options.Directory}.listNames() // An attachment repeats it.
+	m.hasEarlierFiles = len(parseFileNumbers(logFilePrefix, names)) > 0
+	for {
+		now := w.options.Runtime.Now()
+		w.mutex.Lock()
+		log, isClosed, hasDemand := w.log, w.isClosed, now < w.demandEndTime
+		isEnded := log != nil && (isClosed || (log.failure != nil && !w.isWriting))
+		if isEnded {
+			w.log = nil
+		}
+		w.mutex.Unlock()
+
+		switch {
+		case isEnded:
+			m.hasEarlierFiles = true
+			m.recordFailure(errors.Join(log.failure, log.closeFiles()))
+		case isClosed:
+			return
+		case log == nil && !hasDemand && !m.hasEarlierFiles:
+			m.signal.Wait(platform.NoTimeout)
+		case log == nil && now < m.retryTime:
+			m.signal.Wait(m.retryTime - now)
+		case log == nil:
+			m.recordFailure(m.openLog())
+		case now >= m.nextPollTime:
+			m.nextPollTime = now + pollInterval
+			m.recordFailure(m.pollDirectory(log))
+		default:
+			m.maintainFiles(log, now)
+		}
+	}
+}
+
+func (m *maintainer) recordFailure(err error) {
+	if err == nil {
+		return
+	}
+	options := &m.writer.options
+	m.retryTime = options.Runtime.Now() + pollInterval
+	if err.Error() != m.lastWarning {
+		m.lastWarning = err.Error()
+		options.Logger.Warn("the host log is impaired, and nodes may commit to their own segments", "error", err)
+	}
+}
+
+func (m *maintainer) openLog() error {
+	w := m.writer
+	opened, err := openDirectory(&w.options)
+	m.nextPollTime, m.limitBytes = 0, 0
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.log = opened
+	return err
+}
+
+// pollDirectory notices what nodes and other programs have done to the files and to the free space of the volume.
+func (m *maintainer) pollDirectory(log *openLog) error {
+	w := m.writer
+	w.mutex.Lock()
+	attachments, markerInfo := log.listAttachments(), vfs.FileInfo{
+		Identity: log.markerInfo.Identity, Device: log.markerInfo.Device,
+	}
+	usedFiles := slices.DeleteFunc(slices.Clone(log.files), func(file *logFile) bool {
+		return file.pinCount == 0 && !log.isWritable(file)
+	})
+	w.mutex.Unlock()
+	err := log.checkFile(log.markerPath, markerInfo)
+	for _, file := range usedFiles {
+		err = cmp.Or(err, log.checkFile(file.path, file.info))
+	}
+	if err != nil {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.failLog(log, err)
+		return nil
+	}
+	freeBytes, err := log.fileSystem.FreeBytes(log.path)
+	if err != nil {
+		return err
+	}
+	m.limitBytes = min(w.options.MaxBytes, (freeBytes+log.sumFileBytes())/volumeFraction)
+	for _, checked := range attachments {
+		m.discardIfUnclaimed(checked)
+	}
+	return m.discardDetached(log)
+}
+
+// discardIfUnclaimed discards the attachment of a directory that has been wiped or removed. The grace period lets
+// a directory that was only renamed read its entries first.
+func (m *maintainer) discardIfUnclaimed(checked *attachment) {
+	w := m.writer
+	w.mutex.Lock()
+	isConnected := checked.node != nil
+	w.mutex.Unlock()
+	if isConnected {
+		return
+	}
+	generation, err := w.options.ReadGeneration(checked.name)
+	now := w.options.Runtime.Now()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case !checked.isUnclaimed(generation, err):
+		checked.discardTime = 0
+	case checked.discardTime == 0:
+		checked.discardTime = now + w.options.GracePeriod
+	case now >= checked.discardTime:
+		checked.discard()
+	}
+}
+
+// discardDetached discards the attachments for which MarkDetached has created a file. The file stays until a marker has
+// omitted the slot.
+func (m *maintainer) discardDetached(log *openLog) error {
+	w := m.writer
+	names, err := log.listNames()
+	for _, generation := range parseFileNumbers(detachedFilePrefix, names) {
+		w.mutex.Lock()
+		index := slices.IndexFunc(log.attachments, func(a *attachment) bool {
+			return a != nil && a.generation == generation
+		})
+		if index >= 0 {
+			log.attachments[index].discard()
+		}
+		w.mutex.Unlock()
+		if index < 0 {
+			err = errors.Join(err, log.removeFile(log.joinPath(formatFileName(detachedFilePrefix, generation))))
+		}
+	}
+	return err
+}
+
+// filePlan is the next file operation of the maintainer.
+type filePlan struct {
+	// fullHandles are to be closed.
+	fullHandles []vfs.File
+	// At most one of reused, removed and createdBytes is set.
+	reused, removed *logFile
+	createdBytes    int64
+	// isIdle is set if the log has nothing to poll.
+	isIdle bool
+}
+
+// maintainFiles performs the next file operation, or waits for one.
+func (m *maintainer) maintainFiles(log *openLog, now time.Duration) {
+	plan := m.planFiles(log, now)
+	for _, handle := range plan.fullHandles {
+		m.recordFailure(handle.Close())
+	}
+	switch {
+	case plan.removed != nil:
+		m.recordFailure(m.removeFile(log, plan.removed))
+	case plan.reused != nil:
+		m.recordFailure(m.prepareFile(log, plan.reused))
+	case plan.createdBytes > 0:
+		m.recordFailure(m.createFile(log, plan.createdBytes))
+	case plan.isIdle:
+		m.signal.Wait(platform.NoTimeout)
+	default:
+		m.signal.Wait(m.nextPollTime - now)
+	}
+}
+
+func (m *maintainer) planFiles(log *openLog, now time.Duration) (plan filePlan) {
+	w := m.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if m.limitBytes < minFileCount*w.options.MinFileBytes {
+		w.revokeAttachments()
+		w.demandEndTime = 0
+	}
+	isInUse := m.releaseFiles(log) || now < w.demandEndTime || w.isWriting
+	if !isInUse {
+		log.active, log.prepared, log.newFileBytes = nil, nil, w.options.MinFileBytes
+	}
+	var freeFiles []*logFile
+	for _, file := range log.files {
+		if log.isFree(file, now) {
+			freeFiles = append(freeFiles, file)
+		} else {
+			file.lastUseTime = now
+		}
+		if file.handle != nil && !log.isWritable(file) {
+			plan.fullHandles, file.handle = append(plan.fullHandles, file.handle), nil
+		}
+	}
+	plan.isIdle = !isInUse && len(log.files) == 0 && len(log.listAttachments()) == 0
+	if log.failure != nil || now < m.retryTime {
+		return plan
+	}
+
+	fileBytes := max(min(log.newFileBytes, maxFileBytes, m.limitBytes/minFileCount), w.options.MinFileBytes)
+	fileBytes &^= vfs.BlockBytes - 1
+	excessBytes := log.sumFileBytes() - m.limitBytes
+	if isInUse && len(log.prepared) < preparedFileCount && excessBytes <= 0 {
+		// Reusing the newest file lets the others expire once the load has fallen.
+		for _, file := range slices.Backward(freeFiles) {
+			if size := file.info.Size; size >= max(fileBytes/maxSizeRatio, w.options.MinFileBytes) &&
+				size <= fileBytes*maxSizeRatio {
+				plan.reused = file
+				return plan
+			}
+		}
+		if excessBytes += fileBytes; excessBytes <= 0 {
+			plan.createdBytes = fileBytes
+			return plan
+		}
+	}
+	// Removing a file can stall every commit on a volume that discards freed blocks, so free files are kept for a while.
+	for _, file := range freeFiles {
+		if excessBytes > 0 || now >= file.lastUseTime+w.options.GracePeriod {
+			plan.removed = file
+			break
+		}
+	}
+	return plan
+}
+
+// releaseFiles removes the pins of released entries, and asks for the release of those beyond the working set. The
+// caller holds Writer.mutex.
+func (m *maintainer) releaseFiles(log *openLog) (hasAttachedNode bool) {
+	var firstWorkingOrdinal uint64
+	remainingBytes := min(maxWorkingBytes, m.limitBytes/2)
+	for _, file := range slices.Backward(log.files) {
+		if remainingBytes -= file.info.Size; remainingBytes < 0 && !log.isWritable(file) {
+			firstWorkingOrdinal = file.header.ordinal + 1
+			break
+		}
+	}
+	for _, node := range m.writer.nodes {
+		if node.attachment != nil {
+			hasAttachedNode = true
+			node.attachment.removeReleasedPins()
+			node.attachment.requestRelease(firstWorkingOrdinal)
+		}
+	}
+	return hasAttachedNode
+}
+
+// unlistFile makes the log forget a free file.
+func (m *maintainer) unlistFile(log *openLog, unlisted *logFile) {
+	m.writer.mutex.Lock()
+	defer m.writer.mutex.Unlock()
+	log.files = slices.DeleteFunc(log.files, func(file *logFile) bool { return file == unlisted })
+}
+
+func (m *maintainer) removeFile(log *openLog, removed *logFile) error {
+	m.unlistFile(log, removed)
+	return log.removeFile(removed.path)
+}
+
+// createFile allocates and prepares a file with the lowest unused number.
+func (m *maintainer) createFile(log *openLog, fileBytes int64) error {
+	created := &logFile{number: 1}
+	for slices.ContainsFunc(log.files, func(file *logFile) bool { return file.number == created.number }) {
+		created.number++
+	}
+	created.path, created.info.Size = log.getLogPath(created.number), fileBytes
+	handle, err := log.fileSystem.Create(created.path)
+	if err == nil {
+		err = errors.Join(vfs.AllocateDurably(handle, 0, fileBytes), handle.Close())
+	}
+	if err == nil {
+		err = log.fileSystem.SyncDirectory(log.path)
+	}
+	if err != nil {
+		return errors.Join(err, log.removeFile(created.path))
+	}
+	return m.prepareFile(log, created)
+}
+
+// prepareFile gives a free or new file another salt, which invalidates its entries. It removes the file after a failure.
+func (m *maintainer) prepareFile(log *openLog, free *logFile) (err error) {
+	w := m.writer
+	m.lastOrdinal++
+	prepared := &logFile{
+		number: free.number, path: free.path, header: fileHeader{log.run, m.lastOrdinal, w.options.Runtime.Random()},
+	}
+	if prepared.handle, err = log.fileSystem.Open(free.path); err != nil {
+		return errors.Join(err, m.removeFile(log, free))
+	}
+	if prepared.info, err = prepared.handle.Stat(); err == nil && prepared.info.Size < free.info.Size {
+		err = newReplacementError(free.path)
+	}
+	if err == nil {
+		err = prepared.handle.WriteDurably(prepared.header.encode(), 0)
+	}
+	if err != nil {
+		return errors.Join(err, prepared.handle.Close(), m.removeFile(log, free))
+	}
+	m.unlistFile(log, free)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	log.files, log.prepared = append(log.files, prepared), append(log.prepared, prepared)
+	return nil
+}

@@ -1,0 +1,256 @@
+package hostlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/storage/vfs"
+)
+
+// scanBytes is the size of one read of a scan. Each such part of a file's written range holds an entry header.
+const scanBytes = MaxBatchBytes + 4*vfs.BlockBytes
+
+// errDamaged is matched by the errors that are evidence under R18. Any other error may be transient.
+var errDamaged = errors.New("is missing or corrupt")
+
+// ReplayRequest selects the entries of one attachment.
+type ReplayRequest struct {
+	FileSystem vfs.FileSystem
+	Directory  string
+	Generation uint64
+	// The node needs no entry through ReleasedSequence, and has acknowledged the one with AcknowledgedSequence.
+	ReleasedSequence, AcknowledgedSequence uint64
+	// Visit receives the records of each intact entry, in no particular order and possibly twice. They are valid during
+	// the call.
+	Visit func(records []byte)
+}
+
+// ReplayResult is what a log shows about its own state.
+type ReplayResult struct {
+	// HasSlot reports whether the marker knows the generation.
+	HasSlot bool
+	// Damage is the evidence that an acknowledged entry may be lost. It is nil after any crash or power loss.
+	Damage error
+	IsCopy bool
+}
+
+// Replay reads the unreleased entries of one attachment. It needs no lock, because a running writer changes none of them.
+// Only after damage does it read those of other nodes too.
+func Replay(request ReplayRequest) (result ReplayResult, err error) {
+	r := replayer{ReplayRequest: request, directory: directory{request.FileSystem, request.Directory}}
+	defer func() { err = errors.Join(err, r.closeFile()) }()
+	found, markerInfo, err := r.findSlot()
+	if err == nil {
+		result.HasSlot, result.IsCopy = true, !found.markerIdentity.IsSameFile(markerInfo.Identity)
+		err = r.replayChain(found)
+	}
+	if errors.Is(err, errDamaged) {
+		result.Damage, err = err, r.salvageEntries()
+	}
+	return result, err
+}
+
+type replayer struct {
+	ReplayRequest
+	directory directory
+	// file is the last one that was read, or nil.
+	file       vfs.File
+	fileNumber uint64
+	fileBytes  int64
+	buffer     []byte
+}
+
+func (r *replayer) findSlot() (found slot, info vfs.FileInfo, err error) {
+	path := r.directory.joinPath(markerFileName)
+	file, err := r.FileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return found, info, fmt.Errorf("file %q %w", path, errDamaged)
+	} else if err != nil {
+		return found, info, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	for range markerReadCount {
+		content, info, err := readMarker(file)
+		if err != nil {
+			return found, info, err
+		}
+		slots, hasCorruptSlot := decodeMarker(content)
+		if index := slices.IndexFunc(slots, func(s slot) bool { return s.generation == r.Generation }); index >= 0 {
+			return slots[index], info, nil
+		}
+		if !hasCorruptSlot {
+			break
+		}
+	}
+	return found, info, fmt.Errorf("the node's slot in file %q %w", path, errDamaged)
+}
+
+// replayChain visits the entries from the newest one back to the last that was released.
+func (r *replayer) replayChain(marked slot) error {
+	// The marker may be old. An entry is written only after its predecessor is durable, so even a torn one proves that.
+	newest := entryHeader{location: marked.last}
+	err := r.scanFiles(func(header fileHeader) (offset int64, isSelected bool) {
+		if header.ordinal == marked.tail.ordinal {
+			offset = marked.tail.offset
+		}
+		return offset, header.run == marked.run && header.ordinal >= marked.tail.ordinal
+	}, true, func(header entryHeader) {
+		if header.sequence > newest.sequence {
+			newest = header
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for next := newest.location; next.sequence > r.ReleasedSequence; {
+		previous, err := r.visitEntry(next)
+		isUnmarked := next == newest.location && next.sequence > max(marked.last.sequence, r.AcknowledgedSequence)
+		if errors.Is(err, errDamaged) && isUnmarked {
+			previous = newest.previous
+		} else if err != nil {
+			return err
+		}
+		next = previous
+	}
+	if r.AcknowledgedSequence > max(newest.sequence, r.ReleasedSequence) {
+		return fmt.Errorf("entry %d in directory %q %w", r.AcknowledgedSequence, r.Directory, errDamaged)
+	}
+	return nil
+}
+
+// salvageEntries visits every intact entry, so that damage hides no other.
+func (r *replayer) salvageEntries() error {
+	var locations []location
+	err := r.scanFiles(func(fileHeader) (int64, bool) { return 0, true }, false, func(header entryHeader) {
+		if header.sequence > r.ReleasedSequence {
+			locations = append(locations, header.location)
+		}
+	})
+	for index := 0; index < len(locations) && err == nil; index++ {
+		if _, err = r.visitEntry(locations[index]); errors.Is(err, errDamaged) {
+			err = nil
+		}
+	}
+	return err
+}
+
+// visitEntry passes the records at expected to Visit, and returns the location of the previous entry.
+func (r *replayer) visitEntry(expected location) (previous location, err error) {
+	content, err := r.readRange(expected.fileNumber, expected.offset, entryHeaderBytes+min(expected.recordBytes, MaxBatchBytes))
+	if err != nil {
+		return previous, err
+	}
+	header, isValid := decodeEntryHeader(content, expected.fileNumber, expected.offset)
+	if isValid && header.location == expected && header.generation == r.Generation &&
+		header.previous.sequence < header.sequence {
+		records := content[entryHeaderBytes:]
+		if xxhash.Sum64(records) == header.recordChecksum && areUserRecords(records) {
+			r.Visit(records)
+			return header.previous, nil
+		}
+	}
+	return previous, fmt.Errorf("entry %d at offset %d of file %q %w",
+		expected.sequence, expected.offset, r.directory.getLogPath(expected.fileNumber), errDamaged)
+}
+
+// areUserRecords refuses system records, so that the log cannot change a node's directory.
+func areUserRecords(records []byte) bool {
+	_, err := register.ValidateRecordsWithFlags(records, register.FlagTombstone|register.FlagMarked)
+	return err == nil
+}
+
+// scanFiles visits the valid entry headers of the generation, in the files and from the offsets that selectFile
+// returns. With stopsAtGap, it leaves a file at the end of its written range.
+func (r *replayer) scanFiles(
+	selectFile func(fileHeader) (offset int64, isSelected bool), stopsAtGap bool, visit func(entryHeader),
+) error {
+	names, err := r.directory.listNames()
+	if err != nil {
+		return err
+	}
+	for _, fileNumber := range parseFileNumbers(logFilePrefix, names) {
+		content, err := r.readRange(fileNumber, 0, fileHeaderBytes)
+		if err != nil {
+			return err
+		}
+		header, isValid := decodeFileHeader(content)
+		offset, isSelected := selectFile(header)
+		for offset = max(offset, firstEntryOffset); isValid && isSelected; offset += scanBytes - vfs.BlockBytes {
+			if content, err = r.readRange(fileNumber, offset, scanBytes); err != nil {
+				return err
+			}
+			hasEntry := visitHeaders(content, location{salt: header.salt, fileNumber: fileNumber, offset: offset},
+				func(found entryHeader) {
+					if found.generation == r.Generation {
+						visit(found)
+					}
+				})
+			isSelected = len(content) == scanBytes && (hasEntry || !stopsAtGap)
+		}
+	}
+	return nil
+}
+
+// visitHeaders visits the valid headers with the salt of start, where content begins.
+func visitHeaders(content []byte, start location, visit func(entryHeader)) (hasEntry bool) {
+	salt := appendFields(nil, start.salt)
+	for offset := 0; ; offset++ {
+		distance := bytes.Index(content[offset:], salt)
+		if distance < 0 {
+			return hasEntry
+		}
+		offset += distance
+		if header, isValid := decodeEntryHeader(content[offset:], start.fileNumber, start.offset+int64(offset)); isValid {
+			hasEntry = true
+			visit(header)
+		}
+	}
+}
+
+// readRange returns the part of a range that the file has, which is none if it is missing. The content is valid until
+// the next call.
+func (r *replayer) readRange(fileNumber uint64, offset, byteCount int64) ([]byte, error) {
+	if err := r.openFile(fileNumber); err != nil {
+		return nil, ignoreMissingFile(err)
+	}
+	skippedBytes := offset % vfs.BlockBytes
+	length := int(vfs.RoundUpToBlock(skippedBytes + byteCount))
+	if length > len(r.buffer) {
+		r.buffer = vfs.NewAlignedBuffer(2 * length)
+	}
+	content, err := readBlocks(r.file, r.fileBytes, r.buffer[:length], offset-skippedBytes)
+	size := int64(len(content))
+	return content[min(skippedBytes, size):min(skippedBytes+byteCount, size)], err
+}
+
+// openFile does not sync. An entry that has no marker yet was never acknowledged, and the node copies it to its
+// segments before it serves.
+func (r *replayer) openFile(fileNumber uint64) error {
+	if r.file != nil && r.fileNumber == fileNumber {
+		return nil
+	}
+	if err := r.closeFile(); err != nil {
+		return err
+	}
+	file, err := r.FileSystem.Open(r.directory.getLogPath(fileNumber))
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	r.file, r.fileNumber, r.fileBytes = file, fileNumber, info.Size
+	return err
+}
+
+func (r *replayer) closeFile() error {
+	file := r.file
+	if r.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
