@@ -36,11 +36,18 @@ const (
 	portRefusing
 )
 
-// scriptedHost holds the members of one index. Its maps are indexed by port.
+// scriptedHost holds one member of each group, whose index differs among the groups. Its maps are indexed by port.
 type scriptedHost struct {
 	states map[int]portState
 	// relayPorts holds the relay of each node, or 0.
 	relayPorts map[int]int
+	// isRelayOld makes the relays refuse host frames, as those of release 0.4.0 do.
+	isRelayOld bool
+	// hostFrames holds the host frames since the last runCalls. With holdsHostFrames, only the test answers them.
+	hostFrames      []sentFrame
+	holdsHostFrames bool
+	// requestCounts holds the number of nonempty queries and stores for each node since the last runCalls.
+	requestCounts map[int]int
 	// The counts start at the last call of runCalls.
 	directDialCount, directFrameCount int
 	// lastEntryPorts holds the port through which each node has received its last nonempty query or store.
@@ -76,18 +83,25 @@ type hostConn struct {
 	scriptedConn
 	hosts    *hostNetwork
 	host     *scriptedHost
+	hostName string
 	port     int
 	isClosed atomic.Bool
 }
 
-func formatHost(memberIndex int) string { return fmt.Sprint("127.0.0.", memberIndex+1) }
+func formatHost(hostIndex int) string { return fmt.Sprint("127.0.0.", hostIndex+1) }
+
+// getMemberIndex returns the index of the member of group on the host at hostIndex.
+func getMemberIndex(group directory.Group, hostIndex int) int {
+	return slices.IndexFunc(group.Addresses(), func(address string) bool { return getHost(address) == formatHost(hostIndex) })
+}
 
 func runHostScript(t *testing.T, script func(t *testing.T, n *hostNetwork)) {
 	t.Helper()
 	groups := make([]directory.GroupManifest, hostNodeCount)
 	for index := range hostNodeCount * quorum.MemberCount {
 		groupIndex, memberIndex := index/quorum.MemberCount, index%quorum.MemberCount
-		member := directory.Member{Address: hostport.Format(formatHost(memberIndex), groupIndex+1)}
+		host := formatHost((memberIndex + groupIndex) % quorum.MemberCount)
+		member := directory.Member{Address: hostport.Format(host, groupIndex+1)}
 		groups[groupIndex].Founders[memberIndex] = directory.Founder{ID: directory.NodeID(index + 1), Member: member}
 	}
 	manifest, err := directory.NewManifest(len(groups), register.Hasher{}, groups)
@@ -102,6 +116,7 @@ func runHostScript(t *testing.T, script func(t *testing.T, n *hostNetwork)) {
 		for index := range n.hosts {
 			n.hosts[index] = scriptedHost{
 				states: map[int]portState{}, relayPorts: map[int]int{}, lastEntryPorts: map[int]int{},
+				requestCounts: map[int]int{},
 			}
 			n.hosts[index].setRelayPort(1, firstRelayPort)
 		}
@@ -123,7 +138,7 @@ func (n *hostNetwork) Dial(address string, handler platform.Handler) platform.Co
 	n.hostMutex.Lock()
 	defer n.hostMutex.Unlock()
 	host, port, _ := hostport.Parse(address)
-	conn := &hostConn{scriptedConn: scriptedConn{network: &n.scriptedNetwork}, hosts: n, port: port}
+	conn := &hostConn{scriptedConn: scriptedConn{network: &n.scriptedNetwork}, hosts: n, hostName: host, port: port}
 	conn.handler = hostHandler{Handler: handler, conn: conn}
 	for index := range n.hosts {
 		if host == formatHost(index) {
@@ -159,30 +174,58 @@ func (c *hostConn) Send(header, body []byte) bool {
 	}
 	switch {
 	case parsed.Kind.IsHostKind():
-		time.AfterFunc(hostRoundTrip, func() { c.receiveHostFrame(frame) })
+		c.host.hostFrames = append(c.host.hostFrames, frame)
+		if c.host.isRelayOld {
+			refusal := wire.ReplyHeader{Kind: frame.Kind, ID: frame.ID, Status: wire.StatusNoRoute}
+			time.AfterFunc(hostRoundTrip, func() { frame.conn.deliverFrame(refusal.Append(nil)) })
+		} else if !c.host.holdsHostFrames {
+			time.AfterFunc(hostRoundTrip, func() { c.receiveHostFrame(frame) })
+		}
+		for _, section := range c.hosts.listSections(frame) {
+			c.host.requestCounts[c.hosts.getNodePort(section.Target.Group)]++
+		}
 	case parsed.Flags&wire.FlagFlushEnd == 0:
+		if parsed.Kind <= wire.KindStore && len(body) > 0 {
+			c.host.requestCounts[c.hosts.getNodePort(parsed.Target.Group)]++
+		}
 		time.AfterFunc(hostRoundTrip, func() { c.receiveFrame(frame)() })
 	}
 	return err == nil
 }
 
-// receiveHostFrame combines the replies that the sections get at once.
-func (c *hostConn) receiveHostFrame(frame sentFrame) {
+// listSections returns the ordinary requests that the host frame stands for.
+func (n *scriptedNetwork) listSections(frame sentFrame) (expanded []sentFrame) {
 	sections, err := wire.AppendSections(nil, &frame.RequestHeader, frame.body)
-	if err != nil || c.port <= hostNodeCount {
-		c.hosts.t.Errorf("port %d got a host frame with error %v, expected a valid one for a relay", c.port, err)
+	if err != nil {
+		n.t.Errorf("AppendSections: %v", err)
 	}
-	var combined combinedReply
 	for index, section := range sections {
 		if !section.IsOmitted() {
 			header := section.ExpandHeader(&frame.RequestHeader, index)
-			c.receiveFrame(sentFrame{RequestHeader: header, body: section.Body, conn: frame.conn, combined: &combined})()
+			expanded = append(expanded, sentFrame{RequestHeader: header, body: section.Body, conn: frame.conn})
 		}
+	}
+	return expanded
+}
+
+// combineReplies passes each section of the host frame to answer, and delivers one reply for those that it answers.
+func (n *scriptedNetwork) combineReplies(frame sentFrame, answer func(section sentFrame)) {
+	var combined combinedReply
+	for _, section := range n.listSections(frame) {
+		section.combined = &combined
+		answer(section)
 	}
 	if combined.covered != 0 {
 		header := wire.AppendCombinedHeader(nil, frame.Kind, frame.ID, uint64(time.Now().UnixMicro()), combined.covered)
 		frame.conn.deliverFrame(append(header, combined.bodies...))
 	}
+}
+
+func (c *hostConn) receiveHostFrame(frame sentFrame) {
+	if c.port <= hostNodeCount {
+		c.hosts.t.Errorf("the node on port %d got a host frame, expected only ordinary ones", c.port)
+	}
+	c.hosts.combineReplies(frame, func(section sentFrame) { c.receiveFrame(section)() })
 }
 
 // receiveFrame returns the response of the port, which must run without hostMutex.
@@ -193,6 +236,10 @@ func (c *hostConn) receiveFrame(frame sentFrame) (respond func()) {
 	nodePort := c.port
 	if c.port > hostNodeCount {
 		nodePort = n.getNodePort(frame.Target.Group)
+	}
+	if group := n.directory.Load().GetGroup(frame.Target.Group); frame.Target.Group != 0 &&
+		group.Members[frame.Target.MemberIndex].Address != hostport.Format(c.hostName, nodePort) {
+		n.t.Errorf("host %s got a request for member %d of %v", c.hostName, frame.Target.MemberIndex, group.Addresses())
 	}
 	state, nodeState, relayPort := c.host.states[c.port], c.host.states[nodePort], c.host.relayPorts[nodePort]
 	switch {
@@ -219,10 +266,10 @@ func (c *hostConn) receiveFrame(frame sentFrame) (respond func()) {
 	return func() { n.answerFrames([]sentFrame{frame}, nil) }
 }
 
-func (n *hostNetwork) changeHost(memberIndex int, change func(host *scriptedHost)) {
+func (n *hostNetwork) changeHost(hostIndex int, change func(host *scriptedHost)) {
 	n.hostMutex.Lock()
 	defer n.hostMutex.Unlock()
-	change(&n.hosts[memberIndex])
+	change(&n.hosts[hostIndex])
 	for _, deliver := range n.pausedFrames {
 		go deliver()
 	}
@@ -234,9 +281,10 @@ func (n *hostNetwork) restartFirstHost(relayPort int) {
 	for shard := range hostNodeCount {
 		current := n.directory.Load()
 		group := current.GetGroup(n.getOwner(shard))
-		incarnation := group.View[0]
+		memberIndex := getMemberIndex(group, 0)
+		incarnation := group.View[memberIndex]
 		incarnation.WriterID++
-		restarted := directory.NewMemberRegister(group.ID, 0, incarnation, group.Members[0])
+		restarted := directory.NewMemberRegister(group.ID, memberIndex, incarnation, group.Members[memberIndex])
 		n.directory.Store(current.Merge([]directory.Register{restarted}))
 	}
 	n.changeHost(0, func(host *scriptedHost) {
@@ -244,6 +292,16 @@ func (n *hostNetwork) restartFirstHost(relayPort int) {
 		host.setRelayPort(1, relayPort)
 		host.setAllStates(portServing)
 	})
+}
+
+func (n *hostNetwork) startCall(kind Kind, names []string) *scriptedCall {
+	call := new(scriptedCall)
+	call.Done = func() { call.doneCount.Add(1) }
+	for _, name := range names {
+		call.Operations = append(call.Operations, Operation{Kind: kind, Name: name})
+	}
+	n.coordinator.Submit(&call.Call)
+	return call
 }
 
 // runCalls submits a call on names every hostCallInterval for duration. Each must succeed before the next.
@@ -254,15 +312,12 @@ func (n *hostNetwork) runCalls(kind Kind, names []string, duration time.Duration
 	for index := range n.hosts {
 		n.hosts[index].directDialCount, n.hosts[index].directFrameCount = 0, 0
 		clear(n.hosts[index].lastEntryPorts)
+		clear(n.hosts[index].requestCounts)
+		n.hosts[index].hostFrames = nil
 	}
 	n.hostMutex.Unlock()
 	for range duration / hostCallInterval {
-		call := new(scriptedCall)
-		call.Done = func() { call.doneCount.Add(1) }
-		for _, name := range names {
-			call.Operations = append(call.Operations, Operation{Kind: kind, Name: name})
-		}
-		n.coordinator.Submit(&call.Call)
+		call := n.startCall(kind, names)
 		time.Sleep(hostCallInterval)
 		call.checkOutcome(n.t)
 	}

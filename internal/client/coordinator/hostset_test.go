@@ -1,0 +1,308 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// heldBatch is a call with one operation in each group, whose host frames only the test answers. No time passes.
+type heldBatch struct {
+	*hostNetwork
+	call *scriptedCall
+	// frames is indexed by host.
+	frames [quorum.MemberCount]sentFrame
+}
+
+// runWithHeldBatch runs script for the query of Gets and for the store of Puts.
+func runWithHeldBatch(t *testing.T, script func(b *heldBatch)) {
+	runWithKnownRelays(t, func(n *hostNetwork, kind Kind) {
+		n.runCalls(kind, n.names[:], time.Second)
+		for index := range n.hosts {
+			n.changeHost(index, func(host *scriptedHost) { host.holdsHostFrames = true })
+		}
+		b := &heldBatch{hostNetwork: n, call: n.startCall(kind, n.names[:])}
+		b.takeFrames()
+		if kind == KindPut {
+			b.answerHosts(0, 1, 2, 3, 4)
+			b.takeFrames()
+		}
+		script(b)
+	})
+}
+
+func (b *heldBatch) takeFrames() {
+	synctest.Wait()
+	for index := range b.hosts {
+		b.changeHost(index, func(host *scriptedHost) { b.frames[index] = host.hostFrames[len(host.hostFrames)-1] })
+	}
+}
+
+// answerSection acknowledges a store, and answers a query with its name as the value.
+func (b *heldBatch) answerSection(section sentFrame) {
+	var name []byte
+	if query, _, _ := wire.CutQuery(section.body); section.Kind == wire.KindQuery {
+		name = query.Name()
+	}
+	b.answerFrames([]sentFrame{section}, name)
+}
+
+// answerGroups sends one combined reply from the host at hostIndex, for the nodes whose ports isAnswered accepts.
+func (b *heldBatch) answerGroups(hostIndex int, isAnswered func(nodePort int) bool) {
+	b.combineReplies(b.frames[hostIndex], func(section sentFrame) {
+		if isAnswered(b.getNodePort(section.Target.Group)) {
+			b.answerSection(section)
+		}
+	})
+	synctest.Wait()
+}
+
+func (b *heldBatch) answerHosts(hostIndexes ...int) {
+	for _, hostIndex := range hostIndexes {
+		b.answerGroups(hostIndex, func(int) bool { return true })
+	}
+}
+
+// checkEndedCount requires that exactly expected operations of the call have ended.
+func (b *heldBatch) checkEndedCount(expected int) {
+	b.t.Helper()
+	synctest.Wait()
+	first := b.coordinator.loops[0]
+	first.mutex.Lock()
+	defer first.mutex.Unlock()
+	if actual := hostNodeCount - int(b.call.remainingCount); actual != expected {
+		b.t.Fatalf("%d operations have ended, expected %d", actual, expected)
+	}
+}
+
+// checkResults requires the call to have succeeded, and each Get to have returned the answer for its own name.
+func (b *heldBatch) checkResults() {
+	b.t.Helper()
+	b.call.checkOutcome(b.t)
+	for _, operation := range b.call.Operations {
+		if operation.Kind == KindGet && string(operation.Value) != operation.Name {
+			b.t.Errorf("Get of %q returned the answer for %q", operation.Name, operation.Value)
+		}
+	}
+}
+
+func TestHostsOfASetGetOneFrameWithTheSameEntries(t *testing.T) {
+	runWithHeldBatch(t, func(b *heldBatch) {
+		expected := b.listSections(b.frames[0])
+		for hostIndex, frame := range b.frames {
+			sections := b.listSections(frame)
+			hasSameEntries := func(a, b sentFrame) bool { return a.Target.Group == b.Target.Group && bytes.Equal(a.body, b.body) }
+			if len(sections) != hostNodeCount || !slices.EqualFunc(sections, expected, hasSameEntries) {
+				b.t.Errorf("host %d got %d sections, expected the same %d as host 0", hostIndex, len(sections), hostNodeCount)
+			}
+			for _, section := range sections {
+				group := b.directory.Load().GetGroup(section.Target.Group)
+				if actual, expected := section.Target.MemberIndex, getMemberIndex(group, hostIndex); actual != expected {
+					b.t.Errorf("host %d got a section for member %d, expected %d", hostIndex, actual, expected)
+				}
+			}
+		}
+		b.answerHosts(4, 2)
+		b.checkEndedCount(0)
+		b.answerHosts(0)
+		b.checkResults()
+	})
+}
+
+func TestReplyForOneSectionDoesNotCountForAnother(t *testing.T) {
+	runWithHeldBatch(t, func(b *heldBatch) {
+		// Four hosts reply, but each section gets only two replies.
+		for hostIndex := range 4 {
+			b.answerGroups(hostIndex, func(nodePort int) bool { return nodePort%2 == hostIndex%2 })
+		}
+		b.checkEndedCount(0)
+		b.answerGroups(4, func(nodePort int) bool { return nodePort <= 5 })
+		b.checkEndedCount(5)
+		b.answerGroups(4, func(nodePort int) bool { return nodePort > 5 })
+		b.checkResults()
+	})
+}
+
+func TestAnswersBehindADecidedSectionReachTheirOwnOperations(t *testing.T) {
+	runWithHeldBatch(t, func(b *heldBatch) {
+		for hostIndex := range quorum.Size {
+			b.answerGroups(hostIndex, func(nodePort int) bool { return nodePort%2 == 1 })
+		}
+		b.checkEndedCount(hostNodeCount / 2)
+		b.answerHosts(2, 3, 4)
+		b.checkResults()
+	})
+}
+
+func TestMemberCountsOnceForItsCombinedAndOrdinaryReplies(t *testing.T) {
+	runWithHeldBatch(t, func(b *heldBatch) {
+		b.answerHosts(0, 1, 0, 1)
+		for _, section := range slices.Concat(b.listSections(b.frames[0]), b.listSections(b.frames[1])) {
+			b.answerSection(section)
+		}
+		b.checkEndedCount(0)
+		b.answerHosts(3)
+		b.checkResults()
+	})
+}
+
+// The members on host 0 reply, lose their disks and recover. The other members then report their new incarnations.
+func TestR15CombinedReplyOfASupersededMemberDoesNotCount(t *testing.T) {
+	runWithHeldBatch(t, func(b *heldBatch) {
+		b.answerHosts(0)
+		b.restartFirstHost(firstRelayPort)
+		b.answerHosts(1, 2)
+		b.checkEndedCount(0)
+		b.answerHosts(3)
+		b.checkResults()
+	})
+}
+
+func TestMalformedCombinedReplyCountsForNoSection(t *testing.T) {
+	const all = wire.SectionSet(1<<hostNodeCount - 1)
+	answer := wire.AppendAnswer(nil, register.Version{}, 0, nil)
+	for name, testCase := range map[string]struct {
+		covered wire.SectionSet
+		bodies  []byte
+	}{
+		"missing answer":  {all, bytes.Repeat(answer, hostNodeCount-1)},
+		"extra answer":    {all, bytes.Repeat(answer, hostNodeCount+1)},
+		"unknown section": {all | 1<<hostNodeCount, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHeldBatch(t, func(b *heldBatch) {
+				b.answerHosts(0, 1)
+				frame := b.frames[2]
+				header := wire.AppendCombinedHeader(nil, frame.Kind, frame.ID, 0, testCase.covered)
+				frame.conn.deliverFrame(append(header, testCase.bodies...))
+				b.checkEndedCount(0)
+				b.answerHosts(3)
+				b.checkResults()
+			})
+		})
+	}
+}
+
+// countHostFrames returns the number of host frames that the first host has got in the last runCalls.
+func (n *hostNetwork) countHostFrames() (frameCount int) {
+	n.changeHost(0, func(host *scriptedHost) { frameCount = len(host.hostFrames) })
+	return frameCount
+}
+
+func TestRelayOfRelease040GetsOrdinaryFramesUntilItRestarts(t *testing.T) {
+	rollBack := func(host *scriptedHost) { host.isRelayOld = true }
+	runAfterFault(t, rollBack, func(n *hostNetwork, kind Kind) {
+		n.changeHost(1, killHost)
+		n.changeHost(2, killHost)
+		call := n.startCall(kind, n.names[:])
+		time.Sleep(4 * hostRoundTrip) // That is less than a hedge delay.
+		call.checkOutcome(n.t)
+		n.runCalls(kind, n.names[:], time.Second)
+		n.checkDirectTraffic(0, 0)
+		if actual := n.countHostFrames(); actual != 0 {
+			n.t.Errorf("the relay got %d host frames after its refusal, expected 0", actual)
+		}
+
+		n.changeHost(0, func(host *scriptedHost) { host.states[firstRelayPort], host.isRelayOld = portRefusing, false })
+		n.runCalls(kind, n.names[:], hostCallInterval)
+		n.changeHost(0, func(host *scriptedHost) { host.states[firstRelayPort] = portServing })
+		n.runCalls(kind, n.names[:], time.Second)
+		if n.countHostFrames() == 0 {
+			n.t.Error("the upgraded relay got no host frame")
+		}
+	})
+}
+
+func TestPausedNodeIsLeftOutOfTheFramesOfItsHost(t *testing.T) {
+	const pausedPort, callCount = 3, 100
+	runAfterFault(t, func(host *scriptedHost) { host.states[pausedPort] = portPaused }, func(n *hostNetwork, kind Kind) {
+		n.changeHost(1, killHost)
+		n.runCalls(kind, n.names[:], time.Second)
+		n.runCalls(kind, n.names[:], callCount*hostCallInterval)
+		n.checkDirectTraffic(0, 0)
+		n.changeHost(0, func(host *scriptedHost) {
+			for nodePort := 1; nodePort <= hostNodeCount; nodePort++ {
+				switch actual := host.requestCounts[nodePort]; {
+				case nodePort == pausedPort && actual > callCount/10:
+					n.t.Errorf("the paused node got %d requests, expected at most %d", actual, callCount/10)
+				case nodePort != pausedPort && (actual != len(host.hostFrames) || actual < callCount):
+					n.t.Errorf("node %d got %d requests, expected one in each of %d host frames for %d calls",
+						nodePort, actual, len(host.hostFrames), callCount)
+				}
+			}
+		})
+	})
+}
+
+func TestGroupWithoutAQuorumDoesNotDelayItsSet(t *testing.T) {
+	pauseFirstNode := func(host *scriptedHost) { host.states[1] = portPaused }
+	runAfterFault(t, pauseFirstNode, func(n *hostNetwork, kind Kind) {
+		n.changeHost(1, pauseFirstNode)
+		n.changeHost(2, pauseFirstNode)
+		var stalled []*scriptedCall
+		for range 4 * maxInFlightBatches {
+			n.coordinator.loops[0].mutex.Lock() // Both calls join the same batch.
+			other := n.startCall(kind, n.names[1:])
+			stalled = append(stalled, n.startCall(kind, n.names[:1]))
+			n.coordinator.loops[0].mutex.Unlock()
+			time.Sleep(3 * hostRoundTrip)
+			other.checkOutcome(n.t)
+		}
+		n.changeHost(0, func(host *scriptedHost) { host.states[1] = portServing })
+		time.Sleep(maxBackoffDelay)
+		for _, call := range stalled {
+			call.checkOutcome(n.t)
+		}
+	})
+}
+
+// With two hosts down, every quorum needs the first host, which stalls as a whole.
+func TestLateRelayCausesFewDials(t *testing.T) {
+	runWithKnownRelays(t, func(n *hostNetwork, kind Kind) {
+		n.changeHost(1, killHost)
+		n.changeHost(2, killHost)
+		n.runCalls(kind, n.names[1:], time.Second) // These groups have no direct connection to the first host.
+		n.runCalls(kind, n.names[1:], hostCallInterval)
+		n.changeHost(0, pauseHost)
+		var calls []*scriptedCall
+		for range 30 {
+			calls = append(calls, n.startCall(kind, n.names[1:]))
+			time.Sleep(time.Millisecond)
+		}
+		n.changeHost(0, func(host *scriptedHost) { host.setAllStates(portServing) })
+		time.Sleep(hostCallInterval)
+		for _, call := range calls {
+			call.checkOutcome(n.t)
+		}
+		const maxDialCount = 4 // Their intervals are 2, 4, 8 and 16 ms.
+		n.checkDirectTraffic(maxDialCount, maxDialCount*2*len(calls))
+	})
+}
+
+// The member of the first group on host 0 is replaced by a second one on host 1.
+func TestHostWithTwoMembersOfAGroupCountsForBoth(t *testing.T) {
+	runWithKnownRelays(t, func(n *hostNetwork, kind Kind) {
+		n.runCalls(kind, n.names[:], time.Second)
+		current := n.directory.Load()
+		group := current.GetGroup(n.getOwner(current.GetShard(register.HashNameString(n.names[0]))))
+		memberIndex, moved := getMemberIndex(group, 0), group.Members[getMemberIndex(group, 1)]
+		n.mergeRegister(directory.NewMemberRegister(group.ID, memberIndex, register.Tag{Counter: 2}, moved))
+		n.changeHost(2, killHost)
+		n.changeHost(3, killHost)
+		n.runCalls(kind, n.names[:], time.Second)
+		n.runCalls(kind, n.names[:], hostCallInterval)
+		n.changeHost(1, func(host *scriptedHost) {
+			if actual, expected := host.requestCounts[1], 2*host.requestCounts[2]; actual != expected || host.directFrameCount > 0 {
+				n.t.Errorf("the two members got %d requests and %d direct frames, expected %d through the relay",
+					actual, host.directFrameCount, expected)
+			}
+		})
+	})
+}
