@@ -66,15 +66,16 @@ func (r *receiver) handleDisconnect(source *replySource) {
 func (r *receiver) handleReply(set *hostSet, id requestID, relay *relayConnection, body []byte) {
 	header, g := &r.header, set.groups[id.sectionIndex]
 	replier, isOK := set.hosts[id.hostIndex].members[id.sectionIndex], header.Status == wire.StatusOK
-	if relay == nil {
-		r.recordDirectReply(replier)
-	} else if header.Status == wire.StatusNoRoute || header.Status == wire.StatusWrongTarget {
+	if relay != nil && (header.Status == wire.StatusNoRoute || header.Status == wire.StatusWrongTarget) {
 		r.sender.handleLostRequests(replier, true)
 		return
-	} else {
-		replier.route.recordRelayedReply(relay)
 	}
 	roundTrip := r.recordReply(g, replier, id)
+	if relay != nil {
+		replier.route.recordRelayedReply(relay)
+	} else if replier.hasRelayFailed() && !replier.route.relay.dials.hasDirectReply {
+		r.endDialBudget(&replier.route.relay.dials, roundTrip)
+	}
 	if id.isBarrier {
 		if isOK {
 			r.sender.handleBarrierReply(replier, header.Kind, id.sequence, relay != nil)
@@ -118,18 +119,15 @@ func (r *receiver) recordReply(g *group, replier *member, id requestID) (roundTr
 	return roundTrip
 }
 
-// recordDirectReply ends the dialBudget of the replier's relay if that is silent, and retries the sections that wait
-// for a dial.
-func (r *receiver) recordDirectReply(replier *member) {
-	if !replier.hasRelayFailed() || replier.route.relay.dials.isUnlimited {
-		return
-	}
-	replier.route.relay.dials.isUnlimited = true
+// endDialBudget passes a direct reply that took roundTrip to the budget of a silent relay, and advances the retries that
+// wait for a dial.
+func (r *receiver) endDialBudget(budget *dialBudget, roundTrip time.Duration) {
+	budget.recordDirectReply(roundTrip, r.now)
 	for _, set := range r.groups.sets {
 		for _, b := range set.batches {
 			for sectionIndex := range b.undecided.All() {
 				if s := b.getSection(sectionIndex); s.dialTime != 0 {
-					b.scheduleRetry(s, r.now)
+					b.scheduleRetry(s, min(s.retryTime, budget.nextTime))
 				}
 			}
 		}

@@ -61,8 +61,9 @@ func (r *relayConnection) isHostRunning() bool {
 // dialBudget limits the direct connections that are opened during one silence of a relay. If the cause is a stall of
 // the host, the network or the coordinator, the nodes are as late as their relay, and handshakes would prolong it.
 type dialBudget struct {
-	// isUnlimited reports that a node has answered directly, so that only the relay has failed.
-	isUnlimited bool
+	// hasDirectReply reports that a node has answered directly. If the relay is still silent at nextTime, it alone has
+	// failed, and every dial is permitted.
+	hasDirectReply bool
 	// permitted is the last member that may be dialed. The next one may be at nextTime, which is interval later.
 	permitted          *member
 	nextTime, interval time.Duration
@@ -70,15 +71,21 @@ type dialBudget struct {
 
 // permitDial permits one member at a time, at intervals that double up to relayProbeInterval.
 func (b *dialBudget) permitDial(candidate *member, now time.Duration) bool {
-	if b.isUnlimited || candidate == b.permitted {
+	if candidate == b.permitted {
 		return true
 	}
-	if now < b.nextTime {
-		return false
+	if isDue := now >= b.nextTime; !isDue || b.hasDirectReply {
+		return isDue
 	}
 	b.interval = min(max(2*b.interval, minHedgeDelay), relayProbeInterval)
 	b.permitted, b.nextTime = candidate, now+b.interval
 	return true
+}
+
+// recordDirectReply records the first direct reply, which took roundTrip. It leaves the relay as long again, because at
+// the end of a stall of the host a node can answer first.
+func (b *dialBudget) recordDirectReply(roundTrip, now time.Duration) {
+	b.hasDirectReply, b.nextTime = true, now+min(max(roundTrip, minHedgeDelay), relayProbeInterval)
 }
 
 // relayTable holds a loop's one connection to each relay.

@@ -82,15 +82,17 @@ func describeGroup(group directory.Group) *groupDescription {
 	return description
 }
 
-// sortMembersByHost returns the names of the group's hosts in ascending order, and the index of the member on each.
-// Members with the same name are in the order of their addresses, which keeps those of one supervisor together.
+// sortMembersByHost returns the hosts of the members' addresses in ascending order, and the index of the member on
+// each. The members of several supervisors on one host are in the same order in every group, if their labels or their
+// ranges of ports differ.
 func (d *groupDescription) sortMembersByHost() (names [quorum.MemberCount]string, indexes [quorum.MemberCount]int) {
-	getName := func(index int) string { return cmp.Or(d.Members[index].Host, getHost(d.Members[index].Address)) }
+	getName := func(index int) string { return getHost(d.Members[index].Address) }
 	for index := range indexes {
 		indexes[index] = index
 	}
 	slices.SortStableFunc(indexes[:], func(a, b int) int {
-		return cmp.Or(cmp.Compare(getName(a), getName(b)), cmp.Compare(d.Members[a].Address, d.Members[b].Address))
+		return cmp.Or(cmp.Compare(getName(a), getName(b)), cmp.Compare(d.Members[a].Host, d.Members[b].Host),
+			cmp.Compare(d.Members[a].Address, d.Members[b].Address))
 	})
 	for position, index := range indexes {
 		names[position] = getName(index)

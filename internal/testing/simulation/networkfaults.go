@@ -64,7 +64,7 @@ func (r *run) delayRequests(count func()) {
 func (r *run) restrictToQuorum(count func()) {
 	salt := r.Random.Uint64()
 	r.blockPackets(func(packet *network.Packet) bool {
-		destination := r.findReceiver(packet)
+		destination := r.findReceiver(selectFirstSection(packet))
 		return destination != nil && r.byAddress[packet.Source] == nil &&
 			!destination.isInQuorum(xxhash.Sum64String(packet.Source)^salt)
 	})
@@ -77,11 +77,28 @@ func (r *run) dropStoresBeyondQuorum(count func()) {
 		if packet.IsReply || getFrameKind(packet) != wire.KindStore {
 			return false
 		}
+		packet = selectFirstSection(packet)
 		receiver := r.findReceiver(packet)
 		return receiver != nil && !receiver.isInQuorum(xxhash.Sum64(packet.Frame[wire.RequestHeaderBytes:]))
 	})
 	r.scheduleEndAfter(r.maxFaultDuration/2, rule.Discard)
 	count()
+}
+
+// selectFirstSection returns packet, or for a host frame a packet with its first section, whose fate the others share.
+func selectFirstSection(packet *network.Packet) *network.Packet {
+	header, body, err := wire.ParseRequest(packet.Frame)
+	if err != nil || packet.IsReply || !header.Kind.IsHostKind() {
+		return packet
+	}
+	sections, _ := wire.AppendSections(nil, &header, body) // The relay reports a malformed frame.
+	for index, section := range sections {
+		if !section.IsOmitted() {
+			frame := append(section.ExpandHeader(&header, index).Append(nil), section.Body...)
+			return &network.Packet{Source: packet.Source, Destination: packet.Destination, Frame: frame}
+		}
+	}
+	return packet
 }
 
 // isInQuorum reports whether the member is among the three consecutive ones that selector chooses.

@@ -24,6 +24,11 @@ const maxOperationCount = 2 * MinOperationCount
 // hashTagSeedInterval gives hash tags to the cluster of every fourth seed.
 const hashTagSeedInterval = 4
 
+// hostSetSeedInterval gives every fifth seed several groups on the same hosts, whose requests share host frames.
+const hostSetSeedInterval = 5
+
+const combinedReplyCountName = "outcome: combined reply for several groups"
+
 // run is a cluster with the workload and the faults that its seed has chosen.
 type run struct {
 	*cluster
@@ -53,8 +58,13 @@ type run struct {
 func newRun(seed uint64, trace io.Writer) *run {
 	events := scheduler.New(seed)
 	events.MaxWakeDelay = events.DrawDuration(time.Microsecond, time.Millisecond)
-	r := &run{cluster: newCluster(events, drawClusterConfig(events, trace))}
-	r.groupCount = drawElement(events, 1, 1, 1, 2, 2, 3)
+	config, groupCount := drawClusterConfig(events, trace), drawElement(events, 1, 1, 1, 2, 2, 3)
+	if seed%hostSetSeedInterval == 1 {
+		config.relayCount = drawElement(events, 3, quorum.MemberCount, quorum.MemberCount)
+		groupCount = drawElement(events, 2, 3, 4)
+	}
+	r := &run{cluster: newCluster(events, config), groupCount: groupCount}
+	r.network.OnArrival = r.observePacket
 	r.workload = workload{
 		kinds: drawElement(events, kindMixes...), largeValueProbability: drawElement(events, 0, 0, 0, 0.05),
 	}
@@ -65,6 +75,21 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r.drawNames("driver/")
 	r.drawFaults()
 	return r
+}
+
+// observePacket traces packet, and counts it if it is a combined reply for several groups.
+func (r *run) observePacket(packet *network.Packet) {
+	if r.config.trace != nil {
+		r.tracePacket(packet)
+	}
+	if !packet.IsReply || len(r.relays) == 0 {
+		return
+	}
+	if header, body, err := wire.ParseReply(packet.Frame); err == nil && header.Kind.IsHostKind() {
+		if covered, _, _ := wire.ParseCombinedReply(body); covered.Count() > 1 {
+			r.counts[combinedReplyCountName]++
+		}
+	}
 }
 
 func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConfig {

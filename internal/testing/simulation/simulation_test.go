@@ -42,6 +42,7 @@ func TestSeedSample(t *testing.T) {
 	}
 	workers.Wait()
 	for _, name := range []string{
+		combinedReplyCountName,
 		relayedFrameCountName, mirrorAnswerCountName, "operation: repeated PutAt", "outcome: superseded",
 		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
 		commandCycleCountName, automaticCycleCountName, mirrorBankCountName,

@@ -15,19 +15,21 @@ var frameKindNames = map[wire.Kind]string{
 	wire.Transfer.Kind: "transfer",
 	wire.Move.Kind:     "move",
 	wire.Forward.Kind:  "forward",
+	wire.KindHostQuery: "host query", wire.KindHostStore: "host store",
 }
 
-// getFrameKind returns the kind of the request or reply in packet, or 0 if it has no frame.
+// getFrameKind returns the kind of the request or reply in packet, or 0 if it has no frame. A host frame has the
+// kind of its sections.
 func getFrameKind(packet *network.Packet) wire.Kind {
 	switch {
 	case packet.Frame == nil:
 		return 0
 	case packet.IsReply:
 		header, _, _ := wire.ParseReply(packet.Frame)
-		return header.Kind
+		return header.Kind.GetSectionKind()
 	}
 	header, _, _ := wire.ParseRequest(packet.Frame)
-	return header.Kind
+	return header.Kind.GetSectionKind()
 }
 
 func (c *cluster) tracef(format string, arguments ...any) {
