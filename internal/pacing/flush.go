@@ -11,10 +11,13 @@ const (
 	maxSpacing      = 8 * unitGainSpacing
 	// storeCostFactor is the cost of a direct store to its receivers, each of which syncs, in units of that of a query.
 	storeCostFactor = 3
+	// sectionCost is the time that a section of a host frame takes its relay, its node and the sender's reader. Unlike an
+	// ordinary frame, it adds almost nothing to the duration of the flush (journal/host-sets.md).
+	sectionCost = 700 * time.Nanosecond
 )
 
 // FlushPolicy decides when a sender writes its queued frames. The interval between two flushes is a multiple of their
-// duration, plus a multiple of the standing queue on the way to the receivers.
+// cost, plus a multiple of the standing queue on the way to the receivers.
 //
 // The second multiple, the gain, is proportional to the time between two operations on one connection. A given queue
 // thus makes every sender collect the same number of operations per write, however many senders share the load.
@@ -30,6 +33,8 @@ type Flush struct {
 	StartTime, EndTime time.Duration
 	// ConnectionCount is the number of connections that were written to.
 	ConnectionCount, OperationCount int
+	// SectionCount is the number of sections in all host frames.
+	SectionCount int
 }
 
 // RecordFlush starts the next interval.
@@ -37,7 +42,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	elapsed := min(flush.StartTime-p.lastFlushTime, p.MaxWait)
 	spacing := elapsed * time.Duration(flush.ConnectionCount) / time.Duration(max(flush.OperationCount, 1))
 	p.spacing.AddSample(min(spacing, maxSpacing))
-	p.cost.AddSample(min(flush.EndTime-flush.StartTime, p.MaxCost))
+	p.cost.AddSample(min(flush.EndTime-flush.StartTime+time.Duration(flush.SectionCount)*sectionCost, p.MaxCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
 	p.queueWait = p.computeQueueWait(&p.queue, gain)
 	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.queueWait

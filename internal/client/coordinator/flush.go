@@ -81,6 +81,7 @@ func (f *flusher) getNextFlushTime() time.Duration {
 // flushAllQueues sends the batches of all groups, and measures what that costs.
 func (f *flusher) flushAllQueues(isOnlyCall bool) {
 	startTime, previousOperationCount := f.config.Runtime.Now(), f.stats.BatchedOperationCount
+	previousSectionCount := f.sender.frames.sectionCount
 	if isOnlyCall {
 		f.sendBatches(scopeAll)
 	} else {
@@ -93,6 +94,7 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 	if len(f.outbox.unflushed) > 0 {
 		flush := pacing.Flush{StartTime: startTime, ConnectionCount: len(f.outbox.unflushed)}
 		flush.OperationCount = int(f.stats.BatchedOperationCount - previousOperationCount)
+		flush.SectionCount = f.sender.frames.sectionCount - previousSectionCount
 		if !isOnlyCall {
 			f.requestReplyHolds()
 		}

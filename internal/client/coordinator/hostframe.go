@@ -13,6 +13,8 @@ type hostFrameWriter struct {
 	// frames is indexed by host index. An element has several frames only if members have moved, or a host has several
 	// relays.
 	frames [quorum.MemberCount][]hostFrame
+	// sectionCount counts the sections of all frames so far.
+	sectionCount int
 	// table and bodies are reusable memory.
 	table, bodies []byte
 }
@@ -66,6 +68,7 @@ func (w *hostFrameWriter) sendFrame(b *batch, receivers *host, frame hostFrame) 
 	if !frame.relay.sendWithTable(header, w.table, w.joinBodies(b, frame.sections)) {
 		return false
 	}
+	w.sectionCount += frame.sections.Count()
 	receivers.backlogs.get(kind).recordRequest(w.newSentRequest(b.sequence, frame.sections))
 	for sectionIndex := range frame.sections.All() {
 		s, receiver := b.getSection(sectionIndex), receivers.members[sectionIndex]
