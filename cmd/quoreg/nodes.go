@@ -287,9 +287,9 @@ func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global
 	arguments := c.buildSharedArguments(relay.ListenAddress, relay.HTTPAddress, global)
 	return supervisor.Child{
 		Command: "relay", Address: relay.ListenAddress, PIDFile: relay.PIDFile,
-		Arguments: append(arguments, "--socket="+socketPath, "--commit-interval="+c.CommitInterval.String()),
+		Arguments: append(arguments, "--socket="+socketPath),
 		Environment: append(c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
-			"QUOREG_HOST_DIRECTORY="+c.DataDir,
+			"QUOREG_COMMIT_INTERVAL="+c.CommitInterval.String(), "QUOREG_HOST_DIRECTORY="+c.DataDir,
 			fmt.Sprintf("QUOREG_HOST_LOG_MAX_BYTES=%d", hostlog.ComputeMaxBytes(int64(c.MaxDiskBytes)))),
 	}
 }

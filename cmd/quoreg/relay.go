@@ -23,13 +23,13 @@ import (
 
 // relayCommand is the child process of the nodes command.
 type relayCommand struct {
-	Listen         listenAddress `required:"" help:"Address to bind for coordinators."`
-	Socket         string        `required:"" help:"Path of the Unix socket for nodes, in a directory of its own."`
-	Insecure       bool          `help:"Allow a non-loopback address without TLS."`
-	CommitInterval time.Duration `help:"Least time between two commit cycles under load."`
-	// The nodes command sets the environment variables of these two, which a binary of release 0.4.0 ignores.
-	HostDirectory   string `hidden:""`
-	HostLogMaxBytes int64  `hidden:""`
+	Listen   listenAddress `required:"" help:"Address to bind for coordinators."`
+	Socket   string        `required:"" help:"Path of the Unix socket for nodes, in a directory of its own."`
+	Insecure bool          `help:"Allow a non-loopback address without TLS."`
+	// The nodes command sets the environment variables of these three, which a binary of release 0.4.0 ignores.
+	CommitInterval  time.Duration `hidden:""`
+	HostDirectory   string        `hidden:""`
+	HostLogMaxBytes int64         `hidden:""`
 	tlsFlags
 	httpFlags
 }

@@ -13,6 +13,11 @@ func NewRelaySource(getStats func() relay.Stats, getLogStats func() hostlog.Stat
 		s.addGauge("relay_nodes", "Members that are connected to the relay.", float64(stats.NodeCount))
 		s.addCounter("relay_no_route_total", "Requests for unconnected members.", float64(stats.NoRouteCount))
 		s.addCounter("relay_answers_total", "Query frames answered from a mirror.", float64(stats.AnswerCount))
+		steps := stats.Steps
+		s.addCounter("relay_cycles_total", "Steps that began a commit cycle.", float64(steps.CycleCount))
+		s.addCounter("relay_urgent_steps_total", "Steps between two cycles.", float64(steps.UrgentCount))
+		s.addCounter("relay_late_steps_total", "Steps that ended without a late node.", float64(steps.LateCount))
+		s.addCounter("relay_step_seconds_total", "Time from waking nodes to their answers.", steps.TotalDuration.Seconds())
 		s.addCounter("relay_request_frames_total", "Frames for nodes.", float64(requests.FrameCount))
 		s.addCounter("relay_request_writes_total", "Wakeups of nodes.", float64(requests.WriteCount))
 		s.addCounter("relay_request_drops_total", "Frames dropped at a node's full queue.", float64(requests.DropCount))

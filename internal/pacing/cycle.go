@@ -45,9 +45,10 @@ func (p *StepPolicy) RecordStart(now time.Duration, nodeCount int, isConcurrent 
 	return now + max(minStepTimeout, loadedInterval/2)
 }
 
-// RecordEnd ends the step of the last RecordStart.
-func (p *StepPolicy) RecordEnd(now time.Duration) {
+// RecordEnd ends the step of the last RecordStart, and returns its duration.
+func (p *StepPolicy) RecordEnd(now time.Duration) time.Duration {
 	if p.nodeCount > 0 {
 		p.nodeDuration.AddSample(min(now-p.startTime, maxStepInterval) / time.Duration(p.nodeCount))
 	}
+	return now - p.startTime
 }

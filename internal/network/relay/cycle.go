@@ -38,6 +38,7 @@ type cycle struct {
 	// wakeTime is when the timer's task calls advance without another notification.
 	wakeTime atomic.Int64
 	isClosed atomic.Bool
+	steps    stepCounts
 
 	// mutex guards the remaining fields.
 	mutex   sync.Mutex
@@ -150,8 +151,10 @@ func (c *cycle) runDueWork() (wakeTime time.Duration) {
 		}
 		switch cycleTime, urgentTime := c.computeStepTimes(); {
 		case isDue(cycleTime):
+			c.steps.cycleCount.Add(1)
 			c.startStep(now, &c.cyclePolicy, awaitsCycle|isUrgent)
 		case isDue(urgentTime):
+			c.steps.urgentCount.Add(1)
 			c.startStep(now, &c.urgentPolicy, isUrgent)
 		default:
 			return min(cycleTime, urgentTime)
@@ -209,6 +212,9 @@ func (c *cycle) startStep(now time.Duration, policy *pacing.StepPolicy, level ur
 }
 
 func (c *cycle) endStep(now time.Duration) {
+	if !c.counter.isComplete() {
+		c.steps.lateCount.Add(1)
+	}
 	c.counter.end()
 	c.hasNodeEvent.Store(false)
 	c.collectNeeds()
@@ -216,7 +222,7 @@ func (c *cycle) endStep(now time.Duration) {
 		c.hasStagedBatch, c.commitStartTime = false, now
 		c.log.startCommit()
 	}
-	c.stepPolicy.RecordEnd(now)
+	c.steps.totalDuration.Add(uint64(c.stepPolicy.RecordEnd(now)))
 	c.stepPolicy = nil
 	c.collectReplies()
 }

@@ -101,8 +101,7 @@ func (r nodeHandler) HandleClose(conn platform.Conn, _ error) {
 	}
 }
 
-// setIdentity rebuilds the routes. Of the nodes with one target, the one with the highest incarnation gets the route,
-// and of those the latest, whose predecessor may have ended without the relay having noticed yet.
+// setIdentity rebuilds the routes.
 func (r nodeHandler) setIdentity(node *nodeConn, identity Identity) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -111,12 +110,5 @@ func (r nodeHandler) setIdentity(node *nodeConn, identity Identity) {
 	if identity.Target != (wire.Target{}) {
 		r.announcedNodes = append(r.announcedNodes, node)
 	}
-	routes := make(map[wire.Target]*nodeConn, len(r.announcedNodes))
-	for _, candidate := range r.announcedNodes {
-		current := routes[candidate.identity.Target]
-		if current == nil || !candidate.identity.Incarnation.Less(current.identity.Incarnation) {
-			routes[candidate.identity.Target] = candidate
-		}
-	}
-	r.routes.Store(&routes)
+	r.routes.Store(newRouteTable(r.announcedNodes))
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // Config configures a Relay.
@@ -43,7 +42,7 @@ type Relay struct {
 	noRouteCount, answerCount atomic.Uint64
 
 	// The data path reads these two tables without a lock. They change under mutex.
-	routes         atomic.Pointer[map[wire.Target]*nodeConn]
+	routes         atomic.Pointer[routeTable]
 	sendersByIndex atomic.Pointer[[]atomic.Pointer[senderConn]]
 
 	senders connTable[senderConn]
@@ -58,7 +57,7 @@ type Relay struct {
 // New returns a Relay without connections. The caller accepts them for SenderHandler and NodeHandler.
 func New(config Config) (*Relay, error) {
 	r := &Relay{config: config, runtime: config.Runtime, mirrors: mirror.NewPool(config.Runtime, config.Memory)}
-	r.routes.Store(new(map[wire.Target]*nodeConn))
+	r.routes.Store(newRouteTable(nil))
 	senders := make([]atomic.Pointer[senderConn], mergerID.index+1)
 	r.sendersByIndex.Store(&senders)
 	var err error
@@ -90,6 +89,22 @@ type Stats struct {
 	AnswerCount uint64
 	// NodeCount is the number of members to which the relay has a route.
 	NodeCount int
+	Steps     StepStats
+}
+
+// StepStats describes the steps of the commit cycle.
+type StepStats struct {
+	// CycleCount counts the steps that begin a cycle, and UrgentCount those between two cycles.
+	CycleCount, UrgentCount uint64
+	// LateCount counts the steps that ended at their deadline, without some of their nodes.
+	LateCount     uint64
+	TotalDuration time.Duration
+}
+
+type stepCounts struct{ cycleCount, urgentCount, lateCount, totalDuration atomic.Uint64 }
+
+func (c *stepCounts) getStats() StepStats {
+	return StepStats{c.cycleCount.Load(), c.urgentCount.Load(), c.lateCount.Load(), time.Duration(c.totalDuration.Load())}
 }
 
 // DirectionStats counts the frames that were routed, those of them that were dropped because their receiver's queue
@@ -106,6 +121,7 @@ func (c *directionCounts) getStats() DirectionStats {
 func (r *Relay) Stats() Stats {
 	return Stats{
 		Requests: r.requests.getStats(), Replies: r.flusher.counts.getStats(),
-		NoRouteCount: r.noRouteCount.Load(), AnswerCount: r.answerCount.Load(), NodeCount: len(*r.routes.Load()),
+		NoRouteCount: r.noRouteCount.Load(), AnswerCount: r.answerCount.Load(), NodeCount: r.routes.Load().memberCount,
+		Steps: r.cycle.steps.getStats(),
 	}
 }

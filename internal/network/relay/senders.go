@@ -59,7 +59,7 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 	if header.Kind.IsHostKind() {
 		return r.handleHostFrame(sender, &header, body)
 	}
-	node := (*r.routes.Load())[header.Target]
+	node := r.routes.Load().findNode(header.Target)
 	if node == nil {
 		r.refuseRequest(sender, header)
 		return nil
@@ -97,10 +97,10 @@ func (r senderHandler) handleHostFrame(sender *senderConn, header *wire.RequestH
 	if sender.sections, err = wire.AppendSections(sender.sections[:0], header, body); err != nil {
 		return err
 	}
-	routes := *r.routes.Load()
+	routes := r.routes.Load()
 	sender.nodes = sender.nodes[:0]
 	for index := range sender.sections {
-		sender.nodes = append(sender.nodes, routes[sender.sections[index].GetTarget(header.Target.Cluster)])
+		sender.nodes = append(sender.nodes, routes.findNode(sender.sections[index].GetTarget(header.Target.Cluster)))
 	}
 	var answered wire.SectionSet
 	var origin *storeOrigin
