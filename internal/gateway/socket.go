@@ -58,6 +58,12 @@ func (s *clientSocket) checkDisconnected(now time.Duration) bool {
 	return s.isPeerClosed.Load()
 }
 
+// countUnreadBytes returns the size of the input that a TCP socket holds, or 0 if it is closed.
+func countUnreadBytes(descriptor int) int {
+	byteCount, _ := rawsocket.CountUnreadBytes(uintptr(descriptor))
+	return byteCount
+}
+
 // getRoundTrip returns the kernel's estimate of the round-trip time of a TCP socket, or 0 if there is none.
 func getRoundTrip(descriptor int) time.Duration { return readSegmentCounters(descriptor).roundTrip }
 

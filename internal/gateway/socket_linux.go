@@ -3,18 +3,12 @@ package gateway
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
-
-// countUnreadBytes returns the size of the input that a TCP socket holds, or 0 if it is closed.
-func countUnreadBytes(descriptor int) int {
-	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
-	return byteCount
-}
 
 // readSegmentCounters returns zeros if the TCP socket is closed.
 func readSegmentCounters(descriptor int) segmentCounters {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := rawsocket.ReadTCPInfo(uintptr(descriptor))
 	if err != nil {
 		return segmentCounters{}
 	}

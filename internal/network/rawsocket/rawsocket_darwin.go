@@ -22,3 +22,8 @@ func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arri
 func CountUnacknowledgedBytes(descriptor uintptr) (int, error) {
 	return syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_NWRITE)
 }
+
+// CountUnreadBytes returns the length of the receive queue of a TCP socket.
+func CountUnreadBytes(descriptor uintptr) (int, error) {
+	return syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_NREAD)
+}

@@ -45,5 +45,30 @@ func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arri
 
 // CountUnacknowledgedBytes returns the length of the send queue of a TCP socket.
 func CountUnacknowledgedBytes(descriptor uintptr) (int, error) {
-	return unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+	return readQueueLength(descriptor, unix.SIOCOUTQ)
+}
+
+// CountUnreadBytes returns the length of the receive queue of a TCP socket.
+func CountUnreadBytes(descriptor uintptr) (int, error) {
+	return readQueueLength(descriptor, unix.SIOCINQ)
+}
+
+func readQueueLength(descriptor, request uintptr) (int, error) {
+	var byteCount int32
+	_, _, errno := syscall.RawSyscall(syscall.SYS_IOCTL, descriptor, request, uintptr(unsafe.Pointer(&byteCount)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}
+
+// ReadTCPInfo returns the kernel's state of a TCP socket.
+func ReadTCPInfo(descriptor uintptr) (info unix.TCPInfo, err error) {
+	byteCount := uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(syscall.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&byteCount)), 0)
+	if errno != 0 {
+		return unix.TCPInfo{}, errno
+	}
+	return info, nil
 }
