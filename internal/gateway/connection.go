@@ -109,6 +109,7 @@ func (c *connection) stopReceiving() {
 func (c *connection) runTurn() {
 	events, emptyTime := c.notifier.beginTurn()
 	if c.phase != phaseClosed {
+		c.socket.stream.Prefetch(events&eventReadable != 0, c.batches.count > 0)
 		c.applyEvents(events, emptyTime)
 	}
 	if c.phase != phaseClosed {

@@ -54,3 +54,14 @@ func (c *call) prefetchLaterRun(index int) {
 		prefetch.Value(&c.Operations[later])
 	}
 }
+
+// prefetchLaterTurns loads the state of the next two of later during the system calls of the current turn. No other
+// goroutine may run their turns.
+func prefetchLaterTurns(later []*connection) {
+	if len(later) > 0 && later[0].socket.stream != nil {
+		prefetch.Value(later[0].socket.stream)
+	}
+	if len(later) > 1 {
+		prefetch.Value(later[1])
+	}
+}

@@ -33,7 +33,8 @@ func (r *iterationRunner) serveReadyConnections(ready []*connection) {
 		}
 		turnCount = shared.serveConnections()
 	} else {
-		for _, current := range ready {
+		for index, current := range ready {
+			prefetchLaterTurns(ready[index+1:])
 			current.runTurn()
 		}
 	}

@@ -16,8 +16,9 @@ var ErrDrained error = syscall.EAGAIN
 // Stream is a TCP connection with optional TLS whose reads and writes never block. Its owner waits for readiness, and
 // keeps the descriptor open during each call. One goroutine may read while another writes.
 type Stream struct {
-	socket  socket
-	tlsConn *tls.Conn
+	socket                  socket
+	tlsConn                 *tls.Conn
+	readCipher, writeCipher cipherMemory
 }
 
 // NewStream returns a Stream on which the caller calls Handshake, if it uses TLS, and then SetDescriptor. A write
@@ -30,6 +31,7 @@ func NewStream(conn net.Conn, maxBacklogBytes int) *Stream {
 func (s *Stream) Handshake(ctx context.Context, wrapTLS func(net.Conn) *tls.Conn) (tls.ConnectionState, error) {
 	s.tlsConn = wrapTLS(&s.socket)
 	err := s.tlsConn.HandshakeContext(ctx)
+	s.readCipher, s.writeCipher = locateCipher(s.tlsConn, "in"), locateCipher(s.tlsConn, "out")
 	return s.tlsConn.ConnectionState(), err
 }
 
