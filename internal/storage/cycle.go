@@ -104,7 +104,7 @@ func (s *Store) stageQueuedBatch() (unchanged writtenBatch) {
 		queue.withdrawCycleBatch()
 		return writtenBatch{}
 	}
-	queue.cyclePhase, log.stagedSequence = cycleStaged, log.staging.StageBatch(current.records())
+	queue.cyclePhase, log.stagedSequence = cycleStaged, log.staging.StageBatch(current.records(), s.CommitSequence())
 	log.stagedGeneration = log.addStagedBytes(int64(len(current.records())), s.usage.droppedBytes)
 	s.refreshLoggedBytes()
 	if s.usage.needsSpareFile() {

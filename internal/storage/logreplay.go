@@ -45,10 +45,21 @@ func (r *replayer) replayHostLog(reference logReference, mark logMark) error {
 	if result.Damage != nil {
 		r.recordDamage(fmt.Errorf("host log %q: %w", request.Directory, result.Damage))
 	}
-	reference.directory = request.Directory
+	r.loggedCommitSequence, reference.directory = result.CommitSequence, request.Directory
 	store.log.phase, store.log.next, store.log.durable = logDetaching, reference, reference
 	store.log.spans = []logSpan{{generation: generation, isClosed: true}}
 	return nil
+}
+
+// checkLogSequence reports segments that are older than an entry of the log. Otherwise:
+//  1. The directory of a running node is copied.
+//  2. The node applies a sweep, which voids a record, and then logs a Create of that name, which has a lower tag.
+//  3. The copy replaces the directory. Its replay lacks the sweep, and combines the old value with the new mark (R28).
+func (r *replayer) checkLogSequence() {
+	if r.sequence < r.loggedCommitSequence {
+		r.recordDamage(fmt.Errorf("host log %q: an entry follows batch %d, but the segments end at batch %d",
+			r.store.log.durable.directory, r.loggedCommitSequence, r.sequence))
+	}
 }
 
 // checkLogMark reports a manifest that is lost, or older than the attachment that a current commit marker names. It

@@ -16,6 +16,8 @@ type replayer struct {
 	store *Store
 	// sequence is the highest batch sequence known to have been durable.
 	sequence uint64
+	// loggedCommitSequence is the sequence of the last batch that preceded an entry of the host log.
+	loggedCommitSequence uint64
 	// needsMigration is set if the manifest is intact and has an earlier format version.
 	needsMigration bool
 	// unusedFiles holds the segment files that replay does not need.
@@ -66,6 +68,7 @@ func replayDirectory(store *Store) error {
 	}
 	r.checkDurableSequence(manifestFileName, loaded.durableSequence)
 	r.checkDurableSequence(commitMarkerFileName, marked.sequence)
+	r.checkLogSequence()
 	if err := r.checkLogMark(marked); err != nil {
 		return err
 	}

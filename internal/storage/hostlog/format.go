@@ -9,7 +9,8 @@ import (
 // All fields have 8 bytes, and each structure ends with the checksum of its other fields.
 //
 //	file header   magic | run | ordinal | salt | checksum, in the first block
-//	entry         salt | generation | sequence | records length | records checksum | previous location | checksum | records
+//	entry         salt | generation | sequence | records length | records checksum | commit sequence |
+//	              previous location | checksum | records
 //	location      sequence | salt | file number | offset | length
 //	slot          generation | group key | name (16) | run | tail ordinal | tail offset | last location |
 //	              identity of the marker (24) | checksum
@@ -19,7 +20,7 @@ const (
 	fileMagic        = "QRGHOSTL"
 	fileHeaderBytes  = 5 * fieldBytes
 	firstEntryOffset = vfs.BlockBytes
-	entryHeaderBytes = 11 * fieldBytes
+	entryHeaderBytes = 12 * fieldBytes
 	// slotBytes divides a sector, so a power loss leaves either version of each slot.
 	slotBytes = 16 * fieldBytes
 )
@@ -68,12 +69,14 @@ type entryHeader struct {
 	// location has no encoding of its fileNumber and offset.
 	location
 	generation, recordChecksum uint64
+	// commitSequence is that of a batch which was durable in the node's segments before this entry was staged.
+	commitSequence uint64
 	// previous is the last entry of generation that was durable, with its marker, before this one was written.
 	previous location
 }
 
 func (h entryHeader) appendTo(buffer []byte) []byte {
-	encoded := appendFields(buffer, h.salt, h.generation, h.sequence, uint64(h.recordBytes), h.recordChecksum)
+	encoded := appendFields(buffer, h.salt, h.generation, h.sequence, uint64(h.recordBytes), h.recordChecksum, h.commitSequence)
 	return appendChecksum(h.previous.appendTo(encoded), len(buffer))
 }
 
@@ -88,7 +91,7 @@ func decodeEntryHeader(encoded []byte, fileNumber uint64, offset int64) (_ entry
 			offset: offset, recordBytes: int64(decodeField(encoded, 3)),
 		},
 		generation: decodeField(encoded, 1), recordChecksum: decodeField(encoded, 4),
-		previous: decodeLocation(encoded[5*fieldBytes:]),
+		commitSequence: decodeField(encoded, 5), previous: decodeLocation(encoded[6*fieldBytes:]),
 	}, true
 }
 

@@ -38,6 +38,8 @@ type ReplayResult struct {
 	// Damage is the evidence that an acknowledged entry may be lost. It is nil after any crash or power loss.
 	Damage error
 	IsCopy bool
+	// CommitSequence is the highest that Staging.StageBatch received for a visited entry.
+	CommitSequence uint64
 }
 
 // Replay reads the unreleased entries of one attachment. It needs no lock, because a running writer changes none of them.
@@ -53,12 +55,14 @@ func Replay(request ReplayRequest) (result ReplayResult, err error) {
 	if errors.Is(err, errDamaged) {
 		result.Damage, err = err, r.salvageEntries()
 	}
+	result.CommitSequence = r.commitSequence
 	return result, err
 }
 
 type replayer struct {
 	ReplayRequest
-	directory directory
+	directory      directory
+	commitSequence uint64
 	// file is the last one that was read, or nil.
 	file       vfs.File
 	fileNumber uint64
@@ -152,6 +156,7 @@ func (r *replayer) visitEntry(expected location) (previous location, err error) 
 		records := content[entryHeaderBytes:]
 		if xxhash.Sum64(records) == header.recordChecksum && areUserRecords(records) {
 			r.Visit(records)
+			r.commitSequence = max(r.commitSequence, header.commitSequence)
 			return header.previous, nil
 		}
 	}

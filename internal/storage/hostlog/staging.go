@@ -15,12 +15,12 @@ import (
 // without an answer. The node changes the request only while there is none, even after it has stopped waiting, so the
 // writer never reads a part of two requests.
 type stagingHeader struct {
-	// The node writes these fields. requestSequence publishes the four after it.
+	// The node writes these fields. requestSequence publishes the five after it.
 	token           atomic.Uint64
 	requestSequence atomic.Uint64
 	// groupKey is 0 in the request for an entry.
-	generation, groupKey, recordBytes, recordChecksum atomic.Uint64
-	consumedSequence, releasedSequence                atomic.Uint64
+	generation, groupKey, recordBytes, recordChecksum, commitSequence atomic.Uint64
+	consumedSequence, releasedSequence                                atomic.Uint64
 
 	// The writer writes these fields. answerSequence publishes the two after it.
 	answerSequence atomic.Uint64
@@ -100,10 +100,11 @@ func (s *Staging) StageAttachment(generation, groupKey uint64) {
 }
 
 // StageBatch asks for an entry with records in the generation of the last attachment, and returns its sequence. It
-// requires that IsStaged is false.
-func (s *Staging) StageBatch(records []byte) (sequence uint64) {
+// requires that IsStaged is false. commitSequence is that of the last batch in the node's segments.
+func (s *Staging) StageBatch(records []byte, commitSequence uint64) (sequence uint64) {
 	copy(s.records, records)
 	s.header.groupKey.Store(0)
+	s.header.commitSequence.Store(commitSequence)
 	s.header.recordBytes.Store(uint64(len(records)))
 	s.header.recordChecksum.Store(xxhash.Sum64(records))
 	return s.header.requestSequence.Add(1)

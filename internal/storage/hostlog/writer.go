@@ -228,6 +228,7 @@ func (w *Writer) appendEntry(write *pendingWrite, node *Node) (isAppended bool) 
 			offset: log.tail.offset + int64(len(write.entries)), recordBytes: int64(len(records)),
 		},
 		generation: owner.generation, recordChecksum: request.recordChecksum.Load(), previous: owner.last,
+		commitSequence: request.commitSequence.Load(),
 	}
 	write.entries = append(header.appendTo(write.entries), records...)
 	write.entryCount++

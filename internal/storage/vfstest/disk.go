@@ -12,7 +12,8 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-const defaultCapacityBytes = 1 << 40
+// DefaultCapacityBytes is the size of a new MemoryDisk.
+const DefaultCapacityBytes = 1 << 40
 
 // ErrCrashed is matched by the error of every operation on a mount that precedes a crash of its MemoryDisk.
 var ErrCrashed = errors.New("mount was invalidated by a simulated crash")
@@ -51,7 +52,7 @@ type MemoryDisk struct {
 	hook              Hook
 	capacityBytes     int64
 	crashCount        int
-	lockedDirectories map[string]bool
+	lockedDirectories map[string]*memoryMount
 	state             diskState
 }
 
@@ -116,8 +117,8 @@ func (s diskState) clone() diskState {
 func NewMemoryDisk(seed uint64) *MemoryDisk {
 	return &MemoryDisk{
 		random:            rand.New(rand.NewPCG(seed, 0)),
-		capacityBytes:     defaultCapacityBytes,
-		lockedDirectories: map[string]bool{},
+		capacityBytes:     DefaultCapacityBytes,
+		lockedDirectories: map[string]*memoryMount{},
 		state:             newDiskState(),
 	}
 }
@@ -127,6 +128,20 @@ func (d *MemoryDisk) Mount() vfs.FileSystem {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return &memoryMount{disk: d, crashCount: d.crashCount}
+}
+
+// MountProcess is Mount for one of several processes that share the disk. It calls hook, which may be nil, instead of
+// the disk's. crash is Crash for this mount alone.
+func (d *MemoryDisk) MountProcess(hook Hook) (_ vfs.FileSystem, crash func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	mount := &memoryMount{disk: d, crashCount: d.crashCount, ownHook: &hook}
+	return mount, func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		mount.crashCount = -1
+		maps.DeleteFunc(d.lockedDirectories, func(_ string, owner *memoryMount) bool { return owner == mount })
+	}
 }
 
 // SetHook replaces the hook. A nil hook removes it.
@@ -161,6 +176,11 @@ func (d *MemoryDisk) TakeSnapshot() Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return Snapshot{d.state.clone()}
+}
+
+// Restore is Crash that also restores the state of snapshot, with its unsynced writes.
+func (d *MemoryDisk) Restore(snapshot Snapshot) {
+	d.crashAnd(func() { d.state = snapshot.state.clone() })
 }
 
 // Rollback is Crash that also restores the state that a power loss at the time of snapshot could have left. Files keep

@@ -16,6 +16,8 @@ import (
 type memoryMount struct {
 	disk       *MemoryDisk
 	crashCount int
+	// ownHook, unless it is nil, replaces the hook of the disk.
+	ownHook *Hook
 }
 
 // runOperation calls the hook and then, unless the mount is invalid, calls apply with the hook's result and with the
@@ -24,6 +26,9 @@ func (m *memoryMount) runOperation(kind OperationKind, path string, apply func(h
 	m.disk.mutex.Lock()
 	hook, isValid := m.disk.hook, m.crashCount == m.disk.crashCount
 	m.disk.mutex.Unlock()
+	if m.ownHook != nil {
+		hook = *m.ownHook
+	}
 	var hookErr error
 	if hook != nil && isValid {
 		hookErr = hook(kind, path)
@@ -52,10 +57,10 @@ func (m *memoryMount) CreateDirectory(directory string) error {
 
 func (m *memoryMount) Lock(directory string) (lock io.Closer, err error) {
 	err = m.runAtomicOperation(OperationLock, directory, func() error {
-		if m.disk.lockedDirectories[directory] {
+		if m.disk.lockedDirectories[directory] != nil {
 			return vfs.ErrLocked
 		}
-		m.disk.lockedDirectories[directory] = true
+		m.disk.lockedDirectories[directory] = m
 		lock = memoryLock{m, directory}
 		return nil
 	})

@@ -28,6 +28,7 @@ type clusterConfig struct {
 	relayCount int
 	// lacksRings makes the relays reach their nodes through sockets.
 	lacksRings bool
+	log        logConfig
 	// storage lacks the file system and the directory.
 	storage     storage.Options
 	reclamation node.ReclamationConfig

@@ -60,7 +60,13 @@ func newDisk(events *scheduler.Scheduler, latency time.Duration) *disk {
 // mount returns the file system of a process that runs on runtime.
 func (d *disk) mount(runtime platform.Runtime) vfs.FileSystem {
 	d.hasFailed = false
-	d.SetHook(func(kind vfstest.OperationKind, _ string) error {
+	d.SetHook(d.newHook(runtime))
+	return trackedFileSystem{d.Mount(), d}
+}
+
+// newHook returns the hook of a process that runs on runtime.
+func (d *disk) newHook(runtime platform.Runtime) vfstest.Hook {
+	return func(kind vfstest.OperationKind, _ string) error {
 		if d.lacksDescriptors && slices.Contains(openingKinds, kind) {
 			return syscall.EMFILE
 		}
@@ -78,8 +84,7 @@ func (d *disk) mount(runtime platform.Runtime) vfs.FileSystem {
 		platform.Sleep(runtime, 0) // The task unwinds here if beforeChange has terminated the process.
 		d.hasFailed = d.hasFailed || err != nil
 		return err
-	})
-	return trackedFileSystem{d.Mount(), d}
+	}
 }
 
 func (d *disk) awaitSync(runtime platform.Runtime) {

@@ -41,17 +41,20 @@ func injectDamage(damage func(*disk)) func(*run, func()) {
 			return
 		}
 		r.stopMachine(victim, func() { victim.damageDisk(damage) })
-		if count(); r.DrawBool(0.5) {
-			return
+		if count(); !r.DrawBool(0.5) {
+			r.restartBehindQuorum(victim)
 		}
-		// The victim returns while the two members that may share its last writes are down.
-		for _, other := range r.listGroupOf(victim) {
-			if other.isInQuorum(uint64(quorum.MemberCount - victim.target.MemberIndex)) {
-				r.stopMachine(other, other.crash)
-			}
-		}
-		victim.start()
 	}
+}
+
+// restartBehindQuorum makes victim return while the two members that may share its last writes are down.
+func (r *run) restartBehindQuorum(victim *machine) {
+	for _, other := range r.listGroupOf(victim) {
+		if other.isInQuorum(uint64(quorum.MemberCount - victim.target.MemberIndex)) {
+			r.stopMachine(other, other.crash)
+		}
+	}
+	victim.restart()
 }
 
 // mayDamage reports whether the loss of victim's disk would keep its group within maxDamagedCount.
@@ -63,7 +66,7 @@ func (r *run) mayDamage(victim *machine) bool {
 	members, damaged := r.listMembers(r.versions.merged, group), quorum.SetOf(victim.target.MemberIndex)
 	for _, m := range r.machines {
 		// A node that has never served may be about to replace its member.
-		if m.target.Group == group && (m.isDamaged || m.isDecommissioned) &&
+		if m.target.Group == group && (m.isDamaged || m.isDecommissioned || m.dependsOnDamagedLog()) &&
 			(!m.hasServed || slices.Contains(members, m)) {
 			damaged |= quorum.SetOf(m.target.MemberIndex)
 		}

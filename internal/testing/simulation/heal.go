@@ -28,6 +28,9 @@ func (r *run) healFaults() {
 	for _, current := range r.machines {
 		current.disk.beforeChange = nil
 	}
+	for _, current := range r.relays {
+		current.disk.beforeChange = nil
+	}
 	for _, end := range r.faultEnds {
 		end()
 	}

@@ -56,6 +56,7 @@ func (m *machine) start() {
 	config.Storage.MaxMemoryBytes = cmp.Or(m.limits.memoryBytes, config.Storage.MaxMemoryBytes)
 	config.Storage.MaxDiskBytes = cmp.Or(m.limits.diskBytes, config.Storage.MaxDiskBytes)
 	config.Relay = m.newRelayConfig()
+	m.mountLog(&config.Storage)
 	config.Host = m.address // The members of a group may share a relay here.
 	config.Seeds, config.Reclamation = m.seeds, c.config.reclamation
 	if c.config.awaitsEveryPeer {

@@ -10,6 +10,7 @@ import (
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
@@ -38,14 +39,20 @@ var relayFaults = []fault{
 type relayProcess struct {
 	cluster *cluster
 	address string
-	// host and relay are those of the last start.
-	host  *network.Host
-	relay *relay.Relay
+	// disk holds the host log. damagedGenerations had slots in it when it was damaged.
+	disk               *disk
+	damagedGenerations []uint64
+	// The remaining fields are those of the last start.
+	host    *network.Host
+	relay   *relay.Relay
+	log     *hostlog.Writer
+	unmount func()
 }
 
 func (c *cluster) startRelays() {
 	for index := range c.config.relayCount {
 		started := &relayProcess{cluster: c, address: fmt.Sprintf("host%d:%d", index, relayPort)}
+		started.disk = newDisk(c.Scheduler, c.config.diskLatency)
 		c.relays = append(c.relays, started)
 		started.start()
 	}
@@ -58,13 +65,18 @@ func (c *cluster) formatMachineAddress(index int) string {
 	return formatMachineAddress(index)
 }
 
+// start starts the relay, unless it runs.
 func (p *relayProcess) start() {
+	if p.host != nil && !p.host.IsTerminated() {
+		return
+	}
 	p.cluster.tracef("%s: start", p.address)
 	p.host = p.cluster.network.NewHost(p.address, platform.RoleNode)
+	p.log = p.newLogWriter()
 	var err error
 	p.relay, err = relay.New(relay.Config{
 		Runtime: p.host, Memory: sharedMemory{p.cluster, p.host}, Events: p.cluster.newEvents(p.host),
-		Logger: slog.New(slog.DiscardHandler),
+		Log: node.RelayLog{Writer: p.log}, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		p.cluster.Fail(err)
@@ -73,15 +85,25 @@ func (p *relayProcess) start() {
 	p.host.JoinNetwork(p.cluster.sockets).Listen(p.relay.NodeHandler())
 }
 
-func (p *relayProcess) crash() { p.host.Crash() }
+func (p *relayProcess) crash() {
+	p.host.Crash()
+	p.unmount()
+}
+
+// getRelay returns nil in a cluster without relays.
+func (m *machine) getRelay() *relayProcess {
+	if c := m.cluster; len(c.relays) > 0 {
+		return c.relays[slices.Index(c.machines, m)%len(c.relays)]
+	}
+	return nil
+}
 
 // newRelayConfig connects the running process of m to its relay, if it has one.
 func (m *machine) newRelayConfig() node.RelayConfig {
-	c := m.cluster
-	if len(c.relays) == 0 {
+	c, own := m.cluster, m.getRelay()
+	if own == nil {
 		return node.RelayConfig{}
 	}
-	own := c.relays[slices.Index(c.machines, m)%len(c.relays)]
 	return node.RelayConfig{
 		Network: m.host.JoinNetwork(c.sockets), Address: own.address, Port: relayPort, Memory: sharedMemory{c, m.host},
 		Events: c.newEvents(m.host), RingBytes: ringBytes, MaxMirrorBytes: maxMirrorBytes,

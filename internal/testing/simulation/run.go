@@ -105,6 +105,7 @@ func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConf
 		batchInterval:   drawElement(events, 0, 0, 0, 3*time.Millisecond),
 		relayCount:      drawElement(events, 0, 0, 0, 1, 3, quorum.MemberCount),
 		lacksRings:      events.DrawBool(0.15),
+		log:             drawLogConfig(events),
 		reclamation:     drawReclamationConfig(events),
 		trace:           trace,
 	}
@@ -136,7 +137,7 @@ func (r *run) drawFaults() {
 		candidates = append(candidates, lastingClockFaults...)
 	}
 	if len(r.relays) > 0 {
-		candidates = slices.Concat(candidates, relayFaults, relayFaults)
+		candidates = slices.Concat(candidates, relayFaults, relayFaults, logFaults, logDamageFaults)
 	}
 	for _, candidate := range candidates {
 		for range drawElement(r.Scheduler, 0, 0, 0, 1, 1, 3) {
@@ -224,7 +225,10 @@ func (r *run) countOutcomes() {
 	r.counts["fault: lost frame"], r.counts["fault: duplicated frame"] = frames.LossCount, frames.DuplicationCount
 	r.counts["fault: delayed frame"], r.counts["fault: reordered frame"] = frames.DelayCount, frames.ReorderCount
 	r.counts[relayedFrameCountName], r.counts[mirrorAnswerCountName] = 0, 0
+	r.counts[logEntryCountName], r.counts[logRefusalCountName] = 0, 0
 	for _, counted := range r.relays {
+		r.counts[logEntryCountName] += int(counted.log.Stats().EntryCount)
+		r.counts[logRefusalCountName] += int(counted.log.Stats().RefusalCount)
 		r.counts[relayedFrameCountName] += int(counted.relay.Stats().Replies.FrameCount)
 		r.counts[mirrorAnswerCountName] += int(counted.relay.Stats().AnswerCount)
 	}

@@ -45,13 +45,13 @@ func TestSeedSample(t *testing.T) {
 		combinedReplyCountName,
 		relayedFrameCountName, mirrorAnswerCountName, "operation: repeated PutAt", "outcome: superseded",
 		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
-		commandCycleCountName, automaticCycleCountName, mirrorBankCountName,
+		commandCycleCountName, automaticCycleCountName, logEntryCountName, logRefusalCountName, logReplayCountName, mirrorBankCountName,
 	} {
 		if counts[name] == 0 && !t.Failed() {
 			t.Errorf("no seed had the %s", name)
 		}
 	}
-	allFaults := slices.Concat(crashFaults, relayFaults, evidentDamageFaults, silentDamageFaults, operatorActions,
+	allFaults := slices.Concat(crashFaults, relayFaults, logFaults, logDamageFaults, evidentDamageFaults, silentDamageFaults, operatorActions,
 		lastingClockFaults, []fault{shortClockStep})
 	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {
