@@ -47,7 +47,7 @@ func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() hi
 		s.addGauge("node_sync_p99_seconds", "99th percentile of the time to write and sync one of the recent commits.",
 			status.SyncP99.Seconds())
 		s.addCounter("node_sync_seconds_total", "Time spent writing and syncing commits.", status.SyncTotal.Seconds())
-		s.addCounter("node_commits_total", "Synced batches.", float64(status.CommitCount))
+		s.addCounter("node_commits_total", "Batches synced to the node's own segments.", float64(status.CommitCount))
 		s.addCounter("node_committed_records_total", "Records in synced batches.", float64(status.CommittedRecordCount))
 		s.addCounter("node_query_frames_total", "Query frames received.", float64(status.QueryFrameCount))
 		s.addCounter("node_queries_total", "Names in query frames.", float64(status.QueryCount))

@@ -12,12 +12,10 @@ import (
 type writtenBatch struct {
 	*commitBatch
 	// requested holds the durable records of the requests, without the copies that compaction added.
-	requested    []byte
-	generation   table.Generation
-	isSynced     bool
-	syncDuration time.Duration
+	requested  []byte
+	generation table.Generation
 	// endTime is 0 unless the committer has written the batch.
-	endTime time.Duration
+	endTime, syncDuration time.Duration
 }
 
 // applier is the second stage of a commit: it merges a batch into the table and calls its callbacks. It handles one
@@ -73,8 +71,9 @@ func (s *Store) mergeAndReply(written writtenBatch) {
 	recordCount := s.table.Merge(written.requested, written.generation)
 
 	s.mutex.Lock()
-	if written.isSynced {
-		s.metrics.recordCommit(recordCount, written.syncDuration)
+	s.metrics.recordCount += uint64(recordCount)
+	if written.endTime != 0 {
+		s.metrics.recordCommit(written.syncDuration)
 	}
 	s.queue.growthBytes -= written.growthBytes
 	s.refreshUsage()

@@ -46,6 +46,8 @@ type logState struct {
 	mark           logMark
 	// hasDemand is set by CommitInCycle, and cleared by each request for a slot.
 	hasDemand bool
+	// backgroundRecords holds the requests of CommitInBackground that have yet to be queued.
+	backgroundRecords []byte
 
 	// spans divide the unreleased entries, oldest first.
 	spans           []logSpan
@@ -97,6 +99,7 @@ func (s *Store) startDetaching() {
 	if log := &s.log; log.phase != logDetached && log.phase != logDetaching {
 		log.phase = logDetaching
 		s.queue.stopAwaitingRelay()
+		s.queueBackgroundRecords()
 		s.wakeCommitter()
 	}
 }
@@ -124,9 +127,9 @@ type attacher struct {
 	lastStagingTime time.Duration
 	// mark is a copy of logState.mark from the start of the current commit, and durableMark is in the commit marker.
 	mark, durableMark logMark
-	// needsMark makes the next commit write a batch, even an empty one. lastBatchTime is the end of the last batch.
-	needsMark     bool
-	lastBatchTime time.Duration
+	// needsMark makes the next commit write a batch, even an empty one.
+	needsMark    bool
+	nextMarkTime time.Duration
 }
 
 // advanceLog performs what is due for the host log, and returns the time of its next call. The caller holds the mutex
@@ -181,9 +184,9 @@ func (c *committer) requestSlot(now time.Duration, groupKey uint64) bool {
 // takeSlot makes the manifest name the log once the marker has the node's slot, so that a missing slot is damage.
 func (c *committer) takeSlot(now time.Duration) {
 	store, log, a := c.store, &c.store.log, &c.attacher
-	switch answer, isAnswered := log.staging.TakeAnswer(); {
+	switch isDurable, isAnswered := log.staging.TakeAnswer(); {
 	case !isAnswered:
-	case answer.IsDurable:
+	case isDurable:
 		log.phase, log.releaseStaging, a.retryDelay = logGranted, log.staging, 0
 		log.next = logReference{generation: log.generation, directory: store.options.HostLog.Directory}
 		store.maintainer.signal.Notify()
@@ -206,7 +209,11 @@ func (c *committer) runLogTick(now time.Duration) {
 		store.startDetaching()
 		return
 	}
-	a.needsMark = a.needsMark || (log.mark != a.durableMark && log.mark.sequence > 0 && now >= a.lastBatchTime+logMarkDelay)
+	if now >= a.nextMarkTime {
+		a.nextMarkTime = now + logMarkDelay
+		isQueued := store.queueBackgroundRecords()
+		a.needsMark = a.needsMark || (!isQueued && log.mark != a.durableMark && log.mark.sequence > 0)
+	}
 	c.scheduleEvacuation(now)
 }
 
@@ -265,7 +272,7 @@ func (c *committer) recordLogMark(sequence uint64) {
 	if a.mark.sequence != a.durableMark.sequence || a.needsMark {
 		c.store.loggedSequence.Store(sequence)
 	}
-	a.durableMark, a.needsMark, a.lastBatchTime = a.mark, false, c.store.runtime.Now()
+	a.durableMark, a.needsMark = a.mark, false
 }
 
 // publishLogReference follows the manifest with durable. Only then may the relay reuse the released entries.
@@ -283,7 +290,8 @@ func (m *maintainer) publishLogReference(durable logReference) {
 		}
 	}
 	store.updateState(func() {
-		if log.durable = durable; log.releaseStaging != nil && durable.releasedSequence > 0 {
+		log.durable = durable
+		if log.releaseStaging != nil && durable.releasedSequence > 0 {
 			log.releaseStaging.Release(durable.releasedSequence)
 		}
 	})

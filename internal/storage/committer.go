@@ -268,7 +268,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		written.endTime = store.runtime.Now()
 		written.syncDuration = written.endTime - startTime
 		c.recordCommitDuration(written.endTime - commitStartTime)
-		written.requested, written.generation, written.isSynced = requested, c.active.tableGeneration, true
+		written.requested, written.generation = requested, c.active.tableGeneration
 	}
 	c.finishEvacuationStep(evacuatedBytes)
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {

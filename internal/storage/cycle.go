@@ -50,19 +50,18 @@ func (s *Store) RunCycle() (isStaged bool) {
 // takeLogAnswer returns the staged batch once it is durable. The caller holds mutex.
 func (s *Store) takeLogAnswer() (durable writtenBatch) {
 	log, queue := &s.log, &s.queue
-	answer, isAnswered := log.staging.TakeAnswer()
+	isDurable, isAnswered := log.staging.TakeAnswer()
 	switch {
 	case !isAnswered:
 	case log.phase == logRequested:
 		s.wakeCommitter()
 	case queue.cycleBatch == nil || queue.cyclePhase != cycleStaged:
-	case !answer.IsDurable:
+	case !isDurable:
 		queue.withdrawCycleBatch()
 	default:
 		queue.cyclePhase, log.mark.sequence = cycleApplying, log.stagedSequence
 		return writtenBatch{
 			commitBatch: queue.cycleBatch, requested: queue.cycleBatch.records(), generation: log.stagedGeneration,
-			isSynced: true, syncDuration: answer.SyncDuration,
 		}
 	}
 	return writtenBatch{}

@@ -49,7 +49,7 @@ const (
 	maxLoggedRecordBytes = 8 << 10
 	// logTickInterval is the period of an attached store's timer. A staged batch waits for one to two ticks.
 	logTickInterval = 100 * time.Millisecond
-	// logMarkDelay is the longest time for which the commit marker lags behind the host log, besides a tick.
+	// logMarkDelay is the period at which an attached store writes a batch and its commit marker, if it has a change.
 	logMarkDelay = 500 * time.Millisecond
 	// The delay before the repetition of a refused attachment doubles within these bounds.
 	minAttachmentDelay = 10 * time.Millisecond

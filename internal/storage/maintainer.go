@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
+
+var errNoNextSegment = errors.New("prepare the next segment")
 
 // maintainer is the task that creates, recycles and removes segment files and writes the manifest. Other tasks use
 // only its signal.
@@ -53,7 +56,12 @@ func (m *maintainer) run() {
 			}
 			return
 		case hasWork:
-			store.recordFailure(store.retryDuringShortage(m.updateSegments))
+			err := store.retryDuringShortage(m.updateSegments)
+			if errors.Is(err, errNoNextSegment) && !store.isAwaitingSegment.Load() {
+				m.signal.Wait(shortageRetryDelay) // The store is stopping, and may finish in the segments that it has.
+			} else {
+				store.recordFailure(err)
+			}
 		case needsEnlargement:
 			store.recordFailure(store.retryDuringShortage(m.cleanDirectory))
 		case now >= m.nextPollTime:
@@ -157,6 +165,7 @@ func (m *maintainer) updateSegments() error {
 	store.mutex.Lock()
 	compacted, segmentBytes := store.compacted, store.usage.computeNewFileBytes()
 	needsSegment := len(store.prepared) < preparedSegmentCount && store.runningTaskCount > 1 && m.added == nil
+	hasLogChange := store.log.next != store.log.durable
 	store.compacted = nil
 	store.mutex.Unlock()
 
@@ -166,9 +175,13 @@ func (m *maintainer) updateSegments() error {
 		m.compactedSequence = compacted[len(compacted)-1].lastSequence
 	}
 	if needsSegment {
-		// If the volume is full, releasing segments provides the next one.
-		if err := m.prepareSegment(segmentBytes); err != nil && (!isVolumeFull(err) || len(m.released) == 0) {
+		// If the volume is full, releasing segments provides the next one. A detachment must not wait for that.
+		switch err := m.prepareSegment(segmentBytes); {
+		case err == nil:
+		case !isVolumeFull(err):
 			return err
+		case len(m.released) == 0 && !hasLogChange:
+			return fmt.Errorf("%w: %w", errNoNextSegment, err)
 		}
 	}
 	if err := m.writeManifest(); err != nil {

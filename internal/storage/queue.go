@@ -179,14 +179,44 @@ func (s *Store) CommitBulk(records []byte, done func(error)) error {
 	return s.enqueueRequest(records, priorityBulk, done)
 }
 
+// CommitInBackground is Commit for system records that need no order with other requests. While the store is attached to
+// the host log, they wait for up to logMarkDelay, because they would otherwise cause most of the syncs of its host.
+func (s *Store) CommitInBackground(records []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, err := s.admitRequest(records, priorityNormal); err != nil {
+		return err
+	}
+	s.log.backgroundRecords = append(s.log.backgroundRecords, records...)
+	if s.log.phase != logAttached || len(s.log.backgroundRecords) > efficientBatchBytes {
+		s.queueBackgroundRecords()
+	}
+	return nil
+}
+
+// queueBackgroundRecords reports whether there were any. The caller holds mutex.
+func (s *Store) queueBackgroundRecords() (isQueued bool) {
+	records := s.log.backgroundRecords
+	s.log.backgroundRecords = nil
+	if len(records) > 0 {
+		s.appendRequest(records, priorityNormal, 0, func(error) {})
+	}
+	return len(records) > 0
+}
+
 func (s *Store) enqueueRequest(records []byte, class priority, done func(error)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
-	growthBytes, err := s.admitRequest(records, class, chargedBytes)
-	if err != nil {
-		return err
+	growthBytes, err := s.admitRequest(records, class)
+	if err == nil {
+		s.appendRequest(records, class, growthBytes, done)
 	}
+	return err
+}
+
+// appendRequest queues a request that has been admitted. The caller holds mutex.
+func (s *Store) appendRequest(records []byte, class priority, growthBytes int64, done func(error)) {
+	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
 	previousDueTime := queue.getDueTime()
 	queue.awaitsCycle = class == priorityCycle && s.log.phase == logAttached && len(queue.bulkBatches) == 0 &&
 		(queue.awaitsCycle || len(queue.batches) == 0)
@@ -213,7 +243,6 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	if queue.isCommitterWaiting && (class == priorityBulk || queue.getDueTime() < previousDueTime) {
 		s.wakeCommitter()
 	}
-	return nil
 }
 
 // wakeCommitter requires mutex.
@@ -223,7 +252,7 @@ func (s *Store) wakeCommitter() {
 }
 
 // admitRequest returns the result of admitGrowth, or the reason for refusing a request. The caller holds mutex.
-func (s *Store) admitRequest(records []byte, class priority, chargedBytes int64) (growthBytes int64, err error) {
+func (s *Store) admitRequest(records []byte, class priority) (growthBytes int64, err error) {
 	if len(records) > MaxCommitBytes {
 		return 0, fmt.Errorf("%w: commit has %d bytes, the limit is %d",
 			register.ErrInvalidArgument, len(records), MaxCommitBytes)
@@ -235,7 +264,7 @@ func (s *Store) admitRequest(records []byte, class priority, chargedBytes int64)
 	if class == priorityBulk {
 		limitBytes = maxBulkQueueBytes
 	}
-	if s.queue.chargedBytes+chargedBytes > limitBytes {
+	if s.queue.chargedBytes+int64(len(records)+requestOverheadBytes) > limitBytes {
 		return 0, fmt.Errorf("%w: commit queue holds %d bytes, the limit is %d",
 			register.ErrOverloaded, s.queue.chargedBytes, limitBytes)
 	}

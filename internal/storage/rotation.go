@@ -105,6 +105,7 @@ func (c *committer) rotateSegment() error {
 		c.compactor.addSegment(c.active)
 	}
 	store.waitUntil(func() bool {
+		store.isAwaitingSegment.Store(len(store.prepared) == 0)
 		if len(store.prepared) == 0 {
 			return store.Err() != nil
 		}

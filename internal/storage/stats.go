@@ -21,7 +21,8 @@ type Stats struct {
 	FreeMemoryBytes, FreeDiskBytes int64
 	// LimitUsage is the used share of the memory or disk limit. It is 1 where IsNearLimit becomes true.
 	LimitUsage float64
-	// CommitCount counts the batches synced since Open, and CommittedRecordCount the records of their requests.
+	// CommitCount counts the batches written to the segments since Open, and CommittedRecordCount the records of the
+	// requests in them and in the host log.
 	CommitCount, CommittedRecordCount uint64
 	// SyncP99 is the 99th percentile of the time to write and sync one of the last 1,024 batches. SyncTotal is the sum
 	// over all batches since Open.
@@ -35,13 +36,12 @@ type commitMetrics struct {
 	recentSyncs []time.Duration
 }
 
-func (m *commitMetrics) recordCommit(recordCount int, syncDuration time.Duration) {
+func (m *commitMetrics) recordCommit(syncDuration time.Duration) {
 	if len(m.recentSyncs) < recentSyncCount {
 		m.recentSyncs = append(m.recentSyncs, 0)
 	}
 	m.recentSyncs[m.commitCount%recentSyncCount] = syncDuration
 	m.commitCount++
-	m.recordCount += uint64(recordCount)
 	m.syncTotal += syncDuration
 }
 

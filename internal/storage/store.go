@@ -83,6 +83,8 @@ type Store struct {
 	loggedSequence atomic.Uint64
 	failure        atomic.Pointer[error]
 	isNearLimit    atomic.Bool
+	// isAwaitingSegment is set while the committer cannot continue without a prepared segment.
+	isAwaitingSegment atomic.Bool
 	// areRetriesEnabled is set from Start until StopRetries or Close.
 	areRetriesEnabled atomic.Bool
 

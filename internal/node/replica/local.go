@@ -107,7 +107,7 @@ func (r *Replica) ObserveProgress(memberIndex int, progress wire.Progress) {
 		}
 	})
 	if record != nil && err == nil {
-		err = r.Store.Commit(record, func(error) {}) // A failed commit puts the node in wire.StateFailed.
+		err = r.Store.CommitInBackground(record) // A failed commit puts the node in wire.StateFailed.
 	}
 	if err != nil {
 		r.Logger.Warn("progress of a peer was not persisted", "member_index", memberIndex, "error", err)

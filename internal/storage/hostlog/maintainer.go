@@ -307,10 +307,12 @@ func (m *maintainer) prepareFile(log *openLog, free *logFile) (err error) {
 	prepared := &logFile{
 		number: free.number, path: free.path, header: fileHeader{log.run, m.lastOrdinal, w.options.Runtime.Random()},
 	}
-	if prepared.handle, err = log.fileSystem.Open(free.path); err != nil {
+	prepared.handle, err = log.fileSystem.Open(free.path)
+	if err != nil {
 		return errors.Join(err, m.removeFile(log, free))
 	}
-	if prepared.info, err = prepared.handle.Stat(); err == nil && prepared.info.Size < free.info.Size {
+	prepared.info, err = prepared.handle.Stat()
+	if err == nil && prepared.info.Size < free.info.Size {
 		err = newReplacementError(free.path)
 	}
 	if err == nil {

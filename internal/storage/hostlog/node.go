@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 )
 
 // Node is the writer's end of a staging area. Its methods never block, and may be called at any time.
@@ -87,12 +86,11 @@ func (n *Node) revokeAttachment() {
 }
 
 // answerRequest ends the request that IsStaged reports. The caller holds Writer.mutex.
-func (n *Node) answerRequest(isDurable bool, syncDuration time.Duration) {
+func (n *Node) answerRequest(isDurable bool) {
 	if n.isClosed {
 		return
 	}
 	header := n.area.header
 	header.isDurable.Store(isDurable)
-	header.syncDuration.Store(int64(syncDuration))
 	header.answerSequence.Store(header.requestSequence.Load())
 }

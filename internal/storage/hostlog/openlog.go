@@ -60,7 +60,8 @@ func openDirectory(options *Options) (_ *openLog, err error) {
 	if err := l.fileSystem.CreateDirectory(l.path); err != nil {
 		return nil, err
 	}
-	if l.lock, err = l.fileSystem.Lock(l.path); err != nil {
+	l.lock, err = l.fileSystem.Lock(l.path)
+	if err != nil {
 		return nil, err
 	}
 	if err := l.loadFiles(options); err != nil {
@@ -76,7 +77,8 @@ func (l *openLog) loadFiles(options *Options) error {
 	}
 	for _, number := range parseFileNumbers(logFilePrefix, names) {
 		loaded := &logFile{number: number, path: l.getLogPath(number), lastUseTime: options.Runtime.Now()}
-		if loaded.info, err = l.fileSystem.Stat(loaded.path); err != nil {
+		loaded.info, err = l.fileSystem.Stat(loaded.path)
+		if err != nil {
 			return err
 		}
 		l.files = append(l.files, loaded)
@@ -116,7 +118,8 @@ func (l *openLog) openMarker() (content []byte, err error) {
 	if err := l.fileSystem.SyncDirectory(l.path); err != nil {
 		return nil, err
 	}
-	if l.marker, err = l.fileSystem.Open(l.markerPath); err != nil {
+	l.marker, err = l.fileSystem.Open(l.markerPath)
+	if err != nil {
 		return nil, err
 	}
 	content, l.markerInfo, err = readMarker(l.marker)

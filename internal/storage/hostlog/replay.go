@@ -254,8 +254,9 @@ func (r *replayer) openFile(fileNumber uint64) error {
 
 func (r *replayer) closeFile() error {
 	file := r.file
-	if r.file = nil; file == nil {
+	if file == nil {
 		return nil
 	}
+	r.file = nil
 	return file.Close()
 }

@@ -3,7 +3,6 @@ package hostlog
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,10 +21,9 @@ type stagingHeader struct {
 	generation, groupKey, recordBytes, recordChecksum, commitSequence atomic.Uint64
 	consumedSequence, releasedSequence                                atomic.Uint64
 
-	// The writer writes these fields. answerSequence publishes the two after it.
+	// The writer writes these fields. answerSequence publishes isDurable.
 	answerSequence atomic.Uint64
 	isDurable      atomic.Bool
-	syncDuration   atomic.Int64
 	// releaseTarget is the sequence through which the node is asked to release its entries.
 	releaseTarget     atomic.Uint64
 	revokedGeneration atomic.Uint64
@@ -110,21 +108,15 @@ func (s *Staging) StageBatch(records []byte, commitSequence uint64) (sequence ui
 	return s.header.requestSequence.Add(1)
 }
 
-// Answer is the result of a request.
-type Answer struct {
-	// IsDurable is false if the writer has refused the request. An entry may then be in the log nevertheless.
-	IsDurable    bool
-	SyncDuration time.Duration
-}
-
-// TakeAnswer returns the answer to the last request, if it has one. That clears Node.NeedsCycle.
-func (s *Staging) TakeAnswer() (_ Answer, isAnswered bool) {
+// TakeAnswer returns the answer to the last request, if it has one. That clears Node.NeedsCycle. isDurable is false if
+// the writer has refused the request. Its entry may then be in the log nevertheless.
+func (s *Staging) TakeAnswer() (isDurable, isAnswered bool) {
 	sequence := s.header.requestSequence.Load()
 	if s.header.answerSequence.Load() != sequence {
-		return Answer{}, false
+		return false, false
 	}
 	s.header.consumedSequence.Store(sequence)
-	return Answer{s.header.isDurable.Load(), time.Duration(s.header.syncDuration.Load())}, true
+	return s.header.isDurable.Load(), true
 }
 
 // Release lets the writer reuse the entries through sequence. The node has durably recorded that it needs none of them.

@@ -167,7 +167,7 @@ func (w *Writer) collectRequests() (write pendingWrite, hasMore bool) {
 			if w.attachNode(node) {
 				w.accepted = append(w.accepted, node)
 			} else {
-				node.answerRequest(false, 0)
+				node.answerRequest(false)
 			}
 		case node.attachment != nil && w.appendEntry(&write, node):
 			w.accepted = append(w.accepted, node)
@@ -175,7 +175,7 @@ func (w *Writer) collectRequests() (write pendingWrite, hasMore bool) {
 			hasMore = true
 		default:
 			w.stats.RefusalCount++
-			node.answerRequest(false, 0)
+			node.answerRequest(false)
 		}
 	}
 	if len(w.accepted) == 0 {
@@ -267,7 +267,7 @@ func (w *Writer) answerRequests(write pendingWrite, err error, syncDuration time
 		w.stats.SyncTotal += syncDuration
 	}
 	for _, node := range w.accepted {
-		node.answerRequest(isDurable, syncDuration)
+		node.answerRequest(isDurable)
 	}
 }
 

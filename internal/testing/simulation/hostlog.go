@@ -237,6 +237,9 @@ func (p *relayProcess) listSlots() (slots []logSlot) {
 func (p *relayProcess) damageLog(damage func(*disk)) {
 	for _, damaged := range p.listSlots() {
 		p.damagedGenerations = append(p.damagedGenerations, damaged.generation)
+		if owner := damaged.owner; owner.host != nil && owner.snapshot == nil && owner.dependsOnDamagedLog() {
+			owner.markDamaged() // Its replay is in progress.
+		}
 	}
 	damage(p.disk)
 }
