@@ -3,7 +3,9 @@ package coordinator
 import (
 	"time"
 
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // maxReservationDelay is the time beyond the expected delay for which a Delete awaits a late member.
@@ -12,15 +14,65 @@ const maxReservationDelay = 100 * time.Millisecond
 // getAwaitedMembers returns the members without whose replies the round of s is not exhaustive. A member that is only
 // late counts if it may have the reservation without which a Delete fails.
 func (s *section) getAwaitedMembers() quorum.Set {
-	members := &s.group.members
 	if !s.round.LacksReservations() {
-		return members.getResponsive()
+		return s.getResponsiveMembers()
 	}
-	awaited := quorum.AllMembers &^ members.filter((*member).hasOutage)
+	awaited := quorum.AllMembers &^ s.group.members.filter((*member).hasOutage)
 	if s.isPastReservationDelay() {
-		awaited &^= s.outstanding &^ members.getResponsive()
+		awaited &^= s.outstanding &^ s.getResponsiveMembers()
 	}
 	return awaited
+}
+
+// getResponsiveMembers returns the members whose replies to s are worth waiting for.
+func (s *section) getResponsiveMembers() quorum.Set {
+	members := &s.group.members
+	if !s.awaitsLateMembers() {
+		return members.getResponsive()
+	}
+	return members.filter(func(m *member) bool { return m.now < s.computeWaitEndTime(m) })
+}
+
+// awaitsLateMembers reports whether the tasks that a quorum has not decided wait for an overdue member. Behind a relay,
+// a query goes to all members at once, so its repetition would only queue behind it. When two members are stale, that
+// and the write-backs would double the load whenever one of the others is late.
+func (s *section) awaitsLateMembers() bool { return s.phase != abd.PhaseStore && s.isRelayable() }
+
+// computeWaitEndTime returns the time until which a section with awaitsLateMembers waits for m. That is until its oldest
+// unanswered query has taken as long as a write-back would.
+func (s *section) computeWaitEndTime(m *member) time.Duration {
+	if m.hasOutage() {
+		return 0
+	}
+	startTime := m.now - m.getBacklogAge(wire.KindQuery, 0)
+	if s.outstanding.Contains(m.index) {
+		startTime = min(startTime, s.sendTime)
+	}
+	return startTime + max(m.delays.getHedgeDelay(abd.PhaseQuery), minHedgeDelay+m.delays.store.Mean())
+}
+
+// computeDecisionTime returns the time from which the overdue section s, which has a quorum, expects no further reply.
+func (s *section) computeDecisionTime() (decisionTime time.Duration) {
+	for memberIndex := range s.outstanding.All() {
+		if s.awaitsLateMembers() {
+			decisionTime = max(decisionTime, s.computeWaitEndTime(s.getMember(memberIndex)))
+		}
+	}
+	return decisionTime
+}
+
+// isComplete reports whether s, which has just got a reply and has a quorum, expects no further one.
+func (s *section) isComplete() bool {
+	if s.awaitsLateMembers() {
+		now := s.group.members.now
+		for memberIndex := range s.outstanding.All() {
+			if now < s.computeWaitEndTime(s.getMember(memberIndex)) {
+				return false
+			}
+		}
+		return true
+	}
+	return (s.phase == abd.PhaseQuery && s.isHedged) || s.outstanding&s.group.members.getResponsive() == 0
 }
 
 // awaitsReservation reports whether t is a Delete that stays in s for the reply of such a member. A repetition of its
@@ -40,5 +92,5 @@ func (s *section) isPastReservationDelay() bool {
 func (s *section) canAwaitClocks() bool {
 	inFlight := s.group.queue.inFlight[s.phase]
 	hasCapacity := 2*inFlight.sectionCount <= maxInFlightBatches && 2*inFlight.byteCount <= maxInFlightBytes
-	return hasCapacity || s.outstanding&s.group.members.getResponsive() != 0
+	return hasCapacity || s.outstanding&s.getResponsiveMembers() != 0
 }

@@ -59,8 +59,8 @@ type delivery struct {
 	// minTimeout is the shortest timeout of the calls of the tasks.
 	minTimeout                      time.Duration
 	sendTime, retryTime, retryDelay time.Duration
-	// dialTime, unless it is 0, is the time until which a dialBudget has postponed a direct request.
-	dialTime time.Duration
+	// bypassTime, unless it is 0, is the time until which a bypassBudget has postponed a direct request.
+	bypassTime time.Duration
 	// lastSequences holds loopContext.lastSequence at the last transmission to each member.
 	lastSequences [quorum.MemberCount]uint64
 }

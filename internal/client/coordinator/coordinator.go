@@ -56,6 +56,7 @@ type Coordinator struct {
 	loops           [maxLoopCount]*loop
 	activeLoopCount atomic.Uint32
 	refusedCount    atomic.Uint64
+	knownRoutes     atomic.Pointer[knownRoutes]
 }
 
 // Connect reads the directory from one of config.Seeds.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
@@ -13,11 +14,13 @@ import (
 // flusher decides when the groups of a loop send their waiting tasks.
 type flusher struct {
 	*loopContext
-	groups  *groupTable
-	relays  *relayTable
-	sender  *sender
-	builder batchBuilder
-	policy  pacing.FlushPolicy
+	groups *groupTable
+	relays *relayTable
+	sender *sender
+	// loopCount is the number of active loops.
+	loopCount *atomic.Uint32
+	builder   batchBuilder
+	policy    pacing.FlushPolicy
 	// phaseTimes holds the earliest flush of each phase, by Config.BatchInterval and FlushPolicy.StoreInterval.
 	phaseTimes [abd.PhaseCount]time.Duration
 	// lastSendTimes holds the time of the last batch of each phase.
@@ -94,7 +97,8 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 	if len(f.outbox.unflushed) > 0 {
 		flush := pacing.Flush{StartTime: startTime, ConnectionCount: len(f.outbox.unflushed)}
 		flush.OperationCount = int(f.stats.BatchedOperationCount - previousOperationCount)
-		flush.SectionCount = f.sender.frames.sectionCount - previousSectionCount
+		// The other loops send as many sections to the same relays.
+		flush.SectionCount = (f.sender.frames.sectionCount - previousSectionCount) * int(f.loopCount.Load())
 		if !isOnlyCall {
 			f.requestReplyHolds()
 		}

@@ -2,18 +2,20 @@ package coordinator
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// heldBatch is a call with one operation in each group, whose host frames only the test answers. No time passes.
+// heldBatch is a call with one operation in each group, whose host frames only the test answers.
 type heldBatch struct {
 	*hostNetwork
 	call *scriptedCall
@@ -25,17 +27,21 @@ type heldBatch struct {
 func runWithHeldBatch(t *testing.T, script func(b *heldBatch)) {
 	runWithKnownRelays(t, func(n *hostNetwork, kind Kind) {
 		n.runCalls(kind, n.names[:], time.Second)
-		for index := range n.hosts {
-			n.changeHost(index, func(host *scriptedHost) { host.holdsHostFrames = true })
-		}
-		b := &heldBatch{hostNetwork: n, call: n.startCall(kind, n.names[:])}
-		b.takeFrames()
-		if kind == KindPut {
-			b.answerHosts(0, 1, 2, 3, 4)
-			b.takeFrames()
-		}
-		script(b)
+		script(n.holdBatch(kind))
 	})
+}
+
+func (n *hostNetwork) holdBatch(kind Kind) *heldBatch {
+	for index := range n.hosts {
+		n.changeHost(index, func(host *scriptedHost) { host.holdsHostFrames = true })
+	}
+	b := &heldBatch{hostNetwork: n, call: n.startCall(kind, n.names[:])}
+	b.takeFrames()
+	if kind == KindPut {
+		b.answerHosts(0, 1, 2, 3, 4)
+		b.takeFrames()
+	}
+	return b
 }
 
 func (b *heldBatch) takeFrames() {
@@ -305,4 +311,57 @@ func TestHostWithTwoMembersOfAGroupCountsForBoth(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestFurtherLoopStartsWithTheRelaysOfTheFirst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * processorsPerLoop))
+	runWithKnownRelays(t, func(n *hostNetwork, kind Kind) {
+		n.runCalls(kind, n.names[:], time.Second)
+		for range minBusyWindowCount {
+			n.coordinator.loops[0].adjustLoopCount(1)
+		}
+		// The first name of a call selects its loop.
+		first := slices.IndexFunc(n.names[:], func(name string) bool { return uint32(register.HashNameString(name))%2 == 1 })
+		n.runCalls(kind, slices.Concat(n.names[first:], n.names[:first]), 5*hostCallInterval)
+		n.checkDirectTraffic(0, 0)
+		if actual := len(n.coordinator.loops[1].groups.all); actual != hostNodeCount {
+			n.t.Errorf("the second loop has used %d groups, expected %d", actual, hostNodeCount)
+		}
+	})
+}
+
+// Hosts 0 and 1 have missed the last write of every name, so each read needs all three others.
+func TestReadsWithTwoStaleHostsWaitForALateOne(t *testing.T) {
+	const storeDuration = 10 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		delay                  time.Duration
+		expectedWriteBackCount uint64
+	}{"late": {storeDuration, 0}, "paused": {2 * storeDuration, hostNodeCount}} {
+		t.Run(name, func(t *testing.T) {
+			runHostScript(t, func(t *testing.T, n *hostNetwork) {
+				n.runCalls(KindGet, n.names[:], time.Second)
+				n.coordinator.loops[0].inbox.postEvent(func() {
+					for _, g := range n.coordinator.loops[0].groups.all {
+						g.members.delays.store = pacing.MovingAverage(storeDuration)
+					}
+				})
+				b, previous := n.holdBatch(KindGet), n.coordinator.Stats()
+				for hostIndex := range 2 {
+					b.combineReplies(b.frames[hostIndex], func(section sentFrame) { b.answerFrames([]sentFrame{section}, nil) })
+				}
+				b.answerHosts(2, 3)
+				time.Sleep(testCase.delay)
+				synctest.Wait()
+				stats := n.coordinator.Stats()
+				addedCount := stats.BatchedOperationCount - previous.BatchedOperationCount
+				if expected := testCase.expectedWriteBackCount; stats.WriteBackCount != expected || addedCount != expected {
+					t.Errorf("%d further requests included %d write-backs, expected %d of both",
+						addedCount, stats.WriteBackCount, expected)
+				}
+				b.takeFrames()
+				b.answerHosts(0, 1, 2, 3, 4)
+				b.checkResults()
+			})
+		})
+	}
 }

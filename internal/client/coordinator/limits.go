@@ -83,6 +83,9 @@ const (
 	maxRetryDelay = 100 * time.Millisecond
 	// A member is backlogged while a request has been unanswered for backlogTolerance beyond the hedge delay.
 	backlogTolerance = 100 * time.Millisecond
+	// relayedBacklogTolerance replaces it for a query that goes to all members. A paused host answers all queries of this
+	// time at once when it resumes.
+	relayedBacklogTolerance = 20 * time.Millisecond
 	// A member is later than the others once it exceeds their round trip by 1/hedgeMarginDivisor, or by maxHedgeMargin.
 	hedgeMarginDivisor = 8
 	maxHedgeMargin     = 50 * time.Millisecond
@@ -125,6 +128,9 @@ const (
 	maxLoopCount = 8
 	// processorsPerLoop leaves a processor for the callers and the socket readers of each loop.
 	processorsPerLoop = 2
+	// The loops double only after minBusyWindowCount saturated windows in a row. A shorter saturation is usually a stall
+	// of the machine, which more loops would prolong.
+	minBusyWindowCount = 3
 )
 
 // Reporting of slow members.

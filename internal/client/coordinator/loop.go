@@ -22,9 +22,10 @@ type loop struct {
 	signal      platform.Signal
 	// isFull is the result of groupTable.isFull at the end of the last iteration.
 	isFull atomic.Bool
-	// concurrency is used only by run.
-	concurrency pacing.ConcurrencyPolicy
-	inbox       inbox
+	// concurrency and busyWindowCount are used only by run.
+	concurrency     pacing.ConcurrencyPolicy
+	busyWindowCount int
+	inbox           inbox
 
 	// mutex is held for an iteration, and guards the remaining fields. The data path never waits for it.
 	mutex       sync.Mutex
@@ -90,13 +91,13 @@ func newLoop(c *Coordinator, index int) *loop {
 	l.context = loopContext{config: &c.config, client: c.client, inbox: &l.inbox, routes: c.routes.Load(), timerTime: never}
 	context, groups := &l.context, &l.groups
 	l.calls = callList{loopContext: context}
-	l.relays = relayTable{loopContext: context}
+	l.relays = relayTable{loopContext: context, knownRoutes: &c.knownRoutes}
 	l.groups = groupTable{loopContext: context, calls: &l.calls, relays: &l.relays}
 	l.admitter = admitter{loopContext: context, calls: &l.calls, groups: groups, expiryTime: never}
 	l.sender = sender{loopContext: context, groups: groups, frames: hostFrameWriter{loopContext: context}}
 	l.decider = decider{loopContext: context, groups: groups, writer: abd.NewWriter(c.config.Runtime.Random())}
 	l.flusher = flusher{
-		loopContext: context, groups: groups, relays: &l.relays, sender: &l.sender,
+		loopContext: context, groups: groups, relays: &l.relays, sender: &l.sender, loopCount: &c.activeLoopCount,
 		builder: batchBuilder{loopContext: context}, policy: pacing.FlushPolicy{Parameters: c.config.Pacing},
 	}
 	l.receiver = receiver{loopContext: context, groups: groups, sender: &l.sender, decider: &l.decider, flusher: &l.flusher}
@@ -209,7 +210,26 @@ func (l *loop) completeCalls(completed []completion) {
 func (l *loop) adjustLoopCount(utilization float64) {
 	count, maxCount := l.index+1, min(runtime.GOMAXPROCS(0)/processorsPerLoop, maxLoopCount)
 	nextCount := max(l.concurrency.ChooseCount(count, maxCount, utilization), l.coordinator.config.MinLoopCount)
+	if nextCount <= count {
+		l.busyWindowCount = 0
+	} else if !l.prepareGrowth() {
+		return
+	}
 	l.coordinator.activeLoopCount.CompareAndSwap(uint32(count), uint32(nextCount))
+}
+
+// prepareGrowth follows a saturated window, and reports whether further loops may start. It gives them its routes,
+// because each would otherwise open a connection to every node to find the relays.
+func (l *loop) prepareGrowth() (isDue bool) {
+	l.busyWindowCount++
+	if l.busyWindowCount < minBusyWindowCount {
+		return false
+	}
+	l.busyWindowCount = 0
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.relays.publishRoutes(l.groups.listMembers)
+	return true
 }
 
 // shutDown fails every call and closes every connection. The inbox accepts no further call.

@@ -78,24 +78,31 @@ func (t *memberTable) isRelayable(bodyBytes int) bool {
 // only those wake up for queries. Different groups start at different members, which spreads the load over the zones.
 //
 // In a cluster with relays, a call would wait for the slowest of many hosts. A query with isRedundant therefore goes to
-// every member that answers, also a late one, and three return values, so that any quorum decides it
+// every member without a backlog, also a late one, and three return values, so that any quorum decides it
 // (journal/store-phase.md).
 func (t *memberTable) selectQueried(isRedundant bool) (queried, valueSources quorum.Set) {
 	order, availableCount := t.health.Rank(t.now, t.delays.getExpectedDelay(), t.description.firstMemberIndex)
 	// A backlog drains only if new queries avoid it. Their hedges would otherwise take the capacity that it needs.
 	var backlogAges [quorum.MemberCount]time.Duration
 	toleratedAge := t.delays.getHedgeDelay(abd.PhaseQuery) + backlogTolerance
-	for _, memberIndex := range order[:max(availableCount, quorum.Size)] {
-		backlogAges[memberIndex] = t.byIndex[memberIndex].getBacklogAge(wire.KindQuery, toleratedAge)
+	if isRedundant {
+		toleratedAge += relayedBacklogTolerance - backlogTolerance
 	}
-	if backlogAges != [quorum.MemberCount]time.Duration{} {
+	currentCount := 0
+	for _, memberIndex := range order[:availableCount] {
+		backlogAges[memberIndex] = t.byIndex[memberIndex].getBacklogAge(wire.KindQuery, toleratedAge)
+		if backlogAges[memberIndex] == 0 {
+			currentCount++
+		}
+	}
+	if currentCount < availableCount {
 		slices.SortStableFunc(order[:availableCount], func(a, b int) int {
 			return cmp.Compare(backlogAges[a], backlogAges[b])
 		})
 	}
 	queriedCount, sourceCount := quorum.Size, 1
 	if isRedundant {
-		queriedCount, sourceCount = max(availableCount, quorum.Size), quorum.Size
+		queriedCount, sourceCount = max(currentCount, quorum.Size), quorum.Size
 	}
 	zone := t.config.Zone
 	for position, memberIndex := range order[:queriedCount] {

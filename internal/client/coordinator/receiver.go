@@ -73,8 +73,8 @@ func (r *receiver) handleReply(set *hostSet, id requestID, relay *relayConnectio
 	roundTrip := r.recordReply(g, replier, id)
 	if relay != nil {
 		replier.route.recordRelayedReply(relay)
-	} else if replier.hasRelayFailed() && !replier.route.relay.dials.hasDirectReply {
-		r.endDialBudget(&replier.route.relay.dials, roundTrip)
+	} else if replier.hasRelayFailed() && !replier.route.relay.bypasses.hasDirectReply {
+		r.endBypassBudget(&replier.route.relay.bypasses, roundTrip)
 	}
 	if id.isBarrier {
 		if isOK {
@@ -119,14 +119,14 @@ func (r *receiver) recordReply(g *group, replier *member, id requestID) (roundTr
 	return roundTrip
 }
 
-// endDialBudget passes a direct reply that took roundTrip to the budget of a silent relay, and advances the retries that
-// wait for a dial.
-func (r *receiver) endDialBudget(budget *dialBudget, roundTrip time.Duration) {
+// endBypassBudget passes a direct reply that took roundTrip to the budget of a silent relay, and advances the retries that
+// wait for it.
+func (r *receiver) endBypassBudget(budget *bypassBudget, roundTrip time.Duration) {
 	budget.recordDirectReply(roundTrip, r.now)
 	for _, set := range r.groups.sets {
 		for _, b := range set.batches {
 			for sectionIndex := range b.undecided.All() {
-				if s := b.getSection(sectionIndex); s.dialTime != 0 {
+				if s := b.getSection(sectionIndex); s.bypassTime != 0 {
 					b.scheduleRetry(s, min(s.retryTime, budget.nextTime))
 				}
 			}
@@ -208,8 +208,10 @@ func (r *receiver) advanceSections(
 			r.recordQuorum(s, roundTrip)
 		}
 		r.replyAddress = set.hosts[hostIndex].members[sectionIndex].address
-		isHedgedQuery := s.phase == abd.PhaseQuery && s.isHedged
-		r.decider.decideSection(s, isHedgedQuery || s.outstanding&s.group.members.getResponsive() == 0)
+		r.decider.decideSection(s, s.isComplete())
+		if len(s.tasks) > 0 && s.awaitsLateMembers() {
+			b.scheduleRetry(s, min(s.retryTime, max(s.computeDecisionTime(), r.now+minHedgeDelay)))
+		}
 		b.endSectionIfEmpty(s)
 	}
 	if b.undecided == 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/hostport"
@@ -19,7 +20,7 @@ type relayConnection struct {
 	lastReplyTime     time.Duration
 	// silenceStartTime is the time of the first request since lastReplyTime or the last disconnection, or 0.
 	silenceStartTime time.Duration
-	dials            dialBudget
+	bypasses         bypassBudget
 	// probed is the last member for which permitProbe started a probe, at probeTime.
 	probed    *member
 	probeTime time.Duration
@@ -29,11 +30,11 @@ type relayConnection struct {
 func (r *relayConnection) recordRequest() { r.silenceStartTime = cmp.Or(r.silenceStartTime, r.now) }
 
 func (r *relayConnection) recordReply() {
-	r.lastReplyTime, r.silenceStartTime, r.dials = r.now, 0, dialBudget{}
+	r.lastReplyTime, r.silenceStartTime, r.bypasses = r.now, 0, bypassBudget{}
 }
 
 func (r *relayConnection) recordDisconnect() {
-	r.refusesHostFrames, r.silenceStartTime, r.dials = false, 0, dialBudget{}
+	r.refusesHostFrames, r.silenceStartTime, r.bypasses = false, 0, bypassBudget{}
 }
 
 // permitProbe reports whether a member that is silent or disconnected may get a direct request that no quorum needs.
@@ -58,19 +59,20 @@ func (r *relayConnection) isHostRunning() bool {
 	return r.lastReplyTime > r.probeTime || errors.Is(r.peer.Err(), platform.ErrConnectionRefused)
 }
 
-// dialBudget limits the direct connections that are opened during one silence of a relay. If the cause is a stall of
-// the host, the network or the coordinator, the nodes are as late as their relay, and handshakes would prolong it.
-type dialBudget struct {
+// bypassBudget limits the members that get direct requests during one silence of a relay. If the cause is a stall of
+// the host, the network or the coordinator, the nodes are as late as their relay, and handshakes and wakeups would
+// prolong it.
+type bypassBudget struct {
 	// hasDirectReply reports that a node has answered directly. If the relay is still silent at nextTime, it alone has
-	// failed, and every dial is permitted.
+	// failed, and every bypass is permitted.
 	hasDirectReply bool
-	// permitted is the last member that may be dialed. The next one may be at nextTime, which is interval later.
+	// permitted is the last member that may get direct requests. The next one may at nextTime, which is interval later.
 	permitted          *member
 	nextTime, interval time.Duration
 }
 
-// permitDial permits one member at a time, at intervals that double up to relayProbeInterval.
-func (b *dialBudget) permitDial(candidate *member, now time.Duration) bool {
+// permitBypass permits one member at a time, at intervals that double up to relayProbeInterval.
+func (b *bypassBudget) permitBypass(candidate *member, now time.Duration) bool {
 	if candidate == b.permitted {
 		return true
 	}
@@ -84,7 +86,7 @@ func (b *dialBudget) permitDial(candidate *member, now time.Duration) bool {
 
 // recordDirectReply records the first direct reply, which took roundTrip. It leaves the relay as long again, because at
 // the end of a stall of the host a node can answer first.
-func (b *dialBudget) recordDirectReply(roundTrip, now time.Duration) {
+func (b *bypassBudget) recordDirectReply(roundTrip, now time.Duration) {
 	b.hasDirectReply, b.nextTime = true, now+min(max(roundTrip, minHedgeDelay), relayProbeInterval)
 }
 
@@ -92,6 +94,41 @@ func (b *dialBudget) recordDirectReply(roundTrip, now time.Duration) {
 type relayTable struct {
 	*loopContext
 	connections []*relayConnection
+	// knownRoutes is shared by the loops.
+	knownRoutes *atomic.Pointer[knownRoutes]
+}
+
+// knownRoutes is an immutable copy of the routes of one loop, by the address of the member.
+type knownRoutes map[string]knownRoute
+
+type knownRoute struct {
+	relayAddress  string
+	isUsable      bool
+	lastReplyTime time.Duration
+}
+
+// publishRoutes makes the routes of members the first ones of the other loops.
+func (t *relayTable) publishRoutes(members iter.Seq[*member]) {
+	published := make(knownRoutes)
+	for m := range members {
+		if relay := m.route.relay; relay != nil {
+			published[m.address] = knownRoute{relay.address, m.route.isUsable, relay.lastReplyTime}
+		}
+	}
+	t.knownRoutes.Store(&published)
+}
+
+// guessRoute returns the first route to memberAddress. A relay refuses a request at once if the member is not its own.
+func (t *relayTable) guessRoute(memberAddress string) relayRoute {
+	if published := t.knownRoutes.Load(); published != nil {
+		if known, exists := (*published)[memberAddress]; exists {
+			relay := t.getRelay(known.relayAddress)
+			relay.lastReplyTime = max(relay.lastReplyTime, known.lastReplyTime)
+			return relayRoute{relay: relay, isUsable: known.isUsable}
+		}
+	}
+	relay := t.findRelayOfHost(memberAddress)
+	return relayRoute{relay: relay, isUsable: relay != nil}
 }
 
 func (t *relayTable) getRelay(address string) *relayConnection {

@@ -62,8 +62,12 @@ func (r *retrier) retryBatch(set *hostSet, b *batch) {
 }
 
 func (r *retrier) retrySection(set *hostSet, s *section) {
+	if decisionTime := s.computeDecisionTime(); s.round.Counted().IsQuorum() && r.now < decisionTime {
+		s.retryTime = decisionTime
+		return
+	}
 	s.retryCount++
-	s.dialTime = 0
+	s.bypassTime = 0
 	if s.retryCount == 1 {
 		s.overdue = s.outstanding &^ s.group.members.filter(s.isRelayLate)
 	}
@@ -83,7 +87,7 @@ func (r *retrier) retrySection(set *hostSet, s *section) {
 		hedgeTime = never
 	}
 	s.retryDelay = min(2*s.retryDelay, maxRetryDelay)
-	s.retryTime = min(r.now+max(s.retryDelay, r.computeBackoffDelay(set, s)), hedgeTime, cmp.Or(s.dialTime, never))
+	s.retryTime = min(r.now+max(s.retryDelay, r.computeBackoffDelay(set, s)), hedgeTime, cmp.Or(s.bypassTime, never))
 	r.refreshIfDue(s)
 }
 
@@ -98,7 +102,7 @@ func (s *section) isRelayLate(receiver *member) bool {
 func (s *section) bypassFailedRelays() {
 	for memberIndex := range (s.outstanding & s.relayed).All() {
 		if receiver := s.getMember(memberIndex); !receiver.route.isUsable ||
-			(receiver.hasRelayFailed() && !s.postponeDial(receiver)) {
+			(receiver.hasRelayFailed() && !s.postponeBypass(receiver)) {
 			receiver.route.isUsable = false
 			s.outstanding &^= quorum.SetOf(memberIndex)
 		}

@@ -26,8 +26,7 @@ type relayRoute struct {
 func (m *member) selectRelay(r *request) bool {
 	route := &m.route
 	if route.relay == nil && *route == (relayRoute{}) {
-		route.relay = m.relays.findRelayOfHost(m.address)
-		route.isUsable = route.relay != nil // The relay refuses the request at once if the member is not its own.
+		*route = m.relays.guessRoute(m.address)
 	}
 	switch {
 	case route.isUsable && m.isSilent() && m.hasRelayFailed():
@@ -53,9 +52,10 @@ func (m *member) permitFallback() bool {
 	return relay == nil || relay.lastReplyTime == 0 || (m.direct.peer.IsOpen() && !m.isSilent()) || relay.permitProbe(m)
 }
 
-// isDialPostponed reports whether a relayable request that a quorum needs must not yet open a direct connection.
-func (m *member) isDialPostponed() bool {
-	return m.hasRelayFailed() && !m.direct.peer.IsOpen() && !m.route.relay.dials.permitDial(m, m.now)
+// isBypassPostponed reports whether a relayable request that a quorum needs must not yet go to the member's own
+// address.
+func (m *member) isBypassPostponed() bool {
+	return m.hasRelayFailed() && !m.route.relay.bypasses.permitBypass(m, m.now)
 }
 
 // getEndpoint returns the destination of a control call. It uses the relay only if that saves a dial.

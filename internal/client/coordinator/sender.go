@@ -94,7 +94,7 @@ func (x *sender) transmit(s *section, members quorum.Set) (isQueued bool) {
 // sendFallback queues the relayable request of s for the receiver's own address, if that is permitted. isNeeded reports
 // that a quorum depends on it.
 func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNeeded bool) (isQueued bool) {
-	if isNeeded && s.postponeDial(receiver) {
+	if isNeeded && s.postponeBypass(receiver) {
 		return false
 	}
 	if !isNeeded && !receiver.permitFallback() {
@@ -108,12 +108,12 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 	return true
 }
 
-// postponeDial reports whether s must not yet open a direct connection to receiver, and if so lowers dialTime.
-func (s *section) postponeDial(receiver *member) bool {
-	if !receiver.isDialPostponed() {
+// postponeBypass reports whether s must not yet go to the receiver's own address, and if so lowers bypassTime.
+func (s *section) postponeBypass(receiver *member) bool {
+	if !receiver.isBypassPostponed() {
 		return false
 	}
-	s.dialTime = min(cmp.Or(s.dialTime, never), receiver.route.relay.dials.nextTime)
+	s.bypassTime = min(cmp.Or(s.bypassTime, never), receiver.route.relay.bypasses.nextTime)
 	return true
 }
 
