@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -56,6 +57,9 @@ func (a *admitter) abortCall(aborted *Call, getCause func(*group, *Operation) er
 			g.queue.hasEndedTasks = true
 			if a.now >= aborted.expiryTime {
 				g.overload.recordTimeout(aborted, operation.Phase())
+			}
+			if operation.Phase() == abd.PhaseQuery { // The queries of other operations may have ended long before.
+				aborted.queryEndTime, aborted.queryEndAddress = a.now, ""
 			}
 			ended := task{operation: operation, call: aborted, operationIndex: int32(index)}
 			a.groups.executeAction(g, &ended, operation.Fail(getCause(g, operation)))

@@ -141,6 +141,9 @@ const (
 	slowFactor    = 4
 	// diagnosisInterval separates two checks for slow members, and so bounds the rate of log records.
 	diagnosisInterval = time.Second
+	// maxDiagnosisAge is the time without a request or a reply after which Stats has no diagnosis of a member. It is
+	// below the 5 minutes after which the alert for a slow member fires.
+	maxDiagnosisAge = time.Minute
 )
 
 // Limits of a scan.

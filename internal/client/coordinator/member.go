@@ -37,8 +37,20 @@ type member struct {
 	isSyncRelayed bool
 	barrierTimes  perKind[barrierTimes]
 
+	memberDiagnosis
+}
+
+// memberDiagnosis describes the node at the member's current address.
+type memberDiagnosis struct {
 	hedgeCount, errorCount uint64
+	lastFailureTime        time.Duration
 	isSlow                 bool
+}
+
+// hasRecentUse reports whether the round trip and isSlow rest on an event within maxDiagnosisAge before now.
+func (m *member) hasRecentUse(now time.Duration) bool {
+	lastUseTime := max(m.roundTrip.sendTime, m.roundTrip.sampleTime, m.lastFailureTime)
+	return lastUseTime != 0 && now-lastUseTime < maxDiagnosisAge
 }
 
 func (m *member) isSilent() bool  { return m.health.IsSilent(m.now, m.delays.getExpectedDelay()) }
@@ -99,7 +111,7 @@ func (m *member) recordReply(kind wire.Kind, sequence uint64, roundTrip time.Dur
 
 // recordFailure records a refusal, or with nil a failure that the connection describes.
 func (m *member) recordFailure(refusal error) {
-	m.refusal = refusal
+	m.refusal, m.lastFailureTime = refusal, m.now
 	m.errorCount++
 	m.health.RecordFailure()
 }

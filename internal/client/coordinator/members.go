@@ -48,6 +48,7 @@ func (t *memberTable) setDescription(description *groupDescription) {
 		switch {
 		case t.description == nil || current.address != described.Address:
 			current.route = relayRoute{}
+			current.roundTrip, current.memberDiagnosis = roundTripMeter{}, memberDiagnosis{}
 		case t.description.View[memberIndex] != description.View[memberIndex]:
 			current.route.discoveryTime = 0 // The member may have restarted with another relay port.
 		}

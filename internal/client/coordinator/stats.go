@@ -69,7 +69,7 @@ type Stats struct {
 
 	ReadLatency, WriteLatency LatencyHistogram
 
-	// Groups describes each group that an operation has needed, in ascending order of ID.
+	// Groups describes each group that an operation has needed and that still has shards, in ascending order of ID.
 	Groups []GroupStats
 }
 
@@ -80,10 +80,11 @@ type GroupStats struct {
 	Members                   [quorum.MemberCount]MemberStats
 }
 
-// MemberStats describes one member as a client sees it.
+// MemberStats describes one member as a client sees it, since the member has had its address.
 type MemberStats struct {
 	Address string
-	// RoundTrip is the average time to answer a query over about the last second of use, or 0 before the first reply.
+	// RoundTrip is the average time to answer a query over about the last second of use, or 0 before the first
+	// reply. It is 0 again, and IsSlow is false, after a minute without use.
 	RoundTrip time.Duration
 	// HedgeCount counts the requests that the member did not answer in time, and that others answered instead.
 	HedgeCount uint64
@@ -154,6 +155,7 @@ func (l *loop) addStats(total *Stats) {
 
 // addGroupStats adds each group to total. It sets RoundTrip and IsSlow of MemberStats only if includesDiagnosis.
 func (t *groupTable) addGroupStats(total *Stats, includesDiagnosis bool) {
+	now := t.config.Runtime.Now() // An idle loop does not advance its own time.
 	for _, g := range t.all {
 		group := GroupStats{
 			Group: g.members.description.ID.String(), ReadLatency: g.queue.readLatency, WriteLatency: g.queue.writeLatency,
@@ -163,13 +165,15 @@ func (t *groupTable) addGroupStats(total *Stats, includesDiagnosis bool) {
 			*stats = MemberStats{
 				Address: member.address, HedgeCount: member.hedgeCount, ErrorCount: member.errorCount,
 			}
-			if includesDiagnosis && !g.queue.isBulk {
+			if includesDiagnosis && !g.queue.isBulk && member.hasRecentUse(now) {
 				stats.RoundTrip, stats.IsSlow = member.roundTrip.average, member.isSlow
 			}
 		}
 		total.ReadLatency.add(&group.ReadLatency)
 		total.WriteLatency.add(&group.WriteLatency)
-		total.addGroup(&group)
+		if g.members.description.hasShards {
+			total.addGroup(&group)
+		}
 	}
 }
 
