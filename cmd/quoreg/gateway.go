@@ -13,6 +13,7 @@ import (
 	"github.com/korimo/quoreg/internal/gateway"
 	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/metrics"
+	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
@@ -83,16 +84,12 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	process.ConfigureCollector(gatewayGCPercent, gatewayMinGarbageBytes)
-	runtime, err := platform.NewPreciseSystem()
+	backend, shared, err := c.startBackend(credentials, logger)
 	if err != nil {
 		return err
 	}
-	backend := gateway.StartClusterBackend(coordinator.Config{
-		Runtime: runtime, Network: transport.Dialer{TLS: credentials.ClientConfig()},
-		Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval, Logger: logger,
-	})
 	defer backend.Close()
-	server, err := c.startServer(backend, credentials, source.users, logger)
+	server, err := c.startServer(backend, shared, credentials, source.users, logger)
 	if err != nil {
 		return err
 	}
@@ -116,8 +113,33 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return nil
 }
 
+// startBackend also returns the reactor of the coordinator, which is nil on macOS.
+func (c *gatewayCommand) startBackend(
+	credentials *security.Credentials, logger *slog.Logger,
+) (backend *gateway.ClusterBackend, shared *reactor.Reactor, err error) {
+	runtime, err := platform.NewPreciseSystem()
+	if err != nil {
+		return nil, nil, err
+	}
+	dialer := transport.Dialer{TLS: credentials.ClientConfig()}
+	config := coordinator.Config{
+		Runtime: runtime, Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval,
+		Logger: logger,
+	}
+	if reactor.IsSupported {
+		shared, err = reactor.New(runtime)
+		if err != nil {
+			return nil, nil, fmt.Errorf("create the poller for node connections: %w", err)
+		}
+		dialer.Reactor, config.FirstLoop = shared, shared.GetTask()
+	}
+	config.Network = dialer
+	return gateway.StartClusterBackend(config), shared, nil
+}
+
 func (c *gatewayCommand) startServer(
-	backend gateway.Backend, credentials *security.Credentials, users *acl.Users, logger *slog.Logger,
+	backend gateway.Backend, shared *reactor.Reactor, credentials *security.Credentials, users *acl.Users,
+	logger *slog.Logger,
 ) (*gateway.Server, error) {
 	clientAuth := tls.RequireAndVerifyClientCert
 	if users != nil && !c.RequireClientCert {
@@ -131,7 +153,7 @@ func (c *gatewayCommand) startServer(
 	logger.Info("serving RESP",
 		"address", listener.Addr().String(), "tls", credentials != nil, "has_password", users != nil)
 	return gateway.Serve(listener.(*net.TCPListener), gateway.Config{
-		Backend: backend, TLS: credentials.ServerConfig(clientAuth), Users: users, Timeout: c.Timeout,
+		Backend: backend, Reactor: shared, TLS: credentials.ServerConfig(clientAuth), Users: users, Timeout: c.Timeout,
 		MaxConnectionCount: c.MaxConnections, MaxOutputBytes: int(c.MaxOutputBytes),
 		AdvertisedAddress: string(c.Advertise), SlowLogThreshold: c.SlowlogThreshold,
 		ListenTime: listenTime, Version: getVersion(), Logger: logger,

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
@@ -39,6 +40,10 @@ type dispatcher struct {
 	signal        platform.Signal
 	readCallCount atomic.Int64
 	runner        iterationRunner
+	// reactor is Config.Reactor. While ownsReactor is true, each iteration also runs the coordinator.
+	reactor     *reactor.Reactor
+	ownsReactor bool
+	ownership   ownershipMeter
 
 	mutex sync.Mutex
 	queue []*connection
@@ -50,18 +55,23 @@ type dispatcher struct {
 	isStopped   bool
 }
 
-func newDispatcher(acceptQueue *acceptQueue) (*dispatcher, error) {
+func newDispatcher(acceptQueue *acceptQueue, shared *reactor.Reactor) (*dispatcher, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	if err := acceptQueue.addToPoller(poller); err != nil {
+	err = acceptQueue.addToPoller(poller)
+	if err == nil && shared != nil {
+		err = shared.AddOwnerDescriptor(poller.descriptor)
+	}
+	if err != nil {
 		poller.close()
 		return nil, err
 	}
 	return &dispatcher{
 		acceptQueue: acceptQueue,
 		poller:      poller,
+		reactor:     shared,
 		signal:      platform.System{}.NewSignal(),
 		runner:      iterationRunner{neededWorkerCount: 1},
 		connections: make(map[int]*connection),
@@ -104,33 +114,53 @@ func (d *dispatcher) stop() {
 
 func (d *dispatcher) unlockAndWake() {
 	state := d.state
+	isInReactor := state != notWaiting && d.ownsReactor
 	d.state = notWaiting
 	d.mutex.Unlock()
-	switch state {
-	case waitingForSockets:
+	switch {
+	case isInReactor:
+		d.reactor.Interrupt()
+	case state == waitingForSockets:
 		d.poller.interruptWait()
-	case waitingForCalls:
+	case state == waitingForCalls:
 		d.signal.Notify()
-	case notWaiting:
 	}
 }
 
 func (d *dispatcher) runIterations() {
 	defer d.poller.close()
+	d.setOwnership(d.reactor != nil)
+	defer d.setOwnership(false)
 	var ready []*connection
 	for {
 		state, isStopped := d.chooseWaitState()
 		if isStopped {
 			return
 		}
-		if state == waitingForCalls {
-			d.poller.setWakeups(false)
-			d.signal.Wait(maxPollDelay)
-		}
-		ready = d.takeReadyConnections(d.poller.pollEvents(state == waitingForSockets), ready[:0])
+		ready = d.takeReadyConnections(d.waitForEvents(state), ready[:0])
 		d.runner.serveReadyConnections(ready)
 		clear(ready)
+		if d.ownsReactor {
+			d.reactor.Poll() // A flush that is due includes the commands that this iteration has read.
+		}
+		if d.reactor != nil {
+			d.adjustOwnership()
+		}
 	}
+}
+
+// waitForEvents returns the result of poller.pollEvents.
+func (d *dispatcher) waitForEvents(state waitState) (eventCount int) {
+	switch {
+	case d.ownsReactor:
+		d.waitInReactor(state)
+	case state == waitingForSockets:
+		return d.poller.pollEvents(true)
+	case state == waitingForCalls:
+		d.poller.setWakeups(false)
+		d.signal.Wait(maxPollDelay)
+	}
+	return d.poller.pollEvents(false)
 }
 
 func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {

@@ -22,6 +22,7 @@ import (
 	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
+	"github.com/korimo/quoreg/internal/network/reactor"
 )
 
 // Defaults for the zero fields of Config.
@@ -35,6 +36,8 @@ const (
 // Config configures a Server. Only Backend is required.
 type Config struct {
 	Backend Backend
+	// Reactor, if not nil, has the sockets and the first loop of Backend. The dispatcher owns it unless it is saturated.
+	Reactor *reactor.Reactor
 	// ListenTime precedes the first connection of the listener (R24). The default is the time of Serve.
 	ListenTime time.Time
 	// TLS, if not nil, is required of every connection.
@@ -110,7 +113,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("access the socket of %v: %w", listener.Addr(), err)
 	}
-	dispatcher, err := newDispatcher(acceptQueue)
+	dispatcher, err := newDispatcher(acceptQueue, config.Reactor)
 	if err != nil {
 		return nil, fmt.Errorf("create the poller for client connections: %w", err)
 	}

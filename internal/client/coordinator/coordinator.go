@@ -34,6 +34,8 @@ type Config struct {
 	BatchInterval time.Duration
 	// MinLoopCount is the number of event loops without load. It is at least 1.
 	MinLoopCount int
+	// FirstLoop, if set, runs the first event loop in place of Runtime.
+	FirstLoop platform.Task
 	// MinRelayedGroupCount is the number of groups in the cluster from which relays are used, and queries go to all
 	// members. The default is 5.
 	MinRelayedGroupCount int

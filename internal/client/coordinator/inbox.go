@@ -99,7 +99,7 @@ func (in *inbox) endSubmission(operationCount int) {
 
 	switch {
 	case !wasStarted:
-		in.coordinator.config.Runtime.Go(in.loop.run)
+		in.loop.start(in.loop.run)
 	case callCount == 1 && !in.closedLoop.ExpectsOtherCallers():
 		in.loop.tryIteration(false)
 	case needsWakeup:

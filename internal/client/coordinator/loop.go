@@ -20,6 +20,7 @@ type loop struct {
 	coordinator *Coordinator
 	index       int
 	signal      platform.Signal
+	start       func(run func())
 	// isFull is the result of groupTable.isFull at the end of the last iteration.
 	isFull atomic.Bool
 	// concurrency and busyWindowCount are used only by run.
@@ -87,6 +88,10 @@ func (c *loopContext) newSentRequest(sequence uint64, sections wire.SectionSet) 
 // newLoop connects the parts of a loop. Each refers only to those before it.
 func newLoop(c *Coordinator, index int) *loop {
 	l := &loop{coordinator: c, index: index, signal: c.config.Runtime.NewSignal()}
+	l.start = c.config.Runtime.Go
+	if task := c.config.FirstLoop; index == 0 && task != nil {
+		l.signal, l.start = task, task.Start
+	}
 	l.inbox = inbox{coordinator: c, loop: l}
 	l.context = loopContext{config: &c.config, client: c.client, inbox: &l.inbox, routes: c.routes.Load(), timerTime: never}
 	context, groups := &l.context, &l.groups

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -21,6 +22,8 @@ const dialTimeout = 30 * time.Second
 type Dialer struct {
 	// TLS enables mutual TLS. The server's certificate must have the role node.
 	TLS *tls.Config
+	// Reactor, if set, reads the connections in place of a goroutine for each.
+	Reactor *reactor.Reactor
 }
 
 // Dial implements platform.Network.
@@ -39,6 +42,12 @@ func (d Dialer) run(c *conn, address string, handler platform.Handler) error {
 	// the kernel, all of which that node reads when it resumes.
 	if err := connection.(*net.TCPConn).SetLinger(0); err != nil {
 		return errors.Join(err, connection.Close())
+	}
+	if d.Reactor != nil {
+		connection, err = d.Reactor.Adopt(connection.(*net.TCPConn))
+		if err != nil {
+			return err
+		}
 	}
 	var wrapTLS func(net.Conn) *tls.Conn
 	if d.TLS != nil {

@@ -29,11 +29,11 @@ func ScaleProcessors(ctx context.Context, isNode bool) {
 	if isNode {
 		count = 1
 	}
-	previousTime, previousCPUTime := time.Now(), readCPUTime()
+	previousTime, previousCPUTime := time.Now(), ReadCPUTime()
 	for maxCount > 1 && ctx.Err() == nil {
 		runtime.GOMAXPROCS(count)
 		time.Sleep(pacing.UtilizationWindow)
-		now, cpuTime := time.Now(), readCPUTime()
+		now, cpuTime := time.Now(), ReadCPUTime()
 		utilization := float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime)) / float64(count)
 		if !isNode && count <= 2 && utilization >= minContendedUtilization {
 			utilization = max(utilization, min(utilization*(1+runQueue.measureWaitRatio()), 1/float64(count)))
@@ -43,7 +43,8 @@ func ScaleProcessors(ctx context.Context, isNode bool) {
 	}
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and kernel time of this process.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

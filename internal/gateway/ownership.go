@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/process"
+)
+
+// ownershipMeter measures the load from which pacing.OwnershipPolicy decides whether the dispatcher owns the reactor.
+type ownershipMeter struct {
+	policy                  pacing.OwnershipPolicy
+	startTime, startCPUTime time.Duration
+	waitTime                time.Duration
+}
+
+// waitInReactor is the wait of an iteration while the dispatcher owns the reactor.
+func (d *dispatcher) waitInReactor(state waitState) {
+	if state == notWaiting {
+		return
+	}
+	startTime, deadline := platform.System{}.Now(), platform.NoTimeout
+	if state == waitingForCalls {
+		deadline = startTime + maxPollDelay
+	}
+	d.reactor.Wait(state == waitingForSockets, deadline)
+	d.ownership.waitTime += platform.System{}.Now() - startTime
+}
+
+// adjustOwnership follows each iteration of a dispatcher that has a reactor.
+func (d *dispatcher) adjustOwnership() {
+	meter, now := &d.ownership, platform.System{}.Now()
+	elapsed := now - meter.startTime
+	if elapsed < pacing.UtilizationWindow {
+		return
+	}
+	cpuTime := process.ReadCPUTime()
+	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, pacing.OwnerLoad{
+		Utilization:    1 - float64(meter.waitTime)/float64(elapsed),
+		CoreCount:      float64(cpuTime-meter.startCPUTime) / float64(elapsed),
+		ProcessorCount: runtime.GOMAXPROCS(0),
+	}))
+	meter.startTime, meter.startCPUTime, meter.waitTime = now, cpuTime, 0
+}
+
+// setOwnership is called only between two waits, when no other goroutine reads ownsReactor.
+func (d *dispatcher) setOwnership(ownsReactor bool) {
+	switch {
+	case ownsReactor == d.ownsReactor:
+		return
+	case ownsReactor:
+		d.poller.setWakeups(false)
+		d.reactor.Acquire()
+	default:
+		d.reactor.Release()
+	}
+	d.ownsReactor = ownsReactor
+}

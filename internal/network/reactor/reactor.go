@@ -1,0 +1,106 @@
+// Package reactor lets one goroutine, its owner, read a set of sockets and run one task between its other work.
+//
+// While a processor is idle, the Go scheduler wakes a thread for each goroutine that becomes runnable, and the data of
+// a request then moves between the caches of two cores. Stages that together need less than one core are cheaper and
+// no slower on one goroutine (journal/gateway-speed.md). Without an owner, a Reactor uses goroutines of its own.
+package reactor
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+)
+
+// Reactor lasts as long as its process. Only its owner may call Poll, Wait and Release.
+type Reactor struct {
+	poller *poller
+	task   Task
+
+	// isOwned is true from Acquire to Release, and ends the goroutines of background.
+	isOwned    atomic.Bool
+	background sync.WaitGroup
+	// isOwnerWaiting is true during Wait.
+	isOwnerWaiting atomic.Bool
+
+	mutex   sync.Mutex
+	sockets map[int]*socket // sockets is keyed by descriptor.
+}
+
+// New returns a Reactor without an owner, or an error unless IsSupported.
+func New(runtime platform.Runtime) (*Reactor, error) {
+	created, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	r := &Reactor{poller: created, sockets: map[int]*socket{}}
+	r.task = Task{reactor: r, signal: runtime.NewSignal(), deadline: platform.NoTimeout}
+	r.Release()
+	return r, nil
+}
+
+// GetTask returns the task of r.
+func (r *Reactor) GetTask() *Task { return &r.task }
+
+// AddOwnerDescriptor lets Wait return when descriptor is readable. It may be called once.
+func (r *Reactor) AddOwnerDescriptor(descriptor int) error {
+	return r.poller.addOwnerDescriptor(descriptor)
+}
+
+// Acquire makes the calling goroutine the owner. It waits until the current reads and step of the task have ended.
+func (r *Reactor) Acquire() {
+	r.isOwned.Store(true)
+	r.Interrupt()
+	r.task.signal.Notify()
+	r.background.Wait()
+}
+
+// Release ends the ownership, so that the sockets and the task can each use another core.
+func (r *Reactor) Release() {
+	r.isOwned.Store(false)
+	r.background.Go(func() {
+		for !r.isOwned.Load() {
+			r.poller.waitForEvents(false, platform.NoTimeout)
+			r.readSockets()
+		}
+	})
+	r.background.Go(func() {
+		for !r.isOwned.Load() {
+			if !r.task.resumeIfDue() {
+				r.task.waitUntilDue()
+			}
+		}
+	})
+}
+
+// Poll reads the sockets that have input, and then resumes the task if that is due. It does not wait.
+func (r *Reactor) Poll() {
+	r.readSockets()
+	r.task.resumeIfDue()
+}
+
+func (r *Reactor) readSockets() {
+	for descriptor, events := range r.poller.pollEvents {
+		r.mutex.Lock()
+		polled := r.sockets[descriptor]
+		r.mutex.Unlock()
+		if polled != nil { // An event of a closed socket with the same descriptor causes only an empty read.
+			polled.handleEvents(events)
+		}
+	}
+}
+
+// Wait returns when Poll has work, at deadline, after Interrupt, or earlier. If includesOwnerDescriptor is true, it
+// also returns when that descriptor is readable. deadline is a time of platform.System, or platform.NoTimeout.
+func (r *Reactor) Wait(includesOwnerDescriptor bool, deadline time.Duration) {
+	r.isOwnerWaiting.Store(true)
+	defer r.isOwnerWaiting.Store(false)
+	deadline = min(deadline, r.task.deadline)
+	if !r.task.isNotified.Load() && (platform.System{}).Now() < deadline {
+		r.poller.waitForEvents(includesOwnerDescriptor, deadline)
+	}
+}
+
+// Interrupt ends the current or next Wait. Any goroutine may call it.
+func (r *Reactor) Interrupt() { r.poller.interruptWait() }
