@@ -39,7 +39,8 @@ func (s *section) getResponsiveMembers() quorum.Set {
 func (s *section) awaitsLateMembers() bool { return s.phase != abd.PhaseStore && s.isRelayable() }
 
 // computeWaitEndTime returns the time until which a section with awaitsLateMembers waits for m. That is until its oldest
-// unanswered query has taken as long as a write-back would.
+// unanswered query has taken as long as a write-back would. If the quorum so far includes a member that has missed
+// stores, most reads would write back and not just the few that overlap a write, so s waits for backlogTolerance.
 func (s *section) computeWaitEndTime(m *member) time.Duration {
 	if m.hasOutage() {
 		return 0
@@ -48,7 +49,11 @@ func (s *section) computeWaitEndTime(m *member) time.Duration {
 	if s.outstanding.Contains(m.index) {
 		startTime = min(startTime, s.sendTime)
 	}
-	return startTime + max(m.delays.getHedgeDelay(abd.PhaseQuery), minHedgeDelay+m.delays.store.Mean())
+	endTime := startTime + max(m.delays.getHedgeDelay(abd.PhaseQuery), minHedgeDelay+m.delays.store.Mean())
+	if m.now >= endTime && !(s.round.Counted() &^ s.group.members.health.GetAvoided(m.now)).IsQuorum() {
+		return max(endTime, startTime+backlogTolerance)
+	}
+	return endTime
 }
 
 // computeDecisionTime returns the time from which the overdue section s, which has a quorum, expects no further reply.

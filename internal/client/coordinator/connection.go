@@ -52,6 +52,8 @@ func (c *connection) sendWithTable(header wire.RequestHeader, table, bodies []by
 // outbox holds the connections of a loop that have queued frames, so that each is written once per flush.
 type outbox struct {
 	unflushed []*connection
+	// bypassCount is the number of those that only bypass a silent relay.
+	bypassCount int
 }
 
 func (o *outbox) addConnection(added *connection) {
@@ -66,5 +68,5 @@ func (o *outbox) flushConnections() {
 		flushed.isUnflushed = false
 		flushed.peer.Flush()
 	}
-	o.unflushed = o.unflushed[:0]
+	o.unflushed, o.bypassCount = o.unflushed[:0], 0
 }

@@ -334,12 +334,25 @@ func TestFurtherLoopStartsWithTheRelaysOfTheFirst(t *testing.T) {
 func TestReadsWithTwoStaleHostsWaitForALateOne(t *testing.T) {
 	const storeDuration = 10 * time.Millisecond
 	for name, testCase := range map[string]struct {
+		hadOutage              bool
 		delay                  time.Duration
 		expectedWriteBackCount uint64
-	}{"late": {storeDuration, 0}, "paused": {2 * storeDuration, hostNodeCount}} {
+	}{
+		"late": {false, storeDuration, 0}, "paused": {false, 2 * storeDuration, hostNodeCount},
+		"late after an outage":   {true, backlogTolerance - time.Millisecond, 0},
+		"paused after an outage": {true, backlogTolerance + time.Millisecond, hostNodeCount},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runHostScript(t, func(t *testing.T, n *hostNetwork) {
 				n.runCalls(KindGet, n.names[:], time.Second)
+				if testCase.hadOutage {
+					for _, state := range []portState{portPaused, portServing} {
+						for hostIndex := range 2 {
+							n.changeHost(hostIndex, func(host *scriptedHost) { host.setAllStates(state) })
+						}
+						n.runCalls(KindGet, n.names[:], time.Second)
+					}
+				}
 				n.coordinator.loops[0].inbox.postEvent(func() {
 					for _, g := range n.coordinator.loops[0].groups.all {
 						g.members.delays.store = pacing.MovingAverage(storeDuration)

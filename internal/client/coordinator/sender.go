@@ -101,8 +101,12 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 		receiver.health.RecordFailure()
 		return false
 	}
+	isFirstBypass := !receiver.direct.isUnflushed && receiver.hasRelayFailed()
 	if !receiver.send(sent, false) {
 		return false
+	}
+	if isFirstBypass {
+		x.outbox.bypassCount++
 	}
 	receiver.startRelayDiscovery(s.description, x.groups.listMembers)
 	return true

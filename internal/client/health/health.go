@@ -181,3 +181,13 @@ func (g *Group) GetReceivers(now, expectedDelay time.Duration) (members quorum.S
 	}
 	return members
 }
+
+// GetAvoided returns the members whose scores make others preferable, as after an outage or many stale answers.
+func (g *Group) GetAvoided(now time.Duration) (members quorum.Set) {
+	for index := range g {
+		if g[index].isAvoided(now) {
+			members |= quorum.SetOf(index)
+		}
+	}
+	return members
+}
