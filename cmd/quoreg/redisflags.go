@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/korimo/quoreg/internal/admin/redissource"
+	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/network/security"
 )
@@ -63,6 +64,10 @@ func (f redisConnectionFlags) openRedis(
 	connection.DialTimeout, connection.ReadTimeout = timeout, timeout
 	connection.DialerRetries, connection.MaxRetries = 1, 1
 	source, err := redissource.Open(ctx, connection, options)
+	// The password is sent as it is, because another server may have such a one.
+	if redis.HasErrorPrefix(err, "WRONGPASS") && connection.Password != acl.TrimPassword(connection.Password) {
+		err = fmt.Errorf("%w The password begins or ends with white space", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to the %s at %s: %w", role, connection.Addr, err)
 	}

@@ -83,3 +83,23 @@ func BenchmarkCanAccess(b *testing.B) {
 		})
 	}
 }
+
+func TestWhiteSpaceAroundAPasswordIsOptional(t *testing.T) {
+	for _, text := range []string{
+		"blue tram \n", "blue tram\n   \n", "\tblue tram", "\nblue tram\r\n", "blue tram\u00a0", "blue tram\u200b\n",
+	} {
+		users, err := ParsePassword(text)
+		testkit.RequireNoError(t, err)
+		for password, expected := range map[string]bool{
+			"blue tram": true, strings.TrimRight(text, "\r\n"): true,
+			"bluetram": false, "blue tram  ": false, "": false,
+		} {
+			if actual := users.Authenticate(DefaultUsername, password) != nil; actual != expected {
+				t.Errorf("text %q: password %q is accepted = %t, expected %t", text, password, actual, expected)
+			}
+		}
+	}
+	if _, err := ParsePassword(" \n"); err == nil {
+		t.Error("ParsePassword accepted white space alone, expected an error")
+	}
+}

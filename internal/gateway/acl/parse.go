@@ -1,6 +1,7 @@
 package acl
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -14,18 +15,24 @@ import (
 // ErrNoUser is the error of ParseUsers for a text that has only comments and empty lines.
 var ErrNoUser = errors.New(`no user is defined, expected lines of the form "user NAME RULE..."`)
 
-// ParsePassword returns a default user that has all rights, and text without its line ending as its password. An empty
-// password is an error, so that a missing secret cannot turn authentication off.
+// ParsePassword returns a default user that has all rights, and TrimPassword(text) as its password. An empty password
+// is an error, so that a missing secret cannot turn authentication off. A client that reads the same text may remove
+// only its line ending, so that form is valid too.
 func ParsePassword(text string) (*Users, error) {
-	hash, err := hashPassword(TrimPassword(text))
-	if err != nil {
+	visibleHash, visibleErr := hashPassword(TrimPassword(text))
+	literalHash, literalErr := hashPassword(strings.TrimRight(text, "\r\n"))
+	if err := cmp.Or(visibleErr, literalErr); err != nil {
 		return nil, err
 	}
-	return newDefaultUser(hash), nil
+	return newDefaultUser(slices.Compact([]passwordHash{visibleHash, literalHash})...), nil
 }
 
-// TrimPassword removes the line ending of text. Spaces are part of a password.
-func TrimPassword(text string) string { return strings.TrimRight(text, "\r\n") }
+// TrimPassword removes white space and zero-width characters from both ends of text.
+func TrimPassword(text string) string {
+	return strings.TrimFunc(text, func(character rune) bool {
+		return unicode.In(character, unicode.White_Space, unicode.Cf)
+	})
+}
 
 func hashPassword(password string) (passwordHash, error) {
 	if password == "" || len(password) > MaxPasswordBytes {
