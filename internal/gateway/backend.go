@@ -32,6 +32,8 @@ type Backend interface {
 	Submit(call *coordinator.Call)
 	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
 	CountNames(ctx context.Context) (int64, error)
+	// CheckReady returns the reason why no operation can succeed, or nil. It may block.
+	CheckReady() error
 	// SelectNamePerGroup returns copies of at most one of names for each group that they need. It returns none if the
 	// command would fail without a wait.
 	SelectNamePerGroup(names [][]byte) []string

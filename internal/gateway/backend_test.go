@@ -130,6 +130,8 @@ func (b *memoryBackend) CountNames(context.Context) (int64, error) {
 	return int64(len(b.values)), nil
 }
 
+func (b *memoryBackend) CheckReady() error { return nil }
+
 // SelectNamePerGroup lets every command pass its probe.
 func (b *memoryBackend) SelectNamePerGroup([][]byte) []string { return nil }
 

@@ -76,9 +76,11 @@ func encodeClients(version resp.Version, clients ...clientSnapshot) []byte {
 	return version.AppendText(nil, text.String())
 }
 
-// isClientList identifies the one subcommand that must run as a blocking task: its reply can have 50,000 lines.
-func isClientList(spec *commandSpec, arguments []string) bool {
-	return spec.name == "client" && strings.EqualFold(arguments[0], "LIST")
+// isBlockingSubcommand identifies the subcommands that must run as a blocking task. The reply to CLIENT LIST can have
+// 50,000 lines, and CLUSTER INFO asks the nodes.
+func isBlockingSubcommand(spec *commandSpec, arguments []string) bool {
+	return (spec.name == "client" && strings.EqualFold(arguments[0], "LIST")) ||
+		(spec.name == "cluster" && strings.EqualFold(arguments[0], "INFO"))
 }
 
 // handleClient refuses CLIENT TRACKING and CLIENT REPLY. A client that took either as accepted would cache stale values

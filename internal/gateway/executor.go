@@ -177,7 +177,7 @@ func (e *executor) runHandler(spec *commandSpec, arguments [][]byte) {
 	for index, argument := range arguments {
 		texts[index] = string(argument)
 	}
-	if spec.isBlocking || isClientList(spec, texts) {
+	if spec.isBlocking || isBlockingSubcommand(spec, texts) {
 		e.addBlockingTask(spec, texts)
 		return
 	}

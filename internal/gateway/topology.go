@@ -49,14 +49,23 @@ func handleCluster(caller *session, arguments []string) ([]byte, error) {
 		return caller.version.AppendText(nil, fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected 0-%d\n",
 			node.id, node.host, node.port, slotCount-1)), nil
 	case "INFO":
-		return encodeInfoText(caller.version, fmt.Sprintf(
-			"cluster_state:ok\ncluster_slots_assigned:%d\ncluster_slots_ok:%[1]d\n"+
-				"cluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:1\ncluster_size:1\n"+
-				"cluster_current_epoch:1\ncluster_my_epoch:1\n", slotCount)), nil
+		return encodeInfoText(caller.version, formatClusterInfo(caller.server.config.Backend.CheckReady() == nil)), nil
 	case "MYID":
 		return resp.AppendBulk(nil, node.id), nil
 	}
 	return nil, newSubcommandError(arguments, "CLUSTER SLOTS, SHARDS, NODES, INFO or MYID")
+}
+
+// formatClusterInfo reports a failure only if no group has a quorum, like Redis with cluster-require-full-coverage off.
+// Clients stop using a failed cluster, also for the names of the other groups.
+func formatClusterInfo(isReady bool) string {
+	state, servedSlotCount := "fail", 0
+	if isReady {
+		state, servedSlotCount = "ok", slotCount
+	}
+	return fmt.Sprintf("cluster_state:%s\ncluster_slots_assigned:%d\ncluster_slots_ok:%d\n"+
+		"cluster_slots_pfail:0\ncluster_slots_fail:%d\ncluster_known_nodes:1\ncluster_size:1\n"+
+		"cluster_current_epoch:1\ncluster_my_epoch:1\n", state, slotCount, servedSlotCount, slotCount-servedSlotCount)
 }
 
 func appendSlotRange(buffer []byte) []byte {
