@@ -13,6 +13,9 @@ import (
 // The configuration accepts only servers whose certificate has the role node under the bundle.
 func LoadTLSConfig(certificatePath, keyPath, caPath string) (*tls.Config, error) {
 	credentials, err := security.Load(security.Files{Certificate: certificatePath, Key: keyPath, CA: caPath})
+	if err == nil {
+		_, err = credentials.Role() // A node would close the connection without a reason.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type ClusterBackend struct {
 	stopTask  context.CancelFunc
 	task      sync.WaitGroup
 	connected atomic.Pointer[coordinator.Coordinator]
+	// connectErr is errNotConnected with the cause of the last failed attempt.
+	connectErr atomic.Pointer[error]
 
 	probeMutex      sync.Mutex // probeMutex guards the remaining fields.
 	probeEndTime    time.Time
@@ -87,10 +90,15 @@ func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinato
 			connector.Pool.Close()
 			connector = newConnector()
 		}
+		b.connectErr.Store(new(fmt.Errorf("%w: %.256v", errNotConnected, err)))
 		b.logger.Warn("waiting for the cluster", "error", err)
 		afterAttempt()
 	}
 	connector.Pool.Close()
+}
+
+func (b *ClusterBackend) getConnectError() error {
+	return *cmp.Or(b.connectErr.Load(), &errNotConnected)
 }
 
 // Submit implements Backend.
@@ -100,7 +108,7 @@ func (b *ClusterBackend) Submit(call *coordinator.Call) {
 		return
 	}
 	for index := range call.Operations {
-		call.Operations[index].Err = errNotConnected
+		call.Operations[index].Err = b.getConnectError()
 	}
 	call.Done()
 }
@@ -110,7 +118,7 @@ func (b *ClusterBackend) ScanPage(ctx context.Context, request coordinator.ScanR
 	if connected := b.connected.Load(); connected != nil {
 		return connected.ScanPage(ctx, request)
 	}
-	return coordinator.ScanPage{}, errNotConnected
+	return coordinator.ScanPage{}, b.getConnectError()
 }
 
 // CountNames implements Backend.
@@ -118,7 +126,7 @@ func (b *ClusterBackend) CountNames(ctx context.Context) (int64, error) {
 	if connected := b.connected.Load(); connected != nil {
 		return connected.CountNames(ctx)
 	}
-	return 0, errNotConnected
+	return 0, b.getConnectError()
 }
 
 // SelectNamePerGroup implements Backend.

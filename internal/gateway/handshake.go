@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
@@ -57,23 +58,49 @@ func (c *connection) runHandshake(limited *handshake.Socket) error {
 		_ = c.accepted.Close() // This saves the separate FIN of closeAccepted, which nobody would read.
 		return handshake.ErrAbandoned
 	}
-	wrapTLS := func(inner net.Conn) *tls.Conn {
+	var secured *tls.Conn
+	state, err := c.socket.stream.Handshake(context.Background(), func(inner net.Conn) *tls.Conn {
 		limited.Conn = inner
-		return tls.Server(limited, c.server.config.TLS)
+		secured = tls.Server(limited, c.server.config.TLS)
+		return secured
+	})
+	if headerErr, isHeader := errors.AsType[tls.RecordHeaderError](err); isHeader && headerErr.Conn != nil {
+		sendRefusal(c.accepted, resp.AppendError(nil, "ERR this gateway requires TLS; use rediss:// or --tls"))
 	}
-	state, err := c.socket.stream.Handshake(context.Background(), wrapTLS)
 	if err != nil {
 		return err
 	}
-	return c.session.startSession(state)
+	if err = c.session.startSession(state); err != nil {
+		sendRefusal(secured, resp.AppendError(nil, "WRONGPASS "+err.Error()))
+	}
+	return err
 }
 
-// closeAccepted closes a connection that the dispatcher has not received. It lingers so that a TLS alert is delivered.
-func (c *connection) closeAccepted() {
+// halfCloser is a TCP or TLS connection.
+type halfCloser interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// sendRefusal sends the only reply of a connection, which the client takes for that to its first command.
+func sendRefusal(conn halfCloser, reply []byte) {
+	_ = conn.SetDeadline(time.Now().Add(refusalTimeout))
+	if _, err := conn.Write(reply); err == nil {
+		_ = conn.CloseWrite() // An error means that the client is gone.
+	}
+}
+
+// closeAfterLinger discards input before it closes conn, so that no reset destroys a last reply or a TLS alert.
+func closeAfterLinger(conn *net.TCPConn) {
 	// An error in these steps means that the client is gone, and only ends the wait early.
-	_ = c.accepted.CloseWrite()
-	_ = c.accepted.SetReadDeadline(time.Now().Add(lingerTimeout))
-	_, _ = io.Copy(io.Discard, c.accepted)
-	_ = c.accepted.Close()
+	_ = conn.CloseWrite()
+	_ = conn.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, conn)
+	_ = conn.Close()
+}
+
+// closeAccepted closes a connection that the dispatcher has not received.
+func (c *connection) closeAccepted() {
+	closeAfterLinger(c.accepted)
 	c.server.removeConnection(c)
 }

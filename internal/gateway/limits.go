@@ -78,6 +78,16 @@ const (
 // covers 8 connections to each of 1,000 nodes.
 const maxReservedDescriptorCount = 8192
 
+// Limits of the clients that are told why their connection is refused. Further ones only see it close.
+const (
+	// refusalDescriptorFraction leaves 15/16 of the reserved descriptors to the connections to the nodes.
+	refusalDescriptorFraction = 16
+	// refusalHandshakeRate is the number of their TLS handshakes per second, which take about a tenth of a core.
+	refusalHandshakeRate = 256
+	// refusalTimeout limits the handshake and the reply.
+	refusalTimeout = 2 * time.Second
+)
+
 // Limits of the throttled connections together, in bytes of the command budget.
 const (
 	// throttledBytesPerTimeout is admitted per Config.Timeout. A command for a group without a quorum keeps its

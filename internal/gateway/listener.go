@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
@@ -33,10 +37,17 @@ func (s *Server) acceptConnections() {
 // The limit of the process can change while it runs. The test of transport.ReserveDescriptors would not do, because
 // rawsocket.Detach gives each connection another descriptor.
 func (s *Server) computeConnectionLimit() int {
+	clientCount, _ := divideDescriptors()
+	return min(s.config.MaxConnectionCount, clientCount)
+}
+
+// divideDescriptors returns the numbers of descriptors for accepted clients and for everything else.
+func divideDescriptors() (clientCount, reservedCount int) {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
 	descriptorCount := int(min(limit.Cur, math.MaxInt32))
-	return min(s.config.MaxConnectionCount, descriptorCount-min(descriptorCount/2, maxReservedDescriptorCount))
+	reservedCount = min(descriptorCount/2, maxReservedDescriptorCount)
+	return descriptorCount - reservedCount, reservedCount
 }
 
 // handlePause makes the accept loop and every connection look for input at once. What they find was delayed by the
@@ -58,8 +69,40 @@ func (s *Server) refuseConnection(conn *net.TCPConn, maxConnectionCount int) {
 		err = fmt.Errorf("%w, which follows from its limit of open files (ulimit -n)", err)
 	}
 	s.logWarning("connection refused", conn.RemoteAddr(), err)
-	if s.config.TLS == nil {
-		_, _ = conn.Write(resp.AppendError(nil, "OVERLOADED "+err.Error())) // The send buffer is empty: no blocking.
+	reply := resp.AppendError(nil, "OVERLOADED "+err.Error())
+	if !s.refusals.tryAcquire(s.config.TLS != nil) {
+		if s.config.TLS == nil {
+			_, _ = conn.Write(reply) // The send buffer is empty, so this does not block.
+		}
+		_ = conn.Close()
+		return
 	}
-	_ = conn.Close()
+	s.openSockets.Go(func() {
+		defer s.refusals.release()
+		var writer halfCloser = conn
+		if s.config.TLS != nil {
+			writer = tls.Server(conn, s.config.TLS)
+		}
+		sendRefusal(writer, reply)
+		closeAfterLinger(conn)
+	})
 }
+
+// refusalLimiter bounds the descriptors and TLS handshakes that are spent on telling clients of the connection limit.
+type refusalLimiter struct {
+	activeCount atomic.Int64
+	handshakes  *rate.Limiter
+}
+
+// tryAcquire is called only by the accept loop.
+func (l *refusalLimiter) tryAcquire(needsHandshake bool) bool {
+	_, reservedCount := divideDescriptors()
+	if int(l.activeCount.Load()) >= reservedCount/refusalDescriptorFraction ||
+		(needsHandshake && !l.handshakes.Allow()) {
+		return false
+	}
+	l.activeCount.Add(1)
+	return true
+}
+
+func (l *refusalLimiter) release() { l.activeCount.Add(-1) }

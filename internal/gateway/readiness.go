@@ -27,7 +27,7 @@ const (
 func (b *ClusterBackend) CheckReady() error {
 	connected := b.connected.Load()
 	if connected == nil {
-		return errNotConnected
+		return b.getConnectError()
 	}
 	requestTime := time.Now()
 	b.probeMutex.Lock()

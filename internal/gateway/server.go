@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
@@ -90,6 +92,7 @@ type Server struct {
 	acceptTask      sync.WaitGroup
 	openSockets     sync.WaitGroup
 	handshakes      handshake.Limiter
+	refusals        refusalLimiter
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -123,6 +126,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		listener:        listener,
 		acceptQueue:     acceptQueue,
 		handshakes:      handshake.Limiter{SlotCount: maxConcurrentHandshakes},
+		refusals:        refusalLimiter{handshakes: rate.NewLimiter(refusalHandshakeRate, refusalHandshakeRate)},
 		startTime:       time.Now(),
 		budgets:         newBudgets(config.MaxOutputBytes),
 		throttledTokens: tokenBucket{period: config.Timeout, tokenCount: maxThrottledBurstBytes},

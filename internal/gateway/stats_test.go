@@ -64,6 +64,7 @@ func TestF124HealthCheckIsNoAuthenticationFailure(t *testing.T) {
 	closing, resetting, plaintext := connectClient(t, server), connectClient(t, server), connectClient(t, server)
 	waitUntil(t, "the connections are open", func() bool { return server.Stats().ConnectionCount == 3 })
 	plaintext.SendBytes("PING\r\n")
+	plaintext.ExpectReplies("-ERR this gateway requires TLS")
 	plaintext.ExpectEOF()
 	testkit.RequireNoError(t, resetting.Conn.(*net.TCPConn).SetLinger(0))
 	testkit.RequireNoError(t, resetting.Close())

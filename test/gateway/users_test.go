@@ -97,7 +97,10 @@ func TestUserCertificates(t *testing.T) {
 
 	rewrite("user Analytics off")
 	user.ExpectEOF()
-	connectUser().ExpectEOF()
+	user = connectUser()
+	user.SendBytes("GET driver/1\n")
+	user.ExpectReplies(`-WRONGPASS the certificate names the user "Analytics", which is off`)
+	user.ExpectEOF()
 	waitForLogText(t, gateway, "is off or not in --users-file")
 }
 
