@@ -31,3 +31,14 @@ func TestF126ImportDoesNotHoldLargeFieldsInMemory(t *testing.T) {
 			allocatedBytes, skippedCount, largeBytes/2)
 	}
 }
+
+func TestImportDoesNotTakeARefusedHPTTLForNoExpiry(t *testing.T) {
+	m := startMigration(t, localcluster.Options{})
+	server := m.startSource("--rename-command", "HPTTL", "")
+	url := formatSourceURL("redis", server)
+	m.runRedisCommand(server, "HSET", "hash", "offer", "7", "status", "free")
+	m.runRedisCommand(server, "HEXPIRE", "hash", 3600, "FIELDS", 1, "offer")
+	m.requireImport(1, "refuses HPTTL", url, "--convert=hash", "--skip=expiring")
+	m.checkRecords()
+	m.requireImport(0, "Imported 1 of 1", url, "--convert=hash,expiring")
+}

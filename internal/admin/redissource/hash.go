@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/redis/go-redis/v9"
@@ -114,10 +116,14 @@ func (s *Source) checkFieldExpiries(ctx context.Context, keys []key, replies []r
 	if _, isReply := errors.AsType[redis.Error](err); err != nil && !isReply {
 		return err
 	}
+	checkRefusal := sync.OnceValue(func() error { return s.checkWithoutFieldExpiries(ctx) })
 	for index, expiry := range expiries {
 		switch k := &keys[index]; {
 		case expiry == nil:
-		case redis.HasErrorPrefix(expiry.Err(), "unknown command"): // Fields expire from Redis 7.4 and Valkey 9.0 on.
+		case redis.HasErrorPrefix(expiry.Err(), "unknown command"):
+			if err := checkRefusal(); err != nil {
+				return err
+			}
 		case expiry.Err() != nil:
 			return fmt.Errorf("HPTTL of %q: %w", k.name, expiry.Err())
 		case slices.ContainsFunc(expiry.Val(), hasExpiry):
@@ -136,4 +142,36 @@ func (s *Source) checkFieldExpiries(ctx context.Context, keys []key, replies []r
 		}
 	}
 	return nil
+}
+
+// checkWithoutFieldExpiries fails unless the import can do without HPTTL, which a proxy or a rename-command can hide.
+func (s *Source) checkWithoutFieldExpiries(ctx context.Context) error {
+	if slices.Contains(s.options.ConvertedKinds, KindExpiring) {
+		return nil
+	}
+	return s.forEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
+		info, err := master.InfoMap(ctx).Result()
+		if err == nil && serverInfo(info).mayHaveExpiringFields(s.database) {
+			return fmt.Errorf("%s refuses HPTTL, and its INFO does not rule out hash fields with an expiry; "+
+				"enable HPTTL, or pass --convert expiring or --skip hash", master.Options().Addr)
+		}
+		return err
+	})
+}
+
+// mayHaveExpiringFields also counts the fields that have expired, because one may have done so since it was read.
+func (i serverInfo) mayHaveExpiringFields(database int) bool {
+	for statistic := range strings.SplitSeq(i["Keyspace"][fmt.Sprint("db", database)], ",") {
+		if name, count, _ := strings.Cut(statistic, "="); name == "subexpiry" || name == "keys_with_volatile_items" {
+			return count != "0" || i.getCounter("Stats", "expired_subkeys")+i.getCounter("Stats", "expired_fields") > 0
+		}
+	}
+	// Fields expire from Redis 7.4 and Valkey 9.0 on. Valkey reports a redis_version of 7.2.
+	field, firstVersion := "redis_version", []int{7, 4}
+	if i["Server"]["server_name"] == "valkey" {
+		field, firstVersion = "valkey_version", []int{9, 0}
+	}
+	version := make([]int, 2)
+	_, err := fmt.Sscanf(i["Server"][field], "%d.%d", &version[0], &version[1])
+	return err != nil || slices.Compare(version, firstVersion) >= 0
 }
