@@ -64,7 +64,7 @@ func (s *Server) listLocalSections() []infoSection {
 			stats.CommandCount, stats.RefusedConnectionCount, stats.ErrorReplyCount, stats.OutputLimitCount,
 			s.supersededWriteCount.Load(), s.expiredWriteCount.Load())},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
-		{"Cluster", "cluster_enabled:0\n"},
+		{"Cluster", "cluster_enabled:1\n"}, // The RedisCluster of redis-py 4 requires it.
 	}
 }
 

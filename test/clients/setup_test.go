@@ -23,6 +23,8 @@ const (
 	pythonPath    = toolDirectory + "/bin/python"
 	valkeyCLIPath = toolDirectory + "/bin/valkey-cli"
 	password      = "correct-password"
+	// debianPythonPath has the older redis-py of the package python3-redis.
+	debianPythonPath = "/usr/bin/python3"
 )
 
 // startGateway starts a cluster and returns the address of its gateway.

@@ -110,7 +110,9 @@ func TestClusterModeClients(t *testing.T) {
 		t.Errorf("ClusterShards = %+v, %v, expected one shard with all slots at this node", shards, err)
 	}
 	expectTexts(t, client.ClusterNodes(ctx).Val()+client.ClusterInfo(ctx).Val(), address+"@", "cluster_state:ok")
-	expectTexts(t, runProgram(t, "", pythonPath, "testdata/check_cluster_mode.py", address), "redis-py passed")
+	for _, python := range []string{pythonPath, debianPythonPath} {
+		expectTexts(t, runProgram(t, "", python, "testdata/check_cluster_mode.py", address), "redis-py passed")
+	}
 	expectTexts(t, runProgram(t, "", "node", copyNodeScript(t, "testdata/check_cluster_mode.mjs"), address),
 		"ioredis passed", "node-redis passed", "glide passed")
 }

@@ -69,6 +69,14 @@ func (i serverInfo) listMissingFields() (missing []string) {
 	return missing
 }
 
+// isClusterNode accepts any of three fields, because a server that hides one would pass for the whole cluster. A quoreg
+// gateway has all names, and may be unreachable at the address that it announces.
+func (i serverInfo) isClusterNode() bool {
+	server := i["Server"]
+	isInClusterMode := server["redis_mode"] == "cluster" || server["server_mode"] == "cluster"
+	return server["server_name"] != "quoreg" && (isInClusterMode || i["Cluster"]["cluster_enabled"] == "1")
+}
+
 func (i serverInfo) evictsOnlyExpiringKeys() bool {
 	return strings.HasPrefix(i["Memory"]["maxmemory_policy"], "volatile-")
 }

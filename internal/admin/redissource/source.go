@@ -56,12 +56,12 @@ type Source struct {
 func Open(ctx context.Context, connection *redis.Options, options Options) (*Source, error) {
 	logging.Disable() // Every failure is also returned as an error.
 	source := &Source{options: options, database: connection.DB, client: options.newCheckedClient(*connection)}
-	info, err := source.client.Info(ctx, "cluster").Result()
+	info, err := source.client.InfoMap(ctx).Result()
 	if err != nil {
 		source.Close()
 		return nil, err
 	}
-	if strings.Contains(info, "cluster_enabled:1") {
+	if serverInfo(info).isClusterNode() {
 		source.Close()
 		source.client = redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: []string{connection.Addr}, Username: connection.Username, Password: connection.Password,

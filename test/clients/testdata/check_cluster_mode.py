@@ -9,8 +9,9 @@ import redis
 check = unittest.TestCase()
 names = [f"python/{index}".encode() for index in range(50)]
 
-for protocol in (2, 3):
-    client = redis.RedisCluster.from_url(f"redis://{sys.argv[1]}", protocol=protocol)
+# Releases before 5 have only RESP2.
+for options in ({"protocol": 2}, {"protocol": 3}) if redis.VERSION[0] >= 5 else ({},):
+    client = redis.RedisCluster.from_url(f"redis://{sys.argv[1]}", **options)
     pipeline = client.pipeline()
     for name in names:
         pipeline.set(name, name)
