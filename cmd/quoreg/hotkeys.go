@@ -50,6 +50,9 @@ func (c *hotkeysCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(output, "%.0f\t%d\t%v\t%s\n",
 				name.RatePerSecond, name.Shard, name.Group, quoteIfNeeded(name.Name))
 		}
+		if len(names) == 0 {
+			fmt.Fprintln(output, "No name has enough samples, which takes about 500 operations per second.")
+		}
 		printHashTagRanking(output, ranking)
 	})
 }

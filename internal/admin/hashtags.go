@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -38,7 +39,8 @@ func (r HashTagRanking) Truncate(maxCount int) HashTagRanking {
 	}
 }
 
-// rankHashTags takes the highest figure that a node reports for each hash tag, because one group has all of its names.
+// rankHashTags takes the highest record count that a node reports for each hash tag, because one group has all of its
+// names. It adds up the rates, because each operation queries only one quorum.
 func rankHashTags(current *directory.Directory, samples []wire.HotNames) (ranking HashTagRanking) {
 	recordCounts, rates := make(map[string]int64), make(map[string]int64)
 	for _, sample := range samples {
@@ -46,7 +48,7 @@ func rankHashTags(current *directory.Directory, samples []wire.HotNames) (rankin
 			recordCounts[string(size.HashTag)] = max(recordCounts[string(size.HashTag)], size.RecordCount)
 		}
 		for _, load := range sample.BusiestHashTags {
-			rates[string(load.Name)] = max(rates[string(load.Name)], int64(load.RatePerSecond))
+			rates[string(load.Name)] += int64(load.RatePerSecond / quorum.Size)
 		}
 	}
 	ranking.LargestHashTags, ranking.BusiestHashTags = listHashTags(current, recordCounts), listHashTags(current, rates)

@@ -96,14 +96,16 @@ func (s *hotNameSampler) listHashTags(now time.Duration) []wire.HotName {
 	return s.computeRates(s.current.hashTags, s.previous.hashTags, now)
 }
 
-// computeRates returns the highest rates over both windows. The caller holds mutex.
+// computeRates returns the highest rates that the samples of both windows support. The caller holds mutex.
 func (s *hotNameSampler) computeRates(current, previous sampleCounts, now time.Duration) (names []wire.HotName) {
 	counts := maps.Clone(current)
 	for name, count := range previous {
 		counts[name] += count
 	}
 	for name, count := range counts {
-		names = append(names, wire.HotName{Name: []byte(name), RatePerSecond: s.estimateRate(count, now)})
+		if count >= minListedSampleCount {
+			names = append(names, wire.HotName{Name: []byte(name), RatePerSecond: s.estimateRate(count, now)})
+		}
 	}
 	slices.SortFunc(names, func(a, b wire.HotName) int {
 		return cmp.Or(cmp.Compare(b.RatePerSecond, a.RatePerSecond), bytes.Compare(a.Name, b.Name))

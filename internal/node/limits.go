@@ -41,6 +41,10 @@ const (
 	// maxSampledNames bounds a window, which keeps every name with more than 1/maxSampledNames of its samples.
 	maxSampledNames = 1024
 	maxListedNames  = 64
+	// minListedSampleCount keeps chance out of the list, in which one sample stands for 26 to 51 operations per second.
+	// A name with a fifth of the rate that 10 samples indicate gets that many once in 20,000 lists, and a name with a
+	// tenth once in 9 million.
+	minListedSampleCount = 10
 )
 
 // Joins and recovery.
