@@ -14,6 +14,8 @@ import (
 
 var errServerChanged = errors.New("the server has restarted or failed over, so keys can be missing; repeat the command")
 
+var errInfoFailed = errors.New("INFO failed")
+
 // flushCommands can remove or replace all keys of a database or a slot. INFO does not tell which one.
 var flushCommands = []string{
 	"flushdb", "flushall", "swapdb", "cluster|flushslot", "sflush", "trimslots", "debug", "replicaof", "slaveof",
@@ -100,18 +102,24 @@ func (o Options) newCheckedClient(connection redis.Options) *redis.Client {
 }
 
 // checkServer repeats the check of a newCheckedClient, because neither a flush nor a failover behind a proxy has to
-// close connections.
+// close connections. If its connection breaks, it repeats the check on another, as the client does for any command.
 func checkServer(ctx context.Context, server *redis.Client) error {
-	connection := server.Conn()
-	defer connection.Close()
-	return server.Options().OnConnect(ctx, connection)
+	runCheck := func() error {
+		connection := server.Conn()
+		defer connection.Close()
+		return server.Options().OnConnect(ctx, connection)
+	}
+	if err := runCheck(); !errors.Is(err, errInfoFailed) {
+		return err
+	}
+	return runCheck()
 }
 
 func (c *serverCheck) checkConnection(ctx context.Context, connection *redis.Conn) error {
 	initial := c.initial.Load() // It is loaded first, so that it is older than current.
 	reply, err := connection.InfoMap(ctx, "all").Result()
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errInfoFailed, err)
 	}
 	current := serverInfo(reply)
 	if missing := current.listMissingFields(); len(missing) > 0 && !c.allowsIncompleteInfo {
