@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type Backend interface {
 	Submit(call *coordinator.Call)
 	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
 	CountNames(ctx context.Context) (int64, error)
+	// CheckReady returns the reason why no operation can succeed, or nil. It may block.
+	CheckReady() error
 	// SelectNamePerGroup returns copies of at most one of names for each group that they need. It returns none if the
 	// command would fail without a wait.
 	SelectNamePerGroup(names [][]byte) []string
@@ -44,6 +47,8 @@ type ClusterBackend struct {
 	stopTask  context.CancelFunc
 	task      sync.WaitGroup
 	connected atomic.Pointer[coordinator.Coordinator]
+	// connectErr is errNotConnected with the cause of the last failed attempt.
+	connectErr atomic.Pointer[error]
 
 	probeMutex      sync.Mutex // probeMutex guards the remaining fields.
 	probeEndTime    time.Time
@@ -85,10 +90,15 @@ func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinato
 			connector.Pool.Close()
 			connector = newConnector()
 		}
+		b.connectErr.Store(new(fmt.Errorf("%w: %.256v", errNotConnected, err)))
 		b.logger.Warn("waiting for the cluster", "error", err)
 		afterAttempt()
 	}
 	connector.Pool.Close()
+}
+
+func (b *ClusterBackend) getConnectError() error {
+	return *cmp.Or(b.connectErr.Load(), &errNotConnected)
 }
 
 // Submit implements Backend.
@@ -98,7 +108,7 @@ func (b *ClusterBackend) Submit(call *coordinator.Call) {
 		return
 	}
 	for index := range call.Operations {
-		call.Operations[index].Err = errNotConnected
+		call.Operations[index].Err = b.getConnectError()
 	}
 	call.Done()
 }
@@ -108,7 +118,7 @@ func (b *ClusterBackend) ScanPage(ctx context.Context, request coordinator.ScanR
 	if connected := b.connected.Load(); connected != nil {
 		return connected.ScanPage(ctx, request)
 	}
-	return coordinator.ScanPage{}, errNotConnected
+	return coordinator.ScanPage{}, b.getConnectError()
 }
 
 // CountNames implements Backend.
@@ -116,7 +126,7 @@ func (b *ClusterBackend) CountNames(ctx context.Context) (int64, error) {
 	if connected := b.connected.Load(); connected != nil {
 		return connected.CountNames(ctx)
 	}
-	return 0, errNotConnected
+	return 0, b.getConnectError()
 }
 
 // SelectNamePerGroup implements Backend.
