@@ -12,9 +12,13 @@ import (
 	"github.com/korimo/quoreg/internal/pacing"
 )
 
-// minContendedUtilization is the share of its processors below which a process does not read its time in the run
-// queue, which takes one file per thread.
-const minContendedUtilization = 0.25
+// A process reads its time in the run queue, which takes one file per thread, only if that can change its choice.
+const (
+	// minContendedUtilization is the share of its processors below which it keeps its count or shrinks.
+	minContendedUtilization = 0.25
+	// maxContendedCoreCount is the CPU time per second from which it has two processors in any case.
+	maxContendedCoreCount = 0.7
+)
 
 // ScaleProcessors keeps GOMAXPROCS between 1 and its initial value, at the number that the load needs, until ctx ends.
 // The Go scheduler wakes a thread for each goroutine that becomes runnable while a processor is idle, and that costs
@@ -35,7 +39,8 @@ func ScaleProcessors(ctx context.Context, isNode bool) {
 		time.Sleep(pacing.UtilizationWindow)
 		now, cpuTime := time.Now(), ReadCPUTime()
 		utilization := float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime)) / float64(count)
-		if !isNode && count <= 2 && utilization >= minContendedUtilization {
+		if !isNode && count <= 2 && utilization >= minContendedUtilization &&
+			utilization*float64(count) < maxContendedCoreCount {
 			utilization = max(utilization, min(utilization*(1+runQueue.measureWaitRatio()), 1/float64(count)))
 		}
 		count = policy.ChooseCount(count, maxCount, utilization)
