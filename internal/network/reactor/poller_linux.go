@@ -28,6 +28,7 @@ type poller struct {
 	rawGate                                     syscall.RawConn
 	// checkCallback is checkGate. It is bound once, because a method value allocates.
 	checkCallback func(uintptr) bool
+	checkCount    int
 	events        [maxEventCount]unix.EpollEvent
 
 	ownerDescriptor int
@@ -94,7 +95,11 @@ func (p *poller) pollEvents(yield func(descriptor int, events eventSet) bool) {
 	}
 }
 
-func (p *poller) checkGate(uintptr) (hasEvents bool) { return len(p.takeEvents(p.gateDescriptor)) > 0 }
+// checkGate asks the kernel only before the wait. An expiry that it leaves in the gate ends the next wait early.
+func (p *poller) checkGate(uintptr) (isFinished bool) {
+	p.checkCount++
+	return p.checkCount > 1 || len(p.takeEvents(p.gateDescriptor)) > 0
+}
 
 // waitForEvents waits for an event or for interruptWait, at most until deadline.
 func (p *poller) waitForEvents(includesOwner bool, deadline time.Duration) {
@@ -108,6 +113,7 @@ func (p *poller) waitForEvents(includesOwner bool, deadline time.Duration) {
 		_ = unix.EpollCtl(p.gateDescriptor, unix.EPOLL_CTL_MOD, p.ownerDescriptor, &event)
 	}
 	p.armTimer(deadline)
+	p.checkCount = 0
 	if p.rawGate.Read(p.checkCallback) != nil {
 		_ = p.gate.SetReadDeadline(time.Time{}) // The gate is never closed.
 	}
