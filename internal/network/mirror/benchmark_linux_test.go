@@ -21,6 +21,15 @@ const (
 	benchmarkValueBytes            = 100
 )
 
+var evictionBuffer [4 << 20]byte
+
+// evictCaches replaces the content of the core's own caches, as the other processes of a host do.
+func evictCaches() {
+	for index := 0; index < len(evictionBuffer); index += 64 {
+		evictionBuffer[index]++
+	}
+}
+
 // startHost returns the nodes of a host and the names of each.
 func startHost(b *testing.B) (nodes []*testNode, names [][]string) {
 	layout := newDirectory(b, hostNodeCount, register.Hasher{})
@@ -68,6 +77,7 @@ func BenchmarkAnswerHostFrame(b *testing.B) {
 			var sections [hostNodeCount]wire.Section
 			var elapsed time.Duration
 			for b.Loop() {
+				evictCaches()
 				for index := range sections {
 					sections[index] = wire.Section{StampHash: testStampHash, Body: sections[index].Body[:0]}
 				}
@@ -108,6 +118,7 @@ func BenchmarkMergeWithMirror(b *testing.B) {
 			var records []byte
 			var elapsed time.Duration
 			for b.Loop() {
+				evictCaches()
 				counter, records = counter+1, records[:0]
 				index := counter % hostNodeCount
 				for range commitLength {

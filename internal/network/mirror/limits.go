@@ -28,12 +28,12 @@ const MeanSampleGap = 512
 const (
 	// prefetchBytes covers a cell with a short name and a value of up to 140 bytes.
 	prefetchBytes = 3 * lineBytes
-	// prefetchDistance is the number of names by which the prefetch of a cell precedes its use.
-	prefetchDistance = 64
+	// The prefetch of a cell precedes its use by this many names. Bursts let the walks of the page table overlap too.
+	minPrefetchDistance, maxPrefetchDistance = 16, 64
 	// maxRetryCount waits for a cell for about as long as a forwarded query would occupy the relay. A writer that is
 	// not preempted needs under 1 us.
 	maxRetryCount = 2048
-	// maxQueryCount bounds the names of one host frame that a Session answers, and so its memory to 768 KiB.
+	// maxQueryCount bounds the names of one host frame that a Session answers, and so its memory to 384 KiB.
 	maxQueryCount = 16384
 	// maxRetainedAnswerBytes bounds the reply buffer that a Session keeps.
 	maxRetainedAnswerBytes = 512 << 10

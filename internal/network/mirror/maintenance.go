@@ -112,9 +112,9 @@ func (w *Writer) createNextBank() {
 	if s.current != nil && s.current.offset == offset {
 		offset += w.bankBytes
 	}
-	view, _ := newBank(w.region.Bytes(),
+	s.next, s.nextHash = &bankWriter{offset: offset, usedBytes: roundUp(slotCount*slotBytes, lineBytes)}, 0
+	s.next.setBounds(w.region.Bytes(),
 		&settings{bankOffset: uint64(offset), bankBytes: uint64(w.bankBytes), slotCount: uint64(slotCount)})
-	s.next, s.nextHash = &bankWriter{bank: view, offset: offset, usedBytes: roundUp(slotCount*slotBytes, lineBytes)}, 0
 }
 
 // replaceCurrentBank publishes replacement, which may be nil.

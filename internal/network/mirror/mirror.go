@@ -122,15 +122,16 @@ type bank struct {
 	offsetMask uint32
 }
 
-// newBank returns the bank that described refers to, unless that is outside content.
-func newBank(content []byte, described *settings) (view bank, isValid bool) {
+// setBounds makes b the bank that described refers to, unless that is outside content.
+func (b *bank) setBounds(content []byte, described *settings) (isValid bool) {
 	offset, byteCount, slotCount := described.bankOffset, described.bankBytes, described.slotCount
 	limit := uint64(len(content)) - uint64(len(cell{}))
 	if offset > limit || byteCount > limit-offset || slotCount == 0 || slotCount > byteCount/slotBytes {
-		return bank{}, false
+		return false
 	}
-	start := unsafe.Pointer(&content[offset])
-	return bank{unsafe.Slice((*atomic.Uint32)(start), slotCount), start, uint32(byteCount/lineBytes - 1)}, true
+	b.start = unsafe.Pointer(&content[offset])
+	b.slots, b.offsetMask = unsafe.Slice((*atomic.Uint32)(b.start), slotCount), uint32(byteCount/lineBytes-1)
+	return true
 }
 
 func (b *bank) getSlot(position uint64) *atomic.Uint32 {

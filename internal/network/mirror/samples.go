@@ -24,16 +24,16 @@ type sampler struct {
 
 func (s *sampler) drawGap() { s.countdown += int(s.random.Uint64() % (2*MeanSampleGap + 1)) }
 
-// sampleLookups counts the operationCount operations of lookups.
-func (s *sampler) sampleLookups(shared *header, lookups []lookup, operationCount int) {
-	if s.countdown >= operationCount {
-		s.countdown -= operationCount
+// sampleRequest counts the operations of answered, which has lookups.
+func (s *sampler) sampleRequest(answered *request, lookups []lookup) {
+	if s.countdown >= answered.operationCount {
+		s.countdown -= answered.operationCount
 		return
 	}
 	for index := range lookups {
-		query := lookups[index].query
+		query := answered.getQuery(&lookups[index])
 		for s.countdown -= query.OperationCount(); s.countdown < 0; s.drawGap() {
-			s.addSample(shared, query.Name())
+			s.addSample(answered.reader.header, query.Name())
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"sync"
+	"unsafe"
 
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -13,46 +14,53 @@ import (
 // Session answers one frame at a time. It writes to no cache line that another Session or a node uses, except for a
 // sample and for a request that enlarges a table.
 //
-// A lookup is a chain of two cache misses: slot and cell. Add starts the first for all names of a frame, and Answer
-// starts the second prefetchDistance names ahead, across the sections.
+// A lookup is a chain of three cache misses: header, slot and cell. Each is started for many names, across the
+// sections, before the first of them is needed.
 type Session struct {
 	mutex sync.Mutex
 	// index selects the counts of the Session in each header.
 	index    int
-	requests [wire.MaxSectionCount]request
-	// requestCount is the number of requests that have been added.
-	requestCount int
-	lookups      []lookup
+	requests []request
+	lookups  []lookup
 	// prefetchedCount is the number of lookups whose cells have been prefetched.
 	prefetchedCount int
 	answers         []byte
 	sampler         sampler
 }
 
-// request is one section. Its bank is arbitrary unless the header still has sequence.
+// request is one section.
 type request struct {
+	reader       *Reader
+	body         []byte
+	stampHash    uint64
+	writeBytes   uint32
+	sectionIndex uint8
+	needsValues  bool
+
+	// isParsed reports that the remaining fields are set. bank is arbitrary unless the header still has sequence.
+	isParsed bool
 	bank
-	reader                   *Reader
-	sequence                 uint64
-	sectionIndex             int
-	firstLookup, lookupLimit int
-	writeBytes               int
-	operationCount           int
+	sequence                                 uint64
+	firstLookup, lookupLimit, operationCount int
 }
 
 // lookup is one query of a request.
 type lookup struct {
-	query        wire.Query
-	hash         uint64
-	shard        *shardState
+	hash uint64
+	// offset and length locate the query in the body of the request.
+	offset       uint32
+	length       uint16
+	shard        uint16
 	requestIndex uint8
 	needsValue   bool
 }
 
+func (r *request) getQuery(target *lookup) wire.Query { return r.body[target.offset:][:target.length] }
+
 // Release ends the use of the Session and of the result of Answer.
 func (s *Session) Release() {
-	clear(s.lookups) // They would keep the frame reachable.
-	s.requestCount, s.lookups, s.prefetchedCount = 0, s.lookups[:0], 0
+	clear(s.requests) // They would keep the frame reachable.
+	s.requests, s.lookups, s.prefetchedCount = s.requests[:0], s.lookups[:0], 0
 	if cap(s.answers) > maxRetainedAnswerBytes {
 		s.answers = nil
 	}
@@ -66,68 +74,82 @@ func (s *Session) Add(reader *Reader, sectionIndex int, section *wire.Section, f
 	if shared == nil || section.StampHash == 0 {
 		return
 	}
-	added := &s.requests[s.requestCount]
-	added.sequence = shared.sequence.Load()
-	current := shared.settings
-	view, isValid := newBank(reader.content, &current)
-	if !isValid || added.sequence%2 != 0 || current.stampHash != section.StampHash {
-		return
-	}
-	added.bank, added.reader, added.sectionIndex = view, reader, sectionIndex
-	added.firstLookup, added.writeBytes, added.operationCount = len(s.lookups), int(section.WriteBytes), 0
+	prefetch.Range(unsafe.Pointer(shared), int(unsafe.Offsetof(shared.reservedBytes)))
 	prefetch.Value(&shared.counts[s.index].frameCount)
-
-	hasher, needsValues := register.Hasher{UsesHashTags: current.usesHashTags}, (frameFlags|section.Flags)&wire.FlagValues != 0
-	lookups, maxLength := s.lookups, min(len(s.lookups)+wire.MaxBatchEntries, maxQueryCount)
-	for body := section.Body; len(body) > 0; {
-		var query wire.Query
-		if query, body, isValid = wire.CutQuery(body); !isValid || len(lookups) == maxLength {
-			return
-		}
-		hash := hasher.HashName(query.Name())
-		prefetch.Value(view.getSlot(hash))
-		shard, _ := bits.Mul64(hash, uint64(current.shardCount))
-		lookups = append(lookups, lookup{
-			query, hash, &shared.shards[shard%uint64(len(shared.shards))], uint8(s.requestCount),
-			needsValues && query.NeedsValue(),
-		})
-		added.operationCount += query.OperationCount()
-	}
-	s.lookups, added.lookupLimit = lookups, len(lookups)
-	s.requestCount++
+	s.requests = append(s.requests, request{})
+	added := &s.requests[len(s.requests)-1]
+	added.reader, added.body, added.stampHash, added.writeBytes = reader, section.Body, section.StampHash, section.WriteBytes
+	added.sectionIndex, added.needsValues = uint8(sectionIndex), (frameFlags|section.Flags)&wire.FlagValues != 0
 }
 
 // Answer returns the concatenated bodies of the nodes' replies to the sections in answered. Those replies have
 // wire.FlagExpectedStamp. Only their nodes can answer the other sections.
 func (s *Session) Answer() (bodies []byte, answered wire.SectionSet) {
+	for index := range s.requests {
+		s.parseRequest(index)
+	}
 	s.answers = s.answers[:0]
-	for index := range s.requests[:s.requestCount] {
+	for index := range s.requests {
 		current, start := &s.requests[index], len(s.answers)
-		if !s.answerRequest(current) {
+		if !current.isParsed || !s.answerRequest(current) {
 			s.answers = s.answers[:start]
 			continue
 		}
 		answered |= 1 << current.sectionIndex
-		shared, lookups := current.reader.header, s.lookups[current.firstLookup:current.lookupLimit]
-		shared.counts[s.index].frameCount++
-		shared.counts[s.index].queryCount += uint64(len(lookups))
-		s.sampler.sampleLookups(shared, lookups, current.operationCount)
+		counts, lookups := &current.reader.header.counts[s.index], s.lookups[current.firstLookup:current.lookupLimit]
+		counts.frameCount++
+		counts.queryCount += uint64(len(lookups))
+		s.sampler.sampleRequest(current, lookups)
 	}
 	return s.answers, answered
+}
+
+// parseRequest appends the lookups of a request and prefetches their slots, unless only the node can answer it.
+func (s *Session) parseRequest(requestIndex int) {
+	current := &s.requests[requestIndex]
+	shared := current.reader.header
+	current.sequence = shared.sequence.Load()
+	published := shared.settings
+	isValid := current.setBounds(current.reader.content, &published)
+	if !isValid || current.sequence%2 != 0 || published.stampHash != current.stampHash {
+		return
+	}
+	hasher := register.Hasher{UsesHashTags: published.usesHashTags}
+	lookups, maxLength := s.lookups, min(len(s.lookups)+wire.MaxBatchEntries, maxQueryCount)
+	for offset := 0; offset < len(current.body); {
+		query, _, isValid := wire.CutQuery(current.body[offset:])
+		if !isValid || len(lookups) == maxLength {
+			return
+		}
+		hash := hasher.HashName(query.Name())
+		shard, _ := bits.Mul64(hash, uint64(published.shardCount))
+		shard %= uint64(len(shared.shards))
+		prefetch.Value(current.getSlot(hash))
+		prefetch.Value(&shared.shards[shard])
+		lookups = append(lookups, lookup{})
+		added := &lookups[len(lookups)-1]
+		added.hash, added.offset, added.length, added.shard = hash, uint32(offset), uint16(len(query)), uint16(shard)
+		added.requestIndex, added.needsValue = uint8(requestIndex), current.needsValues && query.NeedsValue()
+		current.operationCount += query.OperationCount()
+		offset += len(query)
+	}
+	current.isParsed, current.firstLookup, current.lookupLimit = true, len(s.lookups), len(lookups)
+	s.lookups = lookups
 }
 
 // answerRequest appends the answers to current, and reports whether they are valid.
 func (s *Session) answerRequest(current *request) bool {
 	// replacedBytes is the size of the records of the queries that need no value, as those of writes do not.
 	var replacedBytes, largestReplacedBytes int
+	shared := current.reader.header
 	for index := current.firstLookup; index < current.lookupLimit; index++ {
 		s.prefetchCells(index)
 		target, start := &s.lookups[index], len(s.answers)
-		shard := *target.shard
-		if shard.fingerprint != target.query.Fingerprint() || shard.fingerprint == 0 || start > wire.MaxReplyValueBytes {
+		query, shard := current.getQuery(target), shared.shards[target.shard]
+		if shard.fingerprint != query.Fingerprint() || shard.fingerprint == 0 || start > wire.MaxReplyValueBytes {
 			return false
 		}
-		isFound, isValid := s.appendStoredAnswer(&current.bank, target)
+		isFound, isValid := s.appendStoredAnswer(&current.bank, target, query.Name())
 		if !isValid {
 			return false
 		}
@@ -135,8 +157,8 @@ func (s *Session) answerRequest(current *request) bool {
 		switch {
 		case !isFound || answer.Mark() < shard.sweep: // A void record is absent (R28).
 			s.answers = wire.AppendRecordAnswer(s.answers[:start], nil, 0)
-		case !target.query.NeedsValue():
-			recordBytes := answer.ComputeRecordBytes(len(target.query.Name()))
+		case !query.NeedsValue():
+			recordBytes := answer.ComputeRecordBytes(len(query.Name()))
 			replacedBytes, largestReplacedBytes = replacedBytes+recordBytes, max(largestReplacedBytes, recordBytes)
 		case target.needsValue && answer.Has(wire.AnswerExists) && !answer.Has(wire.AnswerHasValue):
 			return false
@@ -144,21 +166,20 @@ func (s *Session) answerRequest(current *request) bool {
 	}
 	orderLoads()
 	// The owner's exit does not change its mirror, and a new incarnation can then acknowledge stores.
-	shared := current.reader.header
 	if shared.sequence.Load() != current.sequence || !current.reader.region.HasOwner() {
 		return false
 	}
 	// The growth of a large record may need larger files, which the reservation does not cover.
-	growthBytes := int64(current.writeBytes - replacedBytes)
+	growthBytes := int64(current.writeBytes) - int64(replacedBytes)
 	return growthBytes <= 0 || (largestReplacedBytes <= maxCellBytes && shared.reservedBytes.Add(-growthBytes) >= 0)
 }
 
-// prefetchCells prefetches the cells of the lookups from index to prefetchDistance beyond it.
+// prefetchCells keeps the cells of the lookups that follow index prefetched.
 func (s *Session) prefetchCells(index int) {
-	if s.prefetchedCount > index+prefetchDistance/4 {
+	if s.prefetchedCount > index+minPrefetchDistance {
 		return
 	}
-	limit := min(index+prefetchDistance, len(s.lookups))
+	limit := min(index+maxPrefetchDistance, len(s.lookups))
 	for next := max(index, s.prefetchedCount); next < limit; next++ {
 		target, byteCount := &s.lookups[next], 1
 		if target.needsValue {
@@ -171,8 +192,8 @@ func (s *Session) prefetchCells(index int) {
 
 // appendStoredAnswer appends the answer in the cell of target, if it has one. It waits briefly for a cell that the
 // node is changing. If isValid is false, it may have appended arbitrary bytes.
-func (s *Session) appendStoredAnswer(source *bank, target *lookup) (isFound, isValid bool) {
-	start, name := len(s.answers), target.query.Name()
+func (s *Session) appendStoredAnswer(source *bank, target *lookup, name []byte) (isFound, isValid bool) {
+	start := len(s.answers)
 	for position, retryCount := target.hash, 0; retryCount < maxRetryCount; {
 		var slot uint32
 		if position, slot = source.probe(target.hash, position); slot == emptySlot || slot == removedSlot {
