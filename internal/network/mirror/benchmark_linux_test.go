@@ -3,7 +3,10 @@ package mirror_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -132,4 +135,30 @@ func BenchmarkMergeWithMirror(b *testing.B) {
 			b.ReportMetric(float64(elapsed)/float64(b.N*commitLength), "ns/record")
 		})
 	}
+}
+
+// BenchmarkAnswerDuringOverwrites reports how many reads of a name are forwarded while the node overwrites it and
+// inserts others, 100,000 times per second each.
+func BenchmarkAnswerDuringOverwrites(b *testing.B) {
+	n := startNode(b)
+	section, forwardedCount := n.newRead("a"), 0
+	var isDone atomic.Bool
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for counter := uint64(2); !isDone.Load(); counter++ {
+			startTime := time.Now()
+			n.commit(append(newRecord("a", counter, benchmarkValueBytes), newRecord(formatName(int(counter)), 1, 8)...))
+			for time.Since(startTime) < 10*time.Microsecond {
+				runtime.Gosched()
+			}
+		}
+	})
+	for b.Loop() {
+		if _, isAnswered := n.Answer(section); !isAnswered {
+			forwardedCount++
+		}
+	}
+	isDone.Store(true)
+	writer.Wait()
+	b.ReportMetric(1e6*float64(forwardedCount)/float64(b.N), "forwarded/million")
 }
