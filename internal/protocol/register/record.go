@@ -1,7 +1,6 @@
 package register
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -63,12 +62,6 @@ func (r Record) Name() []byte { return r[RecordHeaderBytes : RecordHeaderBytes+r
 
 // Value returns the value. It aliases r.
 func (r Record) Value() []byte { return r[RecordHeaderBytes+r.nameLength()+r.markLength():] }
-
-// HasNameAndLayoutOf reports whether other begins with a record that has the name, the flags and the value length of r.
-func (r Record) HasNameAndLayoutOf(other []byte) bool {
-	end := RecordHeaderBytes + r.nameLength()
-	return end <= len(other) && bytes.Equal(r[TagBytes:end], other[TagBytes:end])
-}
 
 func (r Record) markLength() int { return int(r.Flags()&FlagMarked) * (MarkBytes / int(FlagMarked)) }
 

@@ -155,13 +155,15 @@ func (t *Table) mergeChunk(records []register.Record, lookups []lookup, generati
 	}
 }
 
-// tryOverwrite is mergeRecord for the usual case: record is newer than the stored one, and differs from it only in its
-// version and the content of its value. In any other case it returns false and changes nothing.
+// tryOverwrite is mergeRecord for the usual case: record is newer than the stored one, has its flags, and fits its cell.
+// In any other case it returns false and changes nothing.
 func (t *Table) tryOverwrite(target *lookup, record register.Record, generation Generation) bool {
 	stored, hash := target.cell, target.hash
-	if !record.HasNameAndLayoutOf(stored) || stored.Mark() >= record.Counter() || t.isVoid(record, hash) {
+	if !fitsCell(len(record), len(stored)) || stored.Flags() != record.Flags() ||
+		!bytes.Equal(stored.Name(), record.Name()) || stored.Mark() >= record.Counter() || t.isVoid(record, hash) {
 		return false
 	}
+	t.stats.RecordBytes += int64(len(record) - len(register.FirstRecord(stored)))
 	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
 	t.generations.setGeneration(target.found, len(stored), generation)
 	copy(stored, record)
