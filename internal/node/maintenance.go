@@ -40,6 +40,7 @@ func (n *Node) runMaintenance() {
 	for !n.closeSignal.Wait(heartbeatInterval) {
 		current, now := n.Snapshot(), runtime.Now()
 		n.hotNames.rotate(now)
+		n.replica.LimitMirror()
 		n.repair.recordStoreCount(runtime, n.storeCount.Load())
 		if err := n.replica.Store.Err(); err != nil {
 			n.config.Logger.Error("node has failed and must be restarted", "error", err)

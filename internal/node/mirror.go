@@ -29,10 +29,11 @@ func (n *Node) closeMirror() {
 
 // countQueries includes the frames and queries that the relay has answered for the node.
 func (n *Node) countQueries() (frameCount, queryCount uint64) {
+	var answered mirror.QueryCounts
 	if n.mirror != nil {
-		frameCount, queryCount = n.mirror.CountAnswers()
+		answered = n.mirror.CountAnswers()
 	}
-	return frameCount + n.queryFrameCount.Load(), queryCount + n.queryCount.Load()
+	return answered.FrameCount + n.queryFrameCount.Load(), answered.QueryCount + n.queryCount.Load()
 }
 
 // collectRelaySamples adds the names that the relay has sampled to n.hotNames.

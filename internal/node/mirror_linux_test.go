@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/network/mirror/mirrortest"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -42,13 +43,13 @@ func TestForwardedQueriesMakeTheMirrorHoldEveryName(t *testing.T) {
 		n, relay, names := startMirroredNode(t, storage.Options{}, 3200)
 		frame := n.encodeQuery(wire.FlagValues, append(names, "absent")...)
 
-		n.mirror.CountForwardedQueries(thresholdCount - 1)
+		n.mirror.CountForwardedQueries(mirror.QueryCounts{QueryCount: thresholdCount - 1})
 		time.Sleep(time.Second)
 		if _, isAnswered := relay.Answer(parseSection(t, frame)); isAnswered || n.mirror.CountBytes() > 0 {
 			t.Fatalf("the mirror has names after %d queries, expected %d", thresholdCount-1, thresholdCount)
 		}
 
-		n.mirror.CountForwardedQueries(1)
+		n.mirror.CountForwardedQueries(mirror.QueryCounts{QueryCount: 1})
 		synctest.Wait() // The next store overwrites both copied and other records.
 		n.expectStatus(wire.StatusOK, n.encodeStore(0, 2, []byte("overwritten"), names...))
 		time.Sleep(time.Second)
@@ -62,7 +63,7 @@ func TestForwardedQueriesMakeTheMirrorHoldEveryName(t *testing.T) {
 func TestFirstWritesNeedNoForwarding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, relay, _ := startMirroredNode(t, storage.Options{}, 1)
-		n.mirror.CountForwardedQueries(1)
+		n.mirror.CountForwardedQueries(mirror.QueryCounts{QueryCount: 1})
 		time.Sleep(time.Second)
 		value := make([]byte, 10_000)
 		for index := range 20 { // Together they exceed one reservation six times.
@@ -80,7 +81,7 @@ func TestFirstWritesNeedNoForwarding(t *testing.T) {
 func TestMirrorIsFreedNearALimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, relay, names := startMirroredNode(t, storage.Options{MaxMemoryBytes: 1 << 20}, 1)
-		n.mirror.CountForwardedQueries(1)
+		n.mirror.CountForwardedQueries(mirror.QueryCounts{QueryCount: 1})
 		for counter, expected := range []bool{true, false, true} {
 			value := make([]byte, counter%2<<20)
 			n.expectStatus(wire.StatusOK, n.encodeStore(0, uint64(1+counter), value, "large"))
@@ -93,10 +94,28 @@ func TestMirrorIsFreedNearALimit(t *testing.T) {
 	})
 }
 
+func TestMirrorEndsWhenAnotherProgramFillsTheVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, relay, names := startMirroredNode(t, storage.Options{MinSegmentBytes: 64 << 10}, 4000)
+		for index := range 300 { // The records then take more of the files than a full volume allows.
+			n.expectStatus(wire.StatusOK, n.encodeStore(0, 1, make([]byte, 16<<10), fmt.Sprint(index)))
+		}
+		n.mirror.CountForwardedQueries(mirror.QueryCounts{QueryCount: 100})
+		for _, expected := range []bool{true, false} {
+			time.Sleep(time.Minute)
+			_, isAnswered := relay.Answer(parseSection(t, n.encodeQuery(0, names[0])))
+			if isNearLimit := n.replica.Store.IsNearLimit(); isAnswered != expected || isNearLimit == expected {
+				t.Fatalf("isAnswered = %t and IsNearLimit() = %t, expected %t, %t", isAnswered, isNearLimit, expected, !expected)
+			}
+			n.disk.SetCapacity(n.disk.UsedBytes())
+		}
+	})
+}
+
 func TestHotNamesIncludeTheAnswersOfTheRelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, relay, names := startMirroredNode(t, storage.Options{}, 1)
-		n.mirror.CountForwardedQueries(1)
+		n.mirror.CountForwardedQueries(mirror.QueryCounts{QueryCount: 1})
 		time.Sleep(time.Second)
 		section := parseSection(t, n.encodeQuery(0, names...))
 		for range 100 * meanSampleGap {

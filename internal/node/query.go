@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -19,6 +20,8 @@ type queryScratch struct {
 	// replacedBytes is the size of the records of the entries that need no value, as those of writes do not.
 	// largestReplacedBytes is the size of the largest of them.
 	replacedBytes, largestReplacedBytes int
+	// absentCount is the number of those entries without a record.
+	absentCount uint64
 	// isOutputFull reports that a large value was omitted, because output, which may be nil, would refuse the reply.
 	isOutputFull bool
 	output       platform.BoundedConn
@@ -30,7 +33,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
 	scratch.answers, scratch.replacedBytes = scratch.answers[:0], 0
-	scratch.largestReplacedBytes, scratch.isOutputFull = 0, false
+	scratch.largestReplacedBytes, scratch.absentCount, scratch.isOutputFull = 0, 0, false
 	scratch.output, _ = r.conn.(platform.BoundedConn)
 	snapshot := n.Snapshot()
 	if err := n.checkServing(snapshot); err != nil {
@@ -59,7 +62,11 @@ func (n *Node) handleQuery(r request, body []byte) error {
 	n.queryCount.Add(uint64(entryCount))
 	isMirrored := n.mirror != nil && relay.IsRelayed(r.conn)
 	if isMirrored {
-		n.mirror.CountForwardedQueries(entryCount)
+		counts := mirror.QueryCounts{QueryCount: uint64(entryCount)}
+		if r.header.WriteBytes > 0 {
+			counts.NewNameCount = scratch.absentCount
+		}
+		n.mirror.CountForwardedQueries(counts)
 	}
 	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
 		if r.header.Flags&wire.FlagOnlyDeletes != 0 {
@@ -89,6 +96,9 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		if !query.NeedsValue() {
 			scratch.replacedBytes += len(record)
 			scratch.largestReplacedBytes = max(scratch.largestReplacedBytes, len(record))
+			if record == nil {
+				scratch.absentCount++
+			}
 		}
 		// The record cannot change during this call, so the directory that is read here is of the same instant (R9).
 		switch {

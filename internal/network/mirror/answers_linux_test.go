@@ -28,8 +28,8 @@ func TestAnswersFollowTheRecord(t *testing.T) {
 		n.expectTableAnswers("absent", "a")
 	}
 	n.Close()
-	if frameCount, queryCount := n.CountAnswers(); frameCount != 12 || queryCount != 24 {
-		t.Errorf("CountAnswers() = %d, %d, expected 12, 24", frameCount, queryCount)
+	if actual, expected := n.CountAnswers(), (mirror.QueryCounts{FrameCount: 12, QueryCount: 24}); actual != expected {
+		t.Errorf("CountAnswers() = %+v, expected %+v", actual, expected)
 	}
 }
 
@@ -120,9 +120,8 @@ func TestChangesEndTheAnswers(t *testing.T) {
 			section, session := n.newRead("a"), n.Pool.AcquireSession(1)
 			defer session.Release()
 			session.Add(n.Reader, 0, &section, 0)
-			change(n)
-			if _, answered := session.Answer(); answered != 0 {
-				t.Errorf("answered = %b for a request that overlaps the change, expected 0", answered)
+			if session.AnswerDuring(func() { change(n) }) {
+				t.Error("isAnswered = true for a request that overlaps the change, expected false")
 			}
 			n.expectAnswered(section, false)
 		})
@@ -194,8 +193,8 @@ func TestGrowthNeedsAReservation(t *testing.T) {
 }
 
 func TestSamplesAreProportionalToOperations(t *testing.T) {
-	const sampleCount = 20_000
-	for _, samplesPerCall := range []int{100, 1000} { // The second exceeds the space for samples.
+	const sampleCount = 40_000
+	for _, samplesPerCall := range []int{100, 4000} { // The second exceeds the space for samples.
 		n := startNode(t)
 		names := []string{"early", strings.Repeat("late", register.MaxNameBytes/4)}
 		fingerprint, counts := n.layout.GetFingerprint(0), map[string]int{}

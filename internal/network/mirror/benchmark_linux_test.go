@@ -162,3 +162,31 @@ func BenchmarkAnswerDuringOverwrites(b *testing.B) {
 	writer.Wait()
 	b.ReportMetric(1e6*float64(forwardedCount)/float64(b.N), "forwarded/million")
 }
+
+// BenchmarkFillBank reports the work of a copy without its pauses, and the length of its steps.
+func BenchmarkFillBank(b *testing.B) {
+	for _, recordCount := range []int{nodeRecordCount, 500_000, 10_000_000} {
+		b.Run(fmt.Sprintf("records=%d", recordCount), func(b *testing.B) {
+			n := startNode(b)
+			n.commitRange(0, recordCount, 1, benchmarkValueBytes)
+			var steps []time.Duration
+			var elapsed time.Duration
+			for b.Loop() {
+				n.maxBytes, n.runtime.betweenSteps = 0, nil
+				n.commit(nil)
+				startTime := time.Now()
+				n.maxBytes, n.runtime.betweenSteps = testMaxBytes, func() {
+					step := time.Since(startTime)
+					steps, elapsed, startTime = append(steps, step), elapsed+step, time.Now()
+				}
+				n.commit(nil)
+			}
+			n.expectRange(recordCount)
+			slices.Sort(steps)
+			b.ReportMetric(float64(elapsed)/float64(b.N*recordCount), "ns/record")
+			b.ReportMetric(float64(steps[len(steps)*99/100].Microseconds()), "p99-us/step")
+			b.ReportMetric(float64(len(steps))/float64(b.N), "steps")
+			b.ReportMetric(float64(n.CountBytes())/float64(recordCount), "B/record")
+		})
+	}
+}

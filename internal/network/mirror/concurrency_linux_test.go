@@ -135,7 +135,7 @@ func TestMirrorOfAKilledProcessEndsBeforeItsLock(t *testing.T) {
 	section := wire.Section{StampHash: testStampHash, Body: wire.AppendQuery(nil, "a", fingerprint, 1, true)}
 	for round := range 40 {
 		owner := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
-		owner.Env = append(os.Environ(), lockPathVariable+"="+path)
+		owner.Env = append(os.Environ(), lockPathVariable+"="+path, "GORACE=atexit_sleep_ms=0")
 		input, err := owner.StdinPipe()
 		testkit.RequireNoError(t, err)
 		output, err := owner.StdoutPipe()

@@ -13,3 +13,11 @@ func (w *Writer) GetBankContent() (content []byte, indexBytes int) {
 	current := w.banks.current
 	return w.region.Bytes()[current.offset:][:current.usedBytes], len(current.slots) * slotBytes
 }
+
+// AnswerDuring is Answer for one request, with a call of change after the first read of the header.
+func (s *Session) AnswerDuring(change func()) (isAnswered bool) {
+	s.parseRequest(0)
+	change()
+	_, answered := s.answerParsedRequests()
+	return answered != 0
+}

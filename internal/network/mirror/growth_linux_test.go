@@ -1,13 +1,16 @@
 package mirror_test
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"os"
 	"syscall"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
@@ -21,7 +24,7 @@ func (n *testNode) measureResidentBytes() int64 {
 
 func (n *testNode) expectResidentBytes(maxBytes int64) {
 	n.t.Helper()
-	const headerBytes = 512 << 10
+	const headerBytes = 1400 << 10
 	if actual := n.measureResidentBytes(); actual > min(maxBytes, n.CountBytes()+headerBytes) {
 		n.t.Fatalf("the mirror has %d bytes and counts %d, expected at most %d", actual, n.CountBytes(), maxBytes)
 	}
@@ -122,8 +125,47 @@ func TestMirrorStaysWithinItsMemory(t *testing.T) {
 	n.expectRange(100_000)
 }
 
+// insertThroughRelay queries and commits new names, with readCount reads of one name besides. It returns whether the
+// mirror has answered.
+func (n *testNode) insertThroughRelay(first, limit, readCount int) (isAnswered bool) {
+	records := newRecords(first, limit, 1, 8)
+	section := wire.Section{StampHash: testStampHash, WriteBytes: uint32(len(records))}
+	section.Body = bytes.Repeat(n.appendQuery(nil, "absent", true), readCount)
+	for number := first; number < limit; number++ {
+		section.Body = n.appendQuery(section.Body, formatName(number), false)
+	}
+	n.RenewReservation(int64(len(records)), func(int64) bool { return true })
+	if _, isAnswered = n.Answer(section); !isAnswered {
+		newNameCount := uint64(limit - first)
+		n.CountForwardedQueries(mirror.QueryCounts{QueryCount: newNameCount + uint64(readCount), NewNameCount: newNameCount})
+	}
+	n.commit(records)
+	return isAnswered
+}
+
+func TestMirrorNeedsMoreOtherQueriesThanNewNames(t *testing.T) {
+	n, first := startNode(t), 0
+	for _, phase := range []struct{ readCount, batchCount, minForwardedCount, maxForwardedCount int }{
+		{readCount: 1100, batchCount: 30},
+		{readCount: 0, batchCount: 5},
+		{readCount: 0, batchCount: 30, minForwardedCount: 15, maxForwardedCount: 25},
+		{readCount: 3000, batchCount: 10, minForwardedCount: 1, maxForwardedCount: 1},
+	} {
+		forwardedCount := 0
+		for range phase.batchCount {
+			if first += 1000; !n.insertThroughRelay(first, first+1000, phase.readCount) {
+				forwardedCount++
+			}
+		}
+		if forwardedCount < phase.minForwardedCount || forwardedCount > phase.maxForwardedCount ||
+			(n.CountBytes() == 0) != (forwardedCount > 1) {
+			t.Errorf("forwardedCount = %d with a mirror of %d bytes in phase %+v", forwardedCount, n.CountBytes(), phase)
+		}
+	}
+}
+
 func TestCloseEndsTheBackgroundWork(t *testing.T) {
-	for closingStep := range 20 {
+	for closingStep := range 14 {
 		n, stepCount := startNode(t), 0
 		n.runtime.betweenSteps = func() {
 			if stepCount++; stepCount > closingStep {

@@ -92,7 +92,7 @@ func startMember(t testing.TB, layout *directory.Directory, group directory.Grou
 	n.table.SetObserver(n.Writer)
 	n.SetTable(n.table)
 	n.setDirectory(layout)
-	n.CountForwardedQueries(1)
+	n.CountForwardedQueries(mirror.QueryCounts{QueryCount: 1})
 	n.commit(nil)
 	return n
 }

@@ -15,8 +15,8 @@ const (
 	maxCellBytes     = maxCellLineCount * lineBytes
 	// sessionCount is the number of threads of a relay that can answer at the same time.
 	sessionCount = 16
-	// maxSampleCount holds all samples of a second up to 130,000 operations, and a uniform selection above that.
-	maxSampleCount = 256
+	// maxSampleCount holds all samples of a second up to 500,000 operations, and a uniform selection above that.
+	maxSampleCount = 1024
 	// maxRepeatedSampleCount bounds the work of a node that resumes after a pause. It stands for 33 million operations.
 	maxRepeatedSampleCount = 1 << 16
 )
@@ -63,15 +63,25 @@ const (
 	hugePageMarginBytes = 256 << 10
 )
 
+// The demand for a mirror.
+const (
+	// A mirror is filled after one forwarded query per recordsPerForwardedQuery records. The reference workload, with
+	// one operation per record and second, sends those in 16 ms.
+	recordsPerForwardedQuery = 64
+	// newNameCost is the work for a new name in forwarded queries: its memory, and its share of the later copies. A
+	// mirror thus needs fewer new names than other queries.
+	newNameCost = 2
+	// minToleratedLoss keeps the mirror of a small table through a few batches of new names.
+	minToleratedLoss       = 8192
+	demandCheckRecordCount = 1024
+)
+
 // Background work.
 const (
-	// A mirror is first filled after one forwarded query per recordsPerForwardedQuery records. The reference workload,
-	// with one operation per record and second, sends those in 16 ms.
-	recordsPerForwardedQuery = 64
-	// A step copies 900 records of 144 bytes, or frees discardStepBytes, and so delays commits by about 0.2 ms.
-	copyStepBytes    = 128 << 10
-	discardStepBytes = hugepage.Bytes
-	stepPause        = 500 * time.Microsecond
+	// A step copies about copyStepRecordCount records, or frees discardStepBytes, and so delays commits by about 0.3 ms.
+	copyStepRecordCount = 1024
+	discardStepBytes    = hugepage.Bytes
+	stepPause           = 500 * time.Microsecond
 	// copyChunkLength is the number of names whose cache misses overlap.
 	copyChunkLength = 64
 )

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 
@@ -34,11 +33,9 @@ type bankSet struct {
 	// retired holds the banks whose memory has yet to be freed.
 	retired []*bankWriter
 
-	table               Table
-	usage               Usage
-	forwardedQueryCount int64
-	// isRequested is set once the relay has forwarded enough queries. A node without relayed load has no bank.
-	isRequested   bool
+	table Table
+	usage Usage
+	demand
 	isMaintaining bool
 }
 
@@ -58,30 +55,23 @@ func (w *Writer) SetUsage(usage Usage) {
 	w.withLock(func() {
 		w.banks.usage = usage
 		w.banks.usage.MaxBytes = min(usage.MaxBytes, int64(2*w.bankBytes))
+		w.countAnsweredQueries()
 		w.planMaintenance()
-	})
-}
-
-// CountForwardedQueries counts queries that the relay has left to the node. Enough of them start the first copy.
-func (w *Writer) CountForwardedQueries(queryCount int) {
-	w.withLock(func() {
-		s := &w.banks
-		s.forwardedQueryCount += int64(queryCount)
-		if !s.isRequested && s.forwardedQueryCount*recordsPerForwardedQuery > s.usage.RecordCount {
-			s.isRequested = true
-			w.planMaintenance()
-		}
 	})
 }
 
 // planMaintenance retires and creates banks, and starts the task that frees and fills them. The caller holds the mutex.
 func (w *Writer) planMaintenance() {
 	s := &w.banks
+	maxBytes := s.usage.MaxBytes
+	if !s.isRequested {
+		maxBytes = 0
+	}
 	// If two banks do not fit, the node answers its queries itself until the next one is complete.
-	if s.current != nil && int64(s.current.getResidentBytes()+s.next.getResidentBytes()) > s.usage.MaxBytes {
+	if s.current != nil && int64(s.current.getResidentBytes()+s.next.getResidentBytes()) > maxBytes {
 		w.replaceCurrentBank(nil)
 	}
-	if int64(s.next.getResidentBytes()) > s.usage.MaxBytes {
+	if int64(s.next.getResidentBytes()) > maxBytes {
 		w.retireNextBank()
 	}
 	if s.isRequested && s.next == nil && len(s.retired) == 0 && (s.current == nil || s.current.needsReplacement()) {
@@ -137,14 +127,15 @@ func (w *Writer) storeInNextBank(record register.Record, hash uint64) {
 
 // runMaintenance works in short steps, between which commits and queries proceed.
 func (w *Writer) runMaintenance() {
-	for step := w.selectStep(); step != nil; step = w.selectStep() {
+	copier := &copier{writer: w}
+	for step := w.selectStep(copier); step != nil; step = w.selectStep(copier) {
 		step()
 		platform.Sleep(w.runtime, stepPause)
 	}
 }
 
 // selectStep returns work that needs no lock of its caller, or nil to end the task.
-func (w *Writer) selectStep() (step func()) {
+func (w *Writer) selectStep(copier *copier) (step func()) {
 	w.withLock(func() {
 		w.planMaintenance()
 		switch s := &w.banks; {
@@ -155,8 +146,7 @@ func (w *Writer) selectStep() (step func()) {
 		case s.next.needsHugePage():
 			step = w.planHugePage(s.next)
 		case s.next != nil:
-			source, target, firstHash := s.table, s.next, s.nextHash
-			step = func() { w.copyRecords(source, target, firstHash) }
+			step = copier.planStep()
 		default:
 			s.isMaintaining = false
 		}
@@ -192,34 +182,4 @@ func (w *Writer) withRegion(use func()) {
 	if !w.isClosed {
 		use()
 	}
-}
-
-// copyRecords continues to fill target, unless it has been retired, and publishes it once it is complete.
-func (w *Writer) copyRecords(source Table, target *bankWriter, firstHash uint64) {
-	source.RLock()
-	defer source.RUnlock()
-	var records []register.Record
-	var hashes []uint64
-	lastHash := source.VisitRange(register.HashRange{First: firstHash, Last: math.MaxUint64}, w.scaleLimit(copyStepBytes),
-		func(record register.Record) {
-			// A bank uses no bit of the hash that a hash tag determines.
-			records, hashes = append(records, record), append(hashes, register.HashName(record.Name()))
-		})
-	w.withLock(func() {
-		s := &w.banks
-		for index := 0; index < len(records) && s.next == target; index++ {
-			if index%copyChunkLength == 0 {
-				target.prefetchCells(hashes[index:min(index+copyChunkLength, len(hashes))])
-			}
-			w.storeInNextBank(records[index], hashes[index])
-		}
-		if s.next != target {
-			return
-		}
-		s.nextHash = lastHash + 1
-		if lastHash == math.MaxUint64 {
-			s.next = nil
-			w.replaceCurrentBank(target)
-		}
-	})
 }

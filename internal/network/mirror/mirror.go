@@ -62,10 +62,10 @@ type settings struct {
 	usesHashTags                     bool
 }
 
-// answerCounts counts the requests that one Session has answered, and their queries.
+// answerCounts counts what one Session has answered.
 type answerCounts struct {
-	frameCount, queryCount uint64
-	_                      [lineBytes - 16]byte
+	QueryCounts
+	_ [lineBytes - unsafe.Sizeof(QueryCounts{})]byte
 }
 
 // shardState is zero for a shard whose placement does not name the node's group.

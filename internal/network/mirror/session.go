@@ -40,7 +40,7 @@ type request struct {
 	// isParsed reports that the remaining fields are set. bank is arbitrary unless the header still has sequence.
 	isParsed bool
 	bank
-	sequence                                 uint64
+	sequence, newNameCount                   uint64
 	firstLookup, lookupLimit, operationCount int
 }
 
@@ -75,7 +75,7 @@ func (s *Session) Add(reader *Reader, sectionIndex int, section *wire.Section, f
 		return
 	}
 	prefetch.Range(unsafe.Pointer(shared), int(unsafe.Offsetof(shared.reservedBytes)))
-	prefetch.Value(&shared.counts[s.index].frameCount)
+	prefetch.Value(&shared.counts[s.index].QueryCounts)
 	s.requests = append(s.requests, request{})
 	added := &s.requests[len(s.requests)-1]
 	added.reader, added.body, added.stampHash, added.writeBytes = reader, section.Body, section.StampHash, section.WriteBytes
@@ -88,6 +88,10 @@ func (s *Session) Answer() (bodies []byte, answered wire.SectionSet) {
 	for index := range s.requests {
 		s.parseRequest(index)
 	}
+	return s.answerParsedRequests()
+}
+
+func (s *Session) answerParsedRequests() (bodies []byte, answered wire.SectionSet) {
 	s.answers = s.answers[:0]
 	for index := range s.requests {
 		current, start := &s.requests[index], len(s.answers)
@@ -97,8 +101,9 @@ func (s *Session) Answer() (bodies []byte, answered wire.SectionSet) {
 		}
 		answered |= 1 << current.sectionIndex
 		counts, lookups := &current.reader.header.counts[s.index], s.lookups[current.firstLookup:current.lookupLimit]
-		counts.frameCount++
-		counts.queryCount += uint64(len(lookups))
+		counts.FrameCount++
+		counts.QueryCount += uint64(len(lookups))
+		counts.NewNameCount += current.newNameCount
 		s.sampler.sampleRequest(current, lookups)
 	}
 	return s.answers, answered
@@ -157,6 +162,9 @@ func (s *Session) answerRequest(current *request) bool {
 		switch {
 		case !isFound || answer.Mark() < shard.sweep: // A void record is absent (R28).
 			s.answers = wire.AppendRecordAnswer(s.answers[:start], nil, 0)
+			if current.writeBytes > 0 && !query.NeedsValue() {
+				current.newNameCount++
+			}
 		case !query.NeedsValue():
 			recordBytes := answer.ComputeRecordBytes(len(query.Name()))
 			replacedBytes, largestReplacedBytes = replacedBytes+recordBytes, max(largestReplacedBytes, recordBytes)

@@ -40,8 +40,8 @@ type Writer struct {
 	// layout is the directory that header.shards describes.
 	layout *directory.Directory
 	banks  bankSet
-	// frameCount and queryCount keep the counts of the header after Close.
-	frameCount, queryCount uint64
+	// finalCounts keeps the counts of the header after Close.
+	finalCounts QueryCounts
 }
 
 // NewWriter returns a suspended, empty mirror.
@@ -123,7 +123,7 @@ func (w *Writer) writeShards(layout *directory.Directory, group directory.GroupI
 func (w *Writer) Close() {
 	w.withLock(func() {
 		w.changeState(func() { w.banks = bankSet{} })
-		w.frameCount, w.queryCount = w.sumCounts()
+		w.finalCounts = w.sumCounts()
 		w.regionMutex.Lock()
 		defer w.regionMutex.Unlock()
 		w.isClosed = true
@@ -183,24 +183,6 @@ func (w *Writer) RenewReservation(byteCount int64, reserve func(growthBytes int6
 			w.header.reservedBytes.Store(min(max(w.header.reservedBytes.Load(), 0)+missingBytes, byteCount))
 		})
 	}
-}
-
-// CountAnswers returns the number of requests, and of their queries, that Readers have answered.
-func (w *Writer) CountAnswers() (frameCount, queryCount uint64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isClosed {
-		return w.frameCount, w.queryCount
-	}
-	return w.sumCounts()
-}
-
-func (w *Writer) sumCounts() (frameCount, queryCount uint64) {
-	for index := range w.header.counts {
-		frameCount += w.header.counts[index].frameCount
-		queryCount += w.header.counts[index].queryCount
-	}
-	return frameCount, queryCount
 }
 
 // CountBytes returns the memory of the banks.

@@ -34,15 +34,20 @@ func (r *Replica) publishSnapshot(previous, next *Snapshot) {
 	}
 }
 
-// limitMirror follows each commit. The mirror gets the memory that the table leaves, and none while the node's replies
-// need wire.FlagNearLimit.
-func (r *Replica) limitMirror() {
+// LimitMirror follows each commit, and is also due periodically, because other programs can fill the volume. The mirror
+// gets the memory that the table leaves, and none while the node's replies need wire.FlagNearLimit.
+func (r *Replica) LimitMirror() {
+	if r.Mirror == nil {
+		return
+	}
+	r.mutex.Lock() // It keeps an earlier usage from replacing a later one.
 	stats := r.Store.Table().Stats()
 	usage := mirror.Usage{RecordCount: stats.RecordCount + stats.TombstoneCount, RecordBytes: stats.RecordBytes}
 	if r.Snapshot().State == wire.StateServing && !r.Store.IsNearLimit() {
 		usage.MaxBytes = max(ComputeMirrorLimit(&r.Storage)-stats.MemoryBytes, mirror.MinMemoryBytes)
 	}
 	r.Mirror.SetUsage(usage)
+	r.mutex.Unlock()
 	r.RenewMirrorReservation()
 }
 

@@ -42,7 +42,7 @@ func openMirroredReplica(t *testing.T) *mirroredReplica {
 		request: wire.Section{StampHash: opened.Snapshot().StampHash},
 	}
 	r.adoptPlacement()
-	writer.CountForwardedQueries(1)
+	writer.CountForwardedQueries(mirror.QueryCounts{QueryCount: 1})
 	testkit.WaitUntil(t, "the mirror answers", func() bool {
 		_, isAnswered := r.relay.Answer(r.request)
 		return isAnswered

@@ -57,7 +57,7 @@ func Open(config Config) (*Replica, error) {
 		config.Storage.BeforeFailure = config.Mirror.Close // A failed node refuses queries until it restarts (R21).
 		config.Storage.AfterCallbacks = func() {
 			r.Storage.AfterCallbacks()
-			r.limitMirror()
+			r.LimitMirror()
 		}
 	}
 	config.Storage.HostLog.GetGroupKey = r.getGroupKey
