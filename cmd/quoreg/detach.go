@@ -69,8 +69,9 @@ func (c *detachCommand) Run() error {
 func (c *detachCommand) removeLog() error {
 	attachedNames, err := supervisor.RemoveLogIfUnused(c.DataDir)
 	if len(attachedNames) > 0 {
-		return fmt.Errorf("the host log still holds records of %s, which are no longer below %q; detach each one where "+
-			"it is now, or delete the directory hostlog if they are gone", strings.Join(attachedNames, ", "), c.DataDir)
+		return fmt.Errorf("the host log still holds records of %s, which are no longer below %q; "+
+			"detach each one where it is now, or delete the directory hostlog if they are gone",
+			strings.Join(attachedNames, ", "), c.DataDir)
 	}
 	return err
 }

@@ -29,7 +29,8 @@ func NewRelaySource(getStats func() relay.Stats, getLogStats func() hostlog.Stat
 		s.addGauge("relay_log_nodes", "Nodes that are attached to the host log.", float64(log.AttachedNodeCount))
 		s.addGauge("relay_log_file_bytes", "Size of the files of the host log.", float64(log.FileBytes))
 		s.addCounter("relay_commits_total", "Writes to the host log.", float64(log.CommitCount))
-		s.addCounter("relay_commit_seconds_total", "Duration of those writes and their markers.", log.SyncTotal.Seconds())
+		s.addCounter("relay_commit_seconds_total", "Duration of those writes and their markers.",
+			log.SyncTotal.Seconds())
 		s.addCounter("relay_log_written_bytes_total", "Size of those writes.", float64(log.WrittenBytes))
 		s.addCounter("relay_log_batches_total", "Batches of nodes in those writes.", float64(log.EntryCount))
 		s.addCounter("relay_log_refusals_total", "Batches that the host log has left to their nodes.",

@@ -176,7 +176,8 @@ func (c *committer) requestSlot(now time.Duration, groupKey uint64) bool {
 		store.table.HasUnloggedRecords() {
 		return false
 	}
-	log.phase, log.hasDemand, log.generation, log.groupKey = logRequested, false, max(store.runtime.Random(), 1), groupKey
+	log.phase, log.hasDemand = logRequested, false
+	log.generation, log.groupKey = max(store.runtime.Random(), 1), groupKey
 	log.staging.StageAttachment(log.generation, groupKey)
 	return true
 }
@@ -205,7 +206,8 @@ func (c *committer) runLogTick(now time.Duration) {
 		queue.stopAwaitingRelay() // The relay is late by at least a tick.
 	}
 	a.stagedSequence, a.cycleCount, a.awaitedCycle = log.stagedSequence, log.cycleCount, queue.awaitsCycle
-	if log.staging.IsRevoked(log.generation) || now > a.lastStagingTime+idleRetentionCount*store.options.HostLog.Retention {
+	isIdle := now > a.lastStagingTime+idleRetentionCount*store.options.HostLog.Retention
+	if isIdle || log.staging.IsRevoked(log.generation) {
 		store.startDetaching()
 		return
 	}
@@ -303,7 +305,7 @@ func GetLogDirectory(dataDirectory string) string {
 	return filepath.Join(dataDirectory, "..", hostlog.DirectoryName)
 }
 
-// ReadLogGeneration implements hostlog.Options.ReadGeneration for the data directory at path, whose node may be running.
+// ReadLogGeneration implements hostlog.Options.ReadGeneration for the directory at path, whose node may be running.
 func ReadLogGeneration(fileSystem vfs.FileSystem, path string) (uint64, error) {
 	reader := fileReader{directory: &dataDirectory{fileSystem: fileSystem, path: path}}
 	loaded, _, err := reader.readManifest()

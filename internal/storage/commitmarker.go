@@ -90,8 +90,8 @@ func (m *commitMarker) closeFile() error {
 	return m.file.Close()
 }
 
-// readCommitMarker returns a zero result for a missing or corrupt marker. That is no damage, because the marker holds no
-// data and releases up to 0.3.0 write none. The same holds for a marker whose segment is older than firstGeneration:
+// readCommitMarker returns a zero result for a missing or corrupt marker. That is no damage, because the marker holds
+// no data and releases up to 0.3.0 write none. The same holds for a marker whose segment is older than firstGeneration:
 // such a release may have replaced that segment in a repair, and continued at a lower sequence.
 func (r *fileReader) readCommitMarker(firstGeneration uint64) (marked markerContent, _ error) {
 	content, _, err := r.readFile(commitMarkerFileName, vfs.BlockBytes)

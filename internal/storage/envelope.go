@@ -87,7 +87,8 @@ func decodeEnvelope(magic string, envelope []byte) ([]byte, error) {
 		newestVersion = attachedFormatVersion
 	}
 	if version := getFormatVersion(envelope); version < oldestFormatVersion || version > newestVersion {
-		return nil, fmt.Errorf("%w %d, expected %d to %d", ErrUnknownFormat, version, oldestFormatVersion, newestVersion)
+		return nil, fmt.Errorf("%w %d, expected %d to %d",
+			ErrUnknownFormat, version, oldestFormatVersion, newestVersion)
 	}
 	payload, length := envelope[envelopeHeaderBytes:], int(binary.LittleEndian.Uint32(envelope[envelopeLengthOffset:]))
 	if length > len(payload) {

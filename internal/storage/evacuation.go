@@ -31,7 +31,8 @@ type logSpan struct {
 func (l *logState) addStagedBytes(recordBytes, droppedBytes int64) table.Generation {
 	if len(l.spans) == 0 || l.spans[len(l.spans)-1].isClosed {
 		l.lastSpanOrdinal++
-		l.spans = append(l.spans, logSpan{generation: table.LogGeneration(l.lastSpanOrdinal), droppedBytes: droppedBytes})
+		generation := table.LogGeneration(l.lastSpanOrdinal)
+		l.spans = append(l.spans, logSpan{generation: generation, droppedBytes: droppedBytes})
 	}
 	last := &l.spans[len(l.spans)-1]
 	last.lastSequence, last.recordBytes = l.stagedSequence, last.recordBytes+recordBytes
@@ -142,10 +143,7 @@ func (c *committer) evacuateRecords(current *commitBatch) (copiedBytes int) {
 	}
 	initialBytes, partitionCount, maxBytes := len(current.buffer), e.stepPartitionCount, bulkSliceBytes
 	if e.isUrgent {
-		maxBytes = maxBatchBytes / 2
-	}
-	if e.isUrgent || c.usage.isSpaceScarce() { // The padding of many small batches would take space.
-		partitionCount = math.MaxInt
+		partitionCount, maxBytes = math.MaxInt, maxBatchBytes/2
 	}
 	roomBytes := max(int(c.active.computeRoomBytes())-initialBytes, 0)
 	c.store.table.AdvancePass(&e.pass, c.active.tableGeneration, partitionCount, maxBytes, roomBytes,

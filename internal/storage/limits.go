@@ -38,7 +38,7 @@ const (
 	// deferredCommitDelay is the longest time for which a request of CommitDeferred waits for others.
 	deferredCommitDelay = 40 * time.Millisecond
 
-	// bulkSliceBytes bounds one write of bulk requests, of compaction or of evacuation. A commit waits behind at most one
+	// bulkSliceBytes bounds one write of bulk requests, compaction or evacuation. A commit waits behind at most one
 	// such write of its own node, which takes 1 ms on a slow disk.
 	bulkSliceBytes = 256 << 10
 )

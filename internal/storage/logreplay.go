@@ -66,7 +66,8 @@ func (r *replayer) checkLogSequence() {
 // then loads what the log still has.
 func (r *replayer) checkLogMark(marked markerContent) error {
 	store := r.store
-	if marked.log.generation == 0 || marked.log.generation == store.log.durable.generation || marked.sequence < r.sequence {
+	if marked.log.generation == 0 || marked.log.generation == store.log.durable.generation ||
+		marked.sequence < r.sequence {
 		return nil
 	}
 	r.reportDamage(manifestFileName, errors.New("the commit marker names a host log that the manifest lacks"))

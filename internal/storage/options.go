@@ -67,7 +67,8 @@ type HostLogOptions struct {
 func (o *HostLogOptions) normalize(fileSystem vfs.FileSystem, dataDirectory string) error {
 	path, err := filepath.Abs(dataDirectory)
 	o.Directory, o.Name = cmp.Or(o.Directory, GetLogDirectory(path)), cmp.Or(o.Name, filepath.Base(path))
-	o.MaxBatchBytes, o.Retention = cmp.Or(o.MaxBatchBytes, hostlog.MaxBatchBytes), cmp.Or(o.Retention, defaultLogRetention)
+	o.MaxBatchBytes = cmp.Or(o.MaxBatchBytes, hostlog.MaxBatchBytes)
+	o.Retention = cmp.Or(o.Retention, defaultLogRetention)
 	if o.Memory != nil && isOnOtherVolume(fileSystem, path) {
 		o.Memory = nil
 	}

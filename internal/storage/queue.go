@@ -179,8 +179,8 @@ func (s *Store) CommitBulk(records []byte, done func(error)) error {
 	return s.enqueueRequest(records, priorityBulk, done)
 }
 
-// CommitInBackground is Commit for system records that need no order with other requests. While the store is attached to
-// the host log, they wait for up to logMarkDelay, because they would otherwise cause most of the syncs of its host.
+// CommitInBackground is Commit for system records that need no order with other requests. While the store is attached
+// to the host log, they wait for up to logMarkDelay, because they would otherwise cause most of the syncs of its host.
 func (s *Store) CommitInBackground(records []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -233,7 +233,8 @@ func (s *Store) appendRequest(records []byte, class priority, growthBytes int64,
 		last.dueTime = s.runtime.Now() + deferredCommitDelay
 	}
 	// The callback of an empty request may take long, and a deferred request may wait.
-	last.needsCommitter = last.needsCommitter || class == priorityDeferred || (len(records) == 0 && class != priorityCycle)
+	last.needsCommitter = last.needsCommitter || class == priorityDeferred ||
+		(len(records) == 0 && class != priorityCycle)
 	last.callbacks = append(last.callbacks, done)
 	last.requestEnds = append(last.requestEnds, len(last.records()))
 	last.chargedBytes += chargedBytes

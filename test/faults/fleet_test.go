@@ -149,17 +149,31 @@ func (f *fleet) signalChildren(signal syscall.Signal, pattern string, hostIndexe
 
 // killHosts kills the nodes and relays. Their supervisors stay paused, and so restart nothing, until startHosts.
 func (f *fleet) killHosts(hostIndexes ...int) {
+	var rolledBackHosts []int
 	for _, hostIndex := range hostIndexes {
 		testkit.RequireNoError(f.t, f.hosts[hostIndex].supervisor.Pause())
-		if f.alternatesVersions {
-			f.switchVersion(f.hosts[hostIndex])
+		if f.alternatesVersions && f.switchVersion(f.hosts[hostIndex]) == *releasedBinary {
+			rolledBackHosts = append(rolledBackHosts, hostIndex)
 		}
 	}
 	f.signalChildren(syscall.SIGKILL, "*", hostIndexes...)
+	for _, index := range f.listNodes(rolledBackHosts...) {
+		f.detachNode(f.Nodes[index])
+	}
+}
+
+// detachNode takes the documented step between a crash and a rollback.
+func (f *fleet) detachNode(node *localcluster.Server) {
+	var err error
+	testkit.WaitUntil(f.t, "the killed node has released its directory", func() bool {
+		_, err = f.RunCommand(f.t.Context(), "detach", "--data-dir", node.DataDirectory)
+		return err == nil || !strings.Contains(err.Error(), "locked")
+	})
+	testkit.RequireNoError(f.t, err)
 }
 
 // switchVersion makes host start its next children from the other one of the current and the released binary.
-func (f *fleet) switchVersion(host fleetHost) {
+func (f *fleet) switchVersion(host fleetHost) (nextBinary string) {
 	binaryLink, nextBinary := host.supervisor.Arguments[0], f.Binary
 	binary, err := os.Readlink(binaryLink)
 	testkit.RequireNoError(f.t, err)
@@ -167,6 +181,7 @@ func (f *fleet) switchVersion(host fleetHost) {
 		nextBinary = *releasedBinary
 	}
 	testkit.RequireNoError(f.t, renameio.Symlink(nextBinary, binaryLink))
+	return nextBinary
 }
 
 func (f *fleet) startHosts(hostIndexes ...int) {

@@ -76,7 +76,8 @@ type entryHeader struct {
 }
 
 func (h entryHeader) appendTo(buffer []byte) []byte {
-	encoded := appendFields(buffer, h.salt, h.generation, h.sequence, uint64(h.recordBytes), h.recordChecksum, h.commitSequence)
+	encoded := appendFields(buffer, h.salt, h.generation, h.sequence, uint64(h.recordBytes), h.recordChecksum)
+	encoded = appendFields(encoded, h.commitSequence)
 	return appendChecksum(h.previous.appendTo(encoded), len(buffer))
 }
 

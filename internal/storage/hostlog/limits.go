@@ -17,7 +17,7 @@ const (
 	// The writer asks nodes to release what precedes the last maxWorkingBytes, or half of its limit. That is 14 s of
 	// 500,000 records per second of 150 bytes.
 	maxWorkingBytes = 1 << 30
-	// diskLimitFraction is the part of the nodes' total disk limit that the log may take. Segments stay below 90% of it.
+	// diskLimitFraction is the part of the nodes' disk limits that the log may take. Segments stay below 90% of it.
 	diskLimitFraction = 16
 	// The log takes at most 1/volumeFraction of the space that the other files leave.
 	volumeFraction = 8

@@ -237,7 +237,7 @@ func (m *maintainer) planFiles(log *openLog, now time.Duration) (plan filePlan) 
 			return plan
 		}
 	}
-	// Removing a file can stall every commit on a volume that discards freed blocks, so free files are kept for a while.
+	// Removing a file can stall every commit on a volume that discards freed blocks, so free files are kept at first.
 	for _, file := range freeFiles {
 		if excessBytes > 0 || now >= file.lastUseTime+w.options.GracePeriod {
 			plan.removed = file
@@ -300,7 +300,7 @@ func (m *maintainer) createFile(log *openLog, fileBytes int64) error {
 	return m.prepareFile(log, created)
 }
 
-// prepareFile gives a free or new file another salt, which invalidates its entries. It removes the file after a failure.
+// prepareFile gives a free or new file another salt, which invalidates its entries. A failure removes the file.
 func (m *maintainer) prepareFile(log *openLog, free *logFile) (err error) {
 	w := m.writer
 	m.lastOrdinal++

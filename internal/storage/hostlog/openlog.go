@@ -46,7 +46,7 @@ type openLog struct {
 	active   *logFile
 	// tail is the position of the next write.
 	tail position
-	// salvageEndTime is the time until which the files of earlier runs are kept, because the marker may have lost slots.
+	// salvageEndTime keeps the files of earlier runs until then, because the marker may have lost slots.
 	salvageEndTime time.Duration
 	// newFileBytes follows the rate of the writes. rotationTime is the time at which active was started.
 	newFileBytes int64

@@ -42,8 +42,8 @@ type ReplayResult struct {
 	CommitSequence uint64
 }
 
-// Replay reads the unreleased entries of one attachment. It needs no lock, because a running writer changes none of them.
-// Only after damage does it read those of other nodes too.
+// Replay reads the unreleased entries of one attachment. It needs no lock, because a running writer changes none of
+// them. Only after damage does it read those of other nodes too.
 func Replay(request ReplayRequest) (result ReplayResult, err error) {
 	r := replayer{ReplayRequest: request, directory: directory{request.FileSystem, request.Directory}}
 	defer func() { err = errors.Join(err, r.closeFile()) }()
@@ -146,7 +146,8 @@ func (r *replayer) salvageEntries() error {
 
 // visitEntry passes the records at expected to Visit, and returns the location of the previous entry.
 func (r *replayer) visitEntry(expected location) (previous location, err error) {
-	content, err := r.readRange(expected.fileNumber, expected.offset, entryHeaderBytes+min(expected.recordBytes, MaxBatchBytes))
+	entryBytes := entryHeaderBytes + min(expected.recordBytes, MaxBatchBytes)
+	content, err := r.readRange(expected.fileNumber, expected.offset, entryBytes)
 	if err != nil {
 		return previous, err
 	}
@@ -211,7 +212,8 @@ func visitHeaders(content []byte, start location, visit func(entryHeader)) (hasE
 			return hasEntry
 		}
 		offset += distance
-		if header, isValid := decodeEntryHeader(content[offset:], start.fileNumber, start.offset+int64(offset)); isValid {
+		header, isValid := decodeEntryHeader(content[offset:], start.fileNumber, start.offset+int64(offset))
+		if isValid {
 			hasEntry = true
 			visit(header)
 		}

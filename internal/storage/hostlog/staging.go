@@ -59,7 +59,9 @@ type Staging struct {
 }
 
 // NewStaging returns an area for batches of up to maxBatchBytes. name is that of the node's data directory.
-func NewStaging(runtime platform.Runtime, memory platform.SharedMemory, name string, maxBatchBytes int) (*Staging, error) {
+func NewStaging(
+	runtime platform.Runtime, memory platform.SharedMemory, name string, maxBatchBytes int,
+) (*Staging, error) {
 	if len(name) > MaxNameBytes {
 		return nil, fmt.Errorf("name=%q of the data directory has over %d bytes", name, MaxNameBytes)
 	}

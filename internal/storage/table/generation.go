@@ -3,8 +3,8 @@ package table
 import "slices"
 
 // Generation identifies the segment, or the span of the host log, that holds a record. Its highest bit selects one of
-// these two spaces, and only generations of one space are ordered. They wrap around, so fewer than 2^14 of each may be in
-// use at a time.
+// these two spaces, and only generations of one space are ordered. They wrap around, so fewer than 2^14 of each may be
+// in use at a time.
 type Generation uint16
 
 const (
