@@ -38,6 +38,7 @@ func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() hi
 		s.addCounter("node_recovery_received_bytes_total", "Bytes received in recovery.",
 			float64(status.RecoveryReceivedBytes))
 		s.addGauge("node_memory_bytes", "Size of the register table.", float64(status.MemoryBytes))
+		s.addGauge("node_mirror_bytes", "Size of the copy from which the relay answers.", float64(status.MirrorBytes))
 		s.addGauge("node_memory_free_bytes", "Remainder of --max-memory-bytes.", float64(status.FreeMemoryBytes))
 		s.addGauge("node_disk_bytes", "Size of the segment files.", float64(status.DiskBytes))
 		s.addGauge("node_disk_free_bytes", "Remainder of --max-disk-bytes or of the volume, whichever is lower.",

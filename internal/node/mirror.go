@@ -27,6 +27,13 @@ func (n *Node) closeMirror() {
 	}
 }
 
+func (n *Node) countMirrorBytes() int64 {
+	if n.mirror == nil {
+		return 0
+	}
+	return n.mirror.CountBytes()
+}
+
 // countQueries includes the frames and queries that the relay has answered for the node.
 func (n *Node) countQueries() (frameCount, queryCount uint64) {
 	var answered mirror.QueryCounts

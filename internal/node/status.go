@@ -46,7 +46,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		RelayPort: n.config.Relay.Port,
 
 		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
-		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes,
+		MemoryBytes: stats.MemoryBytes, MirrorBytes: n.countMirrorBytes(), DiskBytes: stats.DiskBytes,
 		FreeMemoryBytes: stats.FreeMemoryBytes, FreeDiskBytes: stats.FreeDiskBytes,
 		SyncP99: stats.SyncP99, SyncTotal: stats.SyncTotal,
 		CommitCount: stats.CommitCount, CommittedRecordCount: stats.CommittedRecordCount,

@@ -62,6 +62,7 @@ type NodeStatus struct {
 	TombstoneCount       int64         `json:"tombstone_count"`
 	RecordBytes          int64         `json:"record_bytes"`
 	MemoryBytes          int64         `json:"memory_bytes"`
+	MirrorBytes          int64         `json:"mirror_bytes,omitempty"`
 	DiskBytes            int64         `json:"disk_bytes"`
 	FreeMemoryBytes      int64         `json:"free_memory_bytes"`
 	FreeDiskBytes        int64         `json:"free_disk_bytes"`
