@@ -36,13 +36,11 @@ type sampleWindow struct {
 // sampleCounts holds the most frequent of the sampled names or hash tags.
 type sampleCounts map[string]int
 
-// sample counts each of queries weight times.
-func (s *hotNameSampler) sample(
-	queries []wire.Query, weight int, layout *directory.Directory, runtime platform.Runtime,
-) {
+// sample counts the operations of queries.
+func (s *hotNameSampler) sample(queries []wire.Query, layout *directory.Directory, runtime platform.Runtime) {
 	countdown := s.countdown.Load()
 	for _, query := range queries {
-		countdown -= int64(weight * query.OperationCount())
+		countdown -= int64(query.OperationCount())
 		for countdown < 0 {
 			s.add(query.Name(), layout.GetShard(layout.Manifest.Hasher.HashName(query.Name())))
 			countdown += int64(runtime.Random() % (2*meanSampleGap + 1))

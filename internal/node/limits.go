@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/mirror"
+)
 
 // The limits in this file affect cost and latency. Safety depends on none of them.
 
@@ -21,8 +25,8 @@ const (
 
 // Sampling of the most requested names.
 const (
-	// meanSampleGap is the mean number of operations between two samples.
-	meanSampleGap = 512
+	// meanSampleGap is the mean number of operations between two samples, of the node and of its relay.
+	meanSampleGap = mirror.MeanSampleGap
 	hotNameWindow = 10 * time.Second
 	// maxSampledNames bounds a window, which keeps every name with more than 1/maxSampledNames of its samples.
 	maxSampledNames = 1024

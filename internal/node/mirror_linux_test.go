@@ -87,7 +87,7 @@ func TestMirrorIsFreedNearALimit(t *testing.T) {
 			n.expectStatus(wire.StatusOK, n.encodeStore(0, uint64(1+counter), value, "large"))
 			time.Sleep(time.Second)
 			_, isAnswered := relay.Answer(parseSection(t, n.encodeQuery(0, names...)))
-			if byteCount := n.mirror.CountBytes(); isAnswered != expected || (byteCount > 0) != expected {
+			if byteCount := n.countMirrorBytes(); isAnswered != expected || (byteCount > 0) != expected {
 				t.Errorf("with a value of %d bytes, isAnswered = %t from %d bytes", len(value), isAnswered, byteCount)
 			}
 		}

@@ -56,7 +56,7 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		if scratch.isOutputFull {
 			return errOutputFull
 		}
-		n.hotNames.sample(scratch.queries[:count], 1, snapshot.Directory, n.config.Runtime)
+		n.hotNames.sample(scratch.queries[:count], snapshot.Directory, n.config.Runtime)
 	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))
