@@ -72,5 +72,6 @@ With 25 processes of 500,000 records, each had a mirror of 101 MB beside a table
 
 ## What remains
 
-The relay is at about 1.6 times the limit above, and the table's own three dependent misses are the larger part of a merge. Sharing the table
+In one run of the main job with host frames, `answerSections` took 2.2 of the relays' 7.2 cores, or about 220 ns per name if all five members are
+asked. That is twice the limit above. 43% of it is waiting in prefetches, and no other line has over 8%. The table's own three dependent misses are the larger part of a merge. Sharing the table
 itself would save the mirror's 130 ns per record, or 0.3 cores in the main job, and its memory.
