@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"strings"
 
 	"github.com/korimo/quoreg/internal/node/supervisor"
@@ -55,6 +56,9 @@ func (c *detachCommand) Run() error {
 			failures = append(failures, fmt.Errorf("detach %q: %w", directory, err))
 		case !isHost:
 			return newUsageError("--data-dir=%q has neither an intact manifest nor directories node-N", c.DataDir)
+		case hasFiles(directory):
+			failures = append(failures, fmt.Errorf("detach %q: its manifest is missing or corrupt; keep the host log, "+
+				"and start the node with this release, which recovers from its peers", directory))
 		}
 	}
 	if isHost && len(failures) == 0 {
@@ -64,6 +68,11 @@ func (c *detachCommand) Run() error {
 		fmt.Fprintf(output, "Detached %s. Already detached: %d.\n",
 			formatCount(len(result.Detached), "node"), len(result.AlreadyDetached))
 	}))...)
+}
+
+func hasFiles(directory string) bool {
+	entries, _ := os.ReadDir(directory)
+	return len(entries) > 0
 }
 
 func (c *detachCommand) removeLog() error {

@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage/table"
 )
@@ -16,6 +17,10 @@ type writtenBatch struct {
 	generation table.Generation
 	// endTime is 0 unless the committer has written the batch.
 	endTime, syncDuration time.Duration
+}
+
+func (b writtenBatch) getSync() pacing.Sync {
+	return pacing.Sync{EndTime: b.endTime, Duration: b.syncDuration, ByteCount: len(b.buffer)}
 }
 
 // applier is the second stage of a commit: it merges a batch into the table and calls its callbacks. It handles one

@@ -246,7 +246,7 @@ func (c *committer) continueDetaching() {
 //  3. The relay resumes and writes the batch, which the next replay would load past the fence.
 func (c *committer) detach() error {
 	store, log := c.store, &c.store.log
-	for store.Err() == nil {
+	for pauseEndTime := store.runtime.Now() + maxDetachmentDelay; store.Err() == nil; {
 		var isDetached bool
 		store.waitUntil(func() bool {
 			if log.phase == logDetaching {
@@ -257,6 +257,10 @@ func (c *committer) detach() error {
 		})
 		if isDetached || store.Err() != nil {
 			break
+		}
+		// The nodes of a host detach together, and would otherwise fill the queue of a disk that others may share.
+		if pause := min(c.nextBulkTime, pauseEndTime) - store.runtime.Now(); pause > evacuationPause {
+			platform.Sleep(store.runtime, pause)
 		}
 		if err := c.commitUrgentEvacuation(); err != nil {
 			return err

@@ -183,7 +183,7 @@ func (c *committer) scheduleNextBatch(written writtenBatch) (hasBacklog bool) {
 	if written.endTime == 0 {
 		return false
 	}
-	sync := pacing.Sync{EndTime: written.endTime, Duration: written.syncDuration, ByteCount: len(written.buffer)}
+	sync := written.getSync()
 	var pause time.Duration
 	switch interval := c.store.options.CommitInterval; {
 	case written.isBulk:
@@ -270,7 +270,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		c.recordCommitDuration(written.endTime - commitStartTime)
 		written.requested, written.generation = requested, c.active.tableGeneration
 	}
-	c.finishEvacuationStep(evacuatedBytes)
+	c.finishEvacuationStep(written, evacuatedBytes)
 	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {
 		store.updateState(func() {
 			store.compacted = append(store.compacted, compacted...)

@@ -143,7 +143,8 @@ func (c *committer) evacuateRecords(current *commitBatch) (copiedBytes int) {
 	}
 	initialBytes, partitionCount, maxBytes := len(current.buffer), e.stepPartitionCount, bulkSliceBytes
 	if e.isUrgent {
-		partitionCount, maxBytes = math.MaxInt, maxBatchBytes/2
+		partitionCount = math.MaxInt
+		maxBytes = int(min(max(c.usage.loggedBytes/urgentStepCount, bulkSliceBytes), maxBatchBytes/2))
 	}
 	roomBytes := max(int(c.active.computeRoomBytes())-initialBytes, 0)
 	c.store.table.AdvancePass(&e.pass, c.active.tableGeneration, partitionCount, maxBytes, roomBytes,
@@ -151,14 +152,14 @@ func (c *committer) evacuateRecords(current *commitBatch) (copiedBytes int) {
 	return len(current.buffer) - initialBytes
 }
 
-// finishEvacuationStep follows the commit of copiedBytes from evacuateRecords. After the last step, it lets the next
-// manifest release the spans.
-func (c *committer) finishEvacuationStep(copiedBytes int) {
+// finishEvacuationStep follows written, which has copiedBytes from evacuateRecords. After the last step, it lets the
+// next manifest release the spans.
+func (c *committer) finishEvacuationStep(written writtenBatch, copiedBytes int) {
 	store, log, e := c.store, &c.store.log, &c.evacuation
 	if e.spanCount == 0 {
 		return
 	}
-	c.nextBulkTime = store.runtime.Now() + evacuationPause
+	c.nextBulkTime = store.runtime.Now() + max(evacuationPause, c.policy.ComputeBulkPause(written.getSync()))
 	c.compactor.lastCleanupOrdinal = c.active.ordinal + preparedSegmentCount
 	store.mutex.Lock()
 	defer store.mutex.Unlock()

@@ -482,16 +482,18 @@ func (n *testNode) rewriteNames(batchCount int, interval time.Duration) (loggedC
 }
 
 func TestSilentNodeKeepsItsEntriesAndDoesNotStopTheLog(t *testing.T) {
-	for name, restartsRelay := range map[string]bool{"same relay": false, "next relay": true} {
+	for name, restartCount := range map[string]int{"same relay": 0, "later relays": 4} {
 		t.Run(name, func(t *testing.T) {
 			runOnHost(t, 2, func(host *testHost) {
 				const batchCount = 5000
 				silent, busy := host.nodes[0], host.nodes[1]
-				for index := range 50 {
-					silent.requireLogged(fmt.Sprint("name/", index), 100)
+				for index := range 200 { // The node's entries are in about half of the log.
+					silent.commitLogged(silent.makeRecord(fmt.Sprint("name/", index), 0, 100))
+					busy.rewriteNames(1, 0)
 				}
 				silent.crash()
-				if restartsRelay {
+				for range restartCount {
+					busy.rewriteNames(500, 5*time.Millisecond)
 					host.startRelay()
 					busy.connect()
 					host.attach(busy)

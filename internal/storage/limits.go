@@ -69,6 +69,10 @@ const (
 	// evacuationPause, so that a node with one thread runs its cycles in between.
 	scanStepRecordCount = 16 << 10
 	evacuationPause     = 500 * time.Microsecond
+	// An evacuation for which requests wait takes larger steps if it would need over urgentStepCount. At a start or a
+	// stop, it yields to other users of the disk for up to maxDetachmentDelay.
+	urgentStepCount    = 32
+	maxDetachmentDelay = time.Second
 )
 
 // Limits of space.

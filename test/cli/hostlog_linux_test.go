@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -151,7 +152,16 @@ func TestDetachMakesCrashedNodesIndependentOfTheLog(t *testing.T) {
 	c.requireText(1, "restore the directory", "detach", "--data-dir", first)
 	testkit.RequireNoError(t, os.Rename(log+"-moved", log))
 
-	moved := filepath.Join(c.directory, "moved")
+	manifest := filepath.Join(first, "node-2", "manifest")
+	testkit.RequireNoError(t, os.Rename(manifest, manifest+"-moved"))
+	c.requireText(1, "manifest is missing or corrupt; keep the host log", "detach", "--data-dir", first)
+	testkit.RequireNoError(t, os.Rename(manifest+"-moved", manifest))
+
+	copied := filepath.Join(c.directory, "copied")
+	testkit.RequireNoError(t, exec.Command("cp", "-a", c.hosts[1].getDataDirectory(), copied).Run())
+	c.requireText(1, "detach the original", "detach", "--data-dir", copied)
+
+	first, moved := c.hosts[2].getDataDirectory(), filepath.Join(c.directory, "moved")
 	testkit.RequireNoError(t, os.Rename(filepath.Join(first, "node-1"), moved))
 	c.requireText(1, "still holds records of node-1", "detach", "--data-dir", first)
 	c.requireText(0, "Detached 1 node.", "detach", "--data-dir", moved)

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -73,8 +74,11 @@ func Detach(dataDirectory string) (wasAttached bool, _ error) {
 	if err := store.Close(); err != nil {
 		return true, err
 	}
-	if damage != nil {
-		return true, fmt.Errorf("%v; restore the directory %q if it was left behind, or start the node with this "+
+	if errors.Is(damage, storage.ErrCopy) {
+		return true, fmt.Errorf("%w; detach the original and copy that again, or start the copy with this release, "+
+			"which keeps all of its records", damage)
+	} else if damage != nil {
+		return true, fmt.Errorf("%w; restore the directory %q if it was left behind, or start the node with this "+
 			"release, which recovers from its peers", damage, storage.GetLogDirectory(dataDirectory))
 	}
 	// The merge of the replayed records needs the node's sweeps (R28).

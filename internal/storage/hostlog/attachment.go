@@ -81,6 +81,16 @@ func (l *openLog) listAttachments() []*attachment {
 	return slices.DeleteFunc(slices.Clone(l.attachments), func(a *attachment) bool { return a == nil || a.isDiscarded })
 }
 
+// listSilentNames returns the nodes that have not released a file in time.
+func (l *openLog) listSilentNames(now time.Duration) (names []string) {
+	for _, listed := range l.listAttachments() {
+		if len(listed.pins) > 0 && listed.pins[0].file.isKept(now) {
+			names = append(names, listed.name)
+		}
+	}
+	return names
+}
+
 // addAttachment refuses a second member of a group, so that a damaged file costs a group at most one disk. An
 // attachment with the same name is an earlier one of the same member.
 func (l *openLog) addAttachment(node *Node, generation, groupKey uint64) (isAdded bool) {
@@ -117,7 +127,11 @@ func (l *openLog) encodeMarker(buffer []byte) []byte {
 			continue
 		}
 		if encoded.run == l.run {
-			encoded.tail = l.tail
+			encoded.tail, encoded.firstOrdinal, encoded.lastOrdinal = l.tail, 0, 0
+			if pins := encoded.pins; len(pins) > 0 {
+				encoded.firstOrdinal = pins[0].file.header.ordinal
+				encoded.lastOrdinal = pins[len(pins)-1].file.header.ordinal
+			}
 		}
 		encoded.appendTo(buffer[index*slotBytes:][:0])
 	}

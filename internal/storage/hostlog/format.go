@@ -2,18 +2,19 @@ package hostlog
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// All fields have 8 bytes, and each structure ends with the checksum of its other fields.
+// Fields have 8 bytes unless noted, and each structure ends with the checksum of its other fields.
 //
 //	file header   magic | run | ordinal | salt | checksum, in the first block
 //	entry         salt | generation | sequence | records length | records checksum | commit sequence |
 //	              previous location | checksum | records
 //	location      sequence | salt | file number | offset | length
-//	slot          generation | group key | name (16) | run | tail ordinal | tail offset | last location |
-//	              identity of the marker (24) | checksum
+//	slot          generation | group key | name (16) | run | tail ordinal (4) | tail offset (4) |
+//	              first and last pinned ordinal (4 each) | last location | identity of the marker (24) | checksum
 //
 // The entries of one write are consecutive. It starts on a block boundary (R22), and ends with zeros.
 const (
@@ -111,6 +112,8 @@ type slot struct {
 	run  uint64
 	tail position
 	last location
+	// The unreleased entries are in the files of run from firstOrdinal to lastOrdinal, or at tail.
+	firstOrdinal, lastOrdinal uint64
 	// markerIdentity tells the marker from its copies (R18).
 	markerIdentity vfs.Identity
 }
@@ -119,10 +122,17 @@ func (s *slot) appendTo(buffer []byte) []byte {
 	var name [MaxNameBytes]byte
 	copy(name[:], s.name)
 	encoded := append(appendFields(buffer, s.generation, s.groupKey), name[:]...)
-	encoded = s.last.appendTo(appendFields(encoded, s.run, s.tail.ordinal, uint64(s.tail.offset)))
+	encoded = s.last.appendTo(appendFields(encoded,
+		s.run, s.tail.ordinal|uint64(s.tail.offset)<<32, s.firstOrdinal|s.lastOrdinal<<32))
 	identity := s.markerIdentity
 	encoded = appendFields(encoded, identity.Inode, uint64(identity.CreationTime), identity.Generation)
 	return appendChecksum(encoded, len(buffer))
+}
+
+// needsFile reports whether the file with header may hold an unreleased entry.
+func (s *slot) needsFile(header fileHeader) bool {
+	isPinned := s.firstOrdinal <= header.ordinal && header.ordinal <= s.lastOrdinal
+	return header.run == s.run && (isPinned || header.ordinal >= s.tail.ordinal)
 }
 
 // decodeMarker returns the slots by index. Those that are free or corrupt have generation 0.
@@ -134,10 +144,12 @@ func decodeMarker(content []byte) (slots []slot, hasCorruptSlot bool) {
 			slots = append(slots, slot{})
 			continue
 		}
+		tail, ordinals := decodeField(content, 5), decodeField(content, 6)
 		slots = append(slots, slot{
 			generation: decodeField(content, 0), groupKey: decodeField(content, 1),
 			name: string(bytes.TrimRight(content[2*fieldBytes:][:MaxNameBytes], "\x00")),
-			run:  decodeField(content, 4), tail: position{decodeField(content, 5), int64(decodeField(content, 6))},
+			run:  decodeField(content, 4), tail: position{tail & math.MaxUint32, int64(tail >> 32)},
+			firstOrdinal: ordinals & math.MaxUint32, lastOrdinal: ordinals >> 32,
 			last: decodeLocation(content[7*fieldBytes:]),
 			markerIdentity: vfs.Identity{
 				Inode: decodeField(content, 12), CreationTime: int64(decodeField(content, 13)),

@@ -46,6 +46,9 @@ const (
 	pollInterval = time.Second
 	// defaultGracePeriod exceeds the time in which a host starts all of its nodes.
 	defaultGracePeriod = time.Minute
+	// releaseTimeout is the time after which a node that has not released a file counts as silent.
+	releaseTimeout  = 2 * time.Second
+	warningInterval = time.Minute
 	// markerReadCount bounds the reads of a marker with a corrupt slot. A read that overlaps a write may be torn.
 	markerReadCount = 8
 )

@@ -3,7 +3,9 @@ package hostlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
@@ -21,9 +23,7 @@ type maintainer struct {
 	limitBytes  int64
 	lastOrdinal uint64
 	// retryTime is the earliest repetition of a failed operation.
-	nextPollTime, retryTime time.Duration
-	// lastWarning keeps a repeated failure from being logged again.
-	lastWarning string
+	nextPollTime, retryTime, nextWarningTime time.Duration
 }
 
 func (m *maintainer) run() {
@@ -63,13 +63,16 @@ func (m *maintainer) run() {
 }
 
 func (m *maintainer) recordFailure(err error) {
-	if err == nil {
-		return
+	if err != nil {
+		m.retryTime = m.writer.options.Runtime.Now() + pollInterval
+		m.logWarning(err)
 	}
+}
+
+func (m *maintainer) logWarning(err error) {
 	options := &m.writer.options
-	m.retryTime = options.Runtime.Now() + pollInterval
-	if err.Error() != m.lastWarning {
-		m.lastWarning = err.Error()
+	if now := options.Runtime.Now(); now >= m.nextWarningTime {
+		m.nextWarningTime = now + warningInterval
 		options.Logger.Warn("the host log is impaired, and nodes may commit to their own segments", "error", err)
 	}
 }
@@ -168,6 +171,8 @@ type filePlan struct {
 	// At most one of reused, removed and createdBytes is set.
 	reused, removed *logFile
 	createdBytes    int64
+	// silentNames holds the nodes whose old entries leave the log no file.
+	silentNames []string
 	// isIdle is set if the log has nothing to poll.
 	isIdle bool
 }
@@ -177,6 +182,10 @@ func (m *maintainer) maintainFiles(log *openLog, now time.Duration) {
 	plan := m.planFiles(log, now)
 	for _, handle := range plan.fullHandles {
 		m.recordFailure(handle.Close())
+	}
+	if len(plan.silentNames) > 0 {
+		m.logWarning(fmt.Errorf("it is full at its limit, and waits for %s to release entries",
+			strings.Join(plan.silentNames, ", ")))
 	}
 	switch {
 	case plan.removed != nil:
@@ -200,7 +209,7 @@ func (m *maintainer) planFiles(log *openLog, now time.Duration) (plan filePlan) 
 		w.revokeAttachments()
 		w.demandEndTime = 0
 	}
-	isInUse := m.releaseFiles(log) || now < w.demandEndTime || w.isWriting
+	isInUse := m.releaseFiles(log, now) || now < w.demandEndTime || w.isWriting
 	if !isInUse {
 		log.active, log.prepared, log.newFileBytes = nil, nil, w.options.MinFileBytes
 	}
@@ -236,6 +245,9 @@ func (m *maintainer) planFiles(log *openLog, now time.Duration) (plan filePlan) 
 			plan.createdBytes = fileBytes
 			return plan
 		}
+		if len(log.prepared)+len(freeFiles) == 0 {
+			plan.silentNames = log.listSilentNames(now)
+		}
 	}
 	// Removing a file can stall every commit on a volume that discards freed blocks, so free files are kept at first.
 	for _, file := range freeFiles {
@@ -249,13 +261,11 @@ func (m *maintainer) planFiles(log *openLog, now time.Duration) (plan filePlan) 
 
 // releaseFiles removes the pins of released entries, and asks for the release of those beyond the working set. The
 // caller holds Writer.mutex.
-func (m *maintainer) releaseFiles(log *openLog) (hasAttachedNode bool) {
-	var firstWorkingOrdinal uint64
-	remainingBytes := min(maxWorkingBytes, m.limitBytes/2)
-	for _, file := range slices.Backward(log.files) {
-		if remainingBytes -= file.info.Size; remainingBytes < 0 && !log.isWritable(file) {
-			firstWorkingOrdinal = file.header.ordinal + 1
-			break
+func (m *maintainer) releaseFiles(log *openLog, now time.Duration) (hasAttachedNode bool) {
+	firstWorkingOrdinal := m.findFirstWorkingOrdinal(log, now)
+	for _, file := range log.files {
+		if file.releaseTime == 0 && file.header.ordinal < firstWorkingOrdinal {
+			file.releaseTime = now
 		}
 	}
 	for _, node := range m.writer.nodes {
@@ -266,6 +276,25 @@ func (m *maintainer) releaseFiles(log *openLog) (hasAttachedNode bool) {
 		}
 	}
 	return hasAttachedNode
+}
+
+// findFirstWorkingOrdinal returns the oldest file of the working set. The files that silent nodes keep reduce that set,
+// so that the other nodes release theirs before the log is full. The caller holds Writer.mutex.
+func (m *maintainer) findFirstWorkingOrdinal(log *openLog, now time.Duration) uint64 {
+	var keptBytes int64
+	for _, file := range log.files {
+		if file.isKept(now) {
+			keptBytes += file.info.Size
+		}
+	}
+	remainingBytes := min(maxWorkingBytes, (m.limitBytes-keptBytes)/2)
+	for _, file := range slices.Backward(log.files) {
+		remainingBytes -= file.info.Size
+		if remainingBytes < 0 && !log.isWritable(file) {
+			return file.header.ordinal + 1
+		}
+	}
+	return 0
 }
 
 // unlistFile makes the log forget a free file.

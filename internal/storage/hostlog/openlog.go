@@ -22,6 +22,13 @@ type logFile struct {
 	pinCount int
 	// lastUseTime is the last time at which the maintainer found the file not to be free.
 	lastUseTime time.Duration
+	// releaseTime is 0 until the nodes have been asked to release the file.
+	releaseTime time.Duration
+}
+
+// isKept reports whether a silent node pins the file.
+func (f *logFile) isKept(now time.Duration) bool {
+	return f.pinCount > 0 && f.releaseTime != 0 && now >= f.releaseTime+releaseTimeout
 }
 
 // openLog is one run of a writer: from taking the lock of the directory until a failure or Close. A run appends to no
@@ -76,7 +83,8 @@ func (l *openLog) loadFiles(options *Options) error {
 		return err
 	}
 	for _, number := range parseFileNumbers(logFilePrefix, names) {
-		loaded := &logFile{number: number, path: l.getLogPath(number), lastUseTime: options.Runtime.Now()}
+		now := options.Runtime.Now()
+		loaded := &logFile{number: number, path: l.getLogPath(number), lastUseTime: now, releaseTime: now}
 		loaded.info, err = l.fileSystem.Stat(loaded.path)
 		if err != nil {
 			return err
@@ -90,18 +98,32 @@ func (l *openLog) loadFiles(options *Options) error {
 	slots, hasCorruptSlot := decodeMarker(content)
 	l.attachments = make([]*attachment, len(slots))
 	for index, loaded := range slots {
-		if loaded.generation == 0 {
-			continue
-		}
-		l.attachments[index] = &attachment{slot: loaded}
-		for _, file := range l.files {
-			if loaded.last.sequence > 0 { // Only the chain tells which files hold the entries.
-				l.attachments[index].pinFile(file, loaded.last.sequence)
-			}
+		if loaded.generation != 0 {
+			l.attachments[index] = &attachment{slot: loaded}
 		}
 	}
 	if hasCorruptSlot || len(l.listAttachments()) == 0 {
 		l.salvageEndTime = options.Runtime.Now() + options.GracePeriod
+	}
+	return l.pinEarlierFiles()
+}
+
+// pinEarlierFiles keeps the files that the slots of earlier runs need. Replay needs no header, so a file
+// without one stays too.
+func (l *openLog) pinEarlierFiles() (err error) {
+	reader, attachments := rangeReader{directory: l.directory}, l.listAttachments()
+	defer func() { err = errors.Join(err, reader.closeFile()) }()
+	for _, file := range l.files {
+		content, err := reader.readRange(file.number, 0, fileHeaderBytes)
+		if err != nil {
+			return err
+		}
+		header, isValid := decodeFileHeader(content)
+		for _, earlier := range attachments {
+			if earlier.last.sequence > 0 && (!isValid || earlier.needsFile(header)) {
+				earlier.pinFile(file, earlier.last.sequence)
+			}
+		}
 	}
 	return nil
 }

@@ -45,7 +45,8 @@ type ReplayResult struct {
 // Replay reads the unreleased entries of one attachment. It needs no lock, because a running writer changes none of
 // them. Only after damage does it read those of other nodes too.
 func Replay(request ReplayRequest) (result ReplayResult, err error) {
-	r := replayer{ReplayRequest: request, directory: directory{request.FileSystem, request.Directory}}
+	r := replayer{ReplayRequest: request}
+	r.directory = directory{request.FileSystem, request.Directory}
 	defer func() { err = errors.Join(err, r.closeFile()) }()
 	found, markerInfo, err := r.findSlot()
 	if err == nil {
@@ -61,13 +62,8 @@ func Replay(request ReplayRequest) (result ReplayResult, err error) {
 
 type replayer struct {
 	ReplayRequest
-	directory      directory
+	rangeReader
 	commitSequence uint64
-	// file is the last one that was read, or nil.
-	file       vfs.File
-	fileNumber uint64
-	fileBytes  int64
-	buffer     []byte
 }
 
 func (r *replayer) findSlot() (found slot, info vfs.FileInfo, err error) {
@@ -218,47 +214,4 @@ func visitHeaders(content []byte, start location, visit func(entryHeader)) (hasE
 			visit(header)
 		}
 	}
-}
-
-// readRange returns the part of a range that the file has, which is none if it is missing. The content is valid until
-// the next call.
-func (r *replayer) readRange(fileNumber uint64, offset, byteCount int64) ([]byte, error) {
-	if err := r.openFile(fileNumber); err != nil {
-		return nil, ignoreMissingFile(err)
-	}
-	skippedBytes := offset % vfs.BlockBytes
-	length := int(vfs.RoundUpToBlock(skippedBytes + byteCount))
-	if length > len(r.buffer) {
-		r.buffer = vfs.NewAlignedBuffer(2 * length)
-	}
-	content, err := readBlocks(r.file, r.fileBytes, r.buffer[:length], offset-skippedBytes)
-	size := int64(len(content))
-	return content[min(skippedBytes, size):min(skippedBytes+byteCount, size)], err
-}
-
-// openFile does not sync. An entry that has no marker yet was never acknowledged, and the node copies it to its
-// segments before it serves.
-func (r *replayer) openFile(fileNumber uint64) error {
-	if r.file != nil && r.fileNumber == fileNumber {
-		return nil
-	}
-	if err := r.closeFile(); err != nil {
-		return err
-	}
-	file, err := r.FileSystem.Open(r.directory.getLogPath(fileNumber))
-	if err != nil {
-		return err
-	}
-	info, err := file.Stat()
-	r.file, r.fileNumber, r.fileBytes = file, fileNumber, info.Size
-	return err
-}
-
-func (r *replayer) closeFile() error {
-	file := r.file
-	if file == nil {
-		return nil
-	}
-	r.file = nil
-	return file.Close()
 }

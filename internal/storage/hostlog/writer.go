@@ -175,6 +175,7 @@ func (w *Writer) collectRequests() (write pendingWrite, hasMore bool) {
 			hasMore = true
 		default:
 			w.stats.RefusalCount++
+			w.maintainer.signal.Notify() // Nodes may have released a file since the last rotation.
 			node.answerRequest(false)
 		}
 	}
