@@ -134,7 +134,7 @@ func (r *receiver) endBypassBudget(budget *bypassBudget, roundTrip time.Duration
 	}
 }
 
-// handleRefusedHostFrame repeats the sections of the frame with id as ordinary frames.
+// handleRefusedHostFrame repeats the undecided sections of the frame with id as ordinary frames.
 func (r *receiver) handleRefusedHostFrame(set *hostSet, id requestID, relay *relayConnection) {
 	relay.refusesHostFrames = true
 	kind, b := r.header.Kind.GetSectionKind(), set.findBatch(id.sequence)
@@ -144,7 +144,7 @@ func (r *receiver) handleRefusedHostFrame(set *hostSet, id requestID, relay *rel
 		}
 		refused.backlogs.get(kind).recordReply(id.sequence, refused.id.getSectionBit(), r.now)
 		refused.health.CancelRequest()
-		if b == nil || b.present>>sectionIndex&1 == 0 {
+		if b == nil || b.undecided>>sectionIndex&1 == 0 {
 			continue
 		}
 		if s, bit := b.getSection(sectionIndex), quorum.SetOf(refused.index); s.outstanding&s.relayed&bit != 0 {
