@@ -79,7 +79,8 @@ func (o *overloadControl) sendProbe() {
 	probe := &o.probe
 	probe.sequence, probe.sendTime, probe.pending, probe.answered = o.takeSequence(), o.now, 0, 0
 	probe.resumeTime = o.now + platform.AddJitter(o.config.Runtime, lostProbeFactor*min(probe.timeout, DefaultTimeout))
-	empty := o.members.newRequest(probe.phase, probe.sequence)
+	var empty request
+	o.members.initializeRequest(&empty, probe.phase, probe.sequence)
 	empty.body = wire.GetBarrierBody(empty.kind)
 	for memberIndex := range o.members.byIndex {
 		m := &o.members.byIndex[memberIndex]

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ type batch struct {
 	// retryTime is at most that of any undecided section.
 	retryTime time.Duration
 
+	// sections is indexed by section index. Only the elements in present are valid.
 	sections []section
 	// tasks and body are the concatenations of those of the sections.
 	tasks []task
@@ -69,14 +71,16 @@ type delivery struct {
 // would keep both.
 var batchPools [abd.PhaseCount]sync.Pool
 
-func newBatch(phase abd.Phase, sequence uint64) *batch {
+// newBatch returns an empty batch for a hostSet of groupCount groups.
+func newBatch(phase abd.Phase, sequence uint64, groupCount int) *batch {
 	b, isReused := batchPools[phase].Get().(*batch)
 	if !isReused {
 		b = new(batch)
 	}
 	*b = batch{
 		sequence: sequence, phase: phase, retryTime: never,
-		sections: b.sections[:0], tasks: b.tasks[:0], body: b.body[:0], answers: b.answers[:0],
+		sections: slices.Grow(b.sections[:0], groupCount)[:groupCount],
+		tasks:    b.tasks[:0], body: b.body[:0], answers: b.answers[:0],
 	}
 	return b
 }
@@ -84,9 +88,7 @@ func newBatch(phase abd.Phase, sequence uint64) *batch {
 func (b *batch) release() { batchPools[b.phase].Put(b) }
 
 // getSection requires sectionIndex to be in present.
-func (b *batch) getSection(sectionIndex int) *section {
-	return &b.sections[(b.present & (1<<sectionIndex - 1)).Count()]
-}
+func (b *batch) getSection(sectionIndex int) *section { return &b.sections[sectionIndex] }
 
 // addAnswers returns memory for a further combined reply.
 func (b *batch) addAnswers() *abd.Answers {

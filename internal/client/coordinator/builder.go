@@ -18,18 +18,17 @@ type batchBuilder struct {
 // buildBatch returns a batch with the first waiting tasks of phase, or nil if all of those have ended. It has a section
 // for each of the groups of set that are in sendable, until it reaches maxBatchBytes.
 func (x *batchBuilder) buildBatch(set *hostSet, phase abd.Phase, sendable wire.SectionSet) *batch {
-	b, batchBytes := newBatch(phase, x.takeSequence()), 0
+	b, batchBytes := newBatch(phase, x.takeSequence(), len(set.groups)), 0
 	prefetchFirstTasks(sendable, prefetchArguments, func(sectionIndex int) []task {
 		return set.groups[sectionIndex].queue.waiting[phase]
 	})
-	b.sections = slices.Grow(b.sections, sendable.Count())
 	for sectionIndex := range sendable.All() {
-		s, g := &b.sections[:len(b.sections)+1][len(b.sections)], set.groups[sectionIndex]
+		s, g := &b.sections[sectionIndex], set.groups[sectionIndex]
 		x.fillSection(b, s, g)
 		if len(s.tasks) == 0 {
 			continue
 		}
-		b.sections, b.present = b.sections[:len(b.sections)+1], b.present|1<<sectionIndex
+		b.present |= 1 << sectionIndex
 		g.queue.countInFlight(phase, 1, s.size)
 		batchBytes += s.size
 		if batchBytes >= maxBatchBytes {
@@ -49,9 +48,9 @@ func (x *batchBuilder) buildBatch(set *hostSet, phase abd.Phase, sendable wire.S
 // fillSection moves waiting tasks of g into s, which becomes the last section of b.
 func (x *batchBuilder) fillSection(b *batch, s *section, g *group) {
 	phase, waiting := b.phase, g.queue.waiting[b.phase]
-	s.delivery = delivery{
-		request: g.members.newRequest(phase, b.sequence), group: g, phase: phase, sendTime: x.now, minTimeout: never,
-	}
+	s.delivery = delivery{}
+	s.group, s.phase, s.sendTime, s.minTimeout = g, phase, x.now, never
+	g.members.initializeRequest(&s.request, phase, b.sequence)
 	maxEntryCount := wire.MaxBatchEntries
 	if len(waiting) > maxOutageEntryCount && g.members.hasOutage() {
 		maxEntryCount = maxOutageEntryCount
@@ -63,10 +62,11 @@ func (x *batchBuilder) fillSection(b *batch, s *section, g *group) {
 	firstTaskIndex, takenCount, writeBytes, hasOtherWrites := len(b.tasks), 0, 0, false
 	for ; takenCount < len(waiting) && s.entryCount < maxEntryCount && s.size < maxBatchBytes; takenCount++ {
 		prefetchLaterTasks(waiting, takenCount, prefetchArguments)
-		t := &waiting[takenCount]
-		if t.hasEnded() {
+		if waiting[takenCount].hasEnded() {
 			continue
 		}
+		b.tasks = append(b.tasks, waiting[takenCount])
+		t := &b.tasks[len(b.tasks)-1]
 		t.entryIndex = uint16(x.encoder.Add(t.operation))
 		if t.call.firstSendTime == 0 {
 			t.call.firstSendTime = x.now
@@ -78,7 +78,6 @@ func (x *batchBuilder) fillSection(b *batch, s *section, g *group) {
 		}
 		s.entryCount = x.encoder.EntryCount()
 		s.size += register.RecordHeaderBytes + len(t.operation.Name) + int(t.valueLength)
-		b.tasks = append(b.tasks, *t)
 	}
 	g.queue.waiting[phase] = removeFirstTasks(g.queue.waiting[phase], takenCount)
 

@@ -51,13 +51,12 @@ func (w *hostFrameWriter) sendFrames(b *batch, receivers *host, hostIndex int) (
 }
 
 func (w *hostFrameWriter) sendFrame(b *batch, receivers *host, frame hostFrame) (isQueued bool) {
+	var row wire.Section
 	w.table = wire.AppendSectionSet(w.table[:0], frame.sections)
 	for sectionIndex := range frame.sections.All() {
 		s, memberIndex := b.getSection(sectionIndex), receivers.members[sectionIndex].index
-		row := wire.Section{
-			Group: s.description.ID, StampHash: s.description.stampHashes[memberIndex], WriteBytes: s.writeBytes,
-			MemberIndex: uint8(memberIndex), Flags: s.getFlags(memberIndex), Body: s.body,
-		}
+		row.Group, row.MemberIndex, row.StampHash = s.description.ID, uint8(memberIndex), s.description.stampHashes[memberIndex]
+		row.Flags, row.WriteBytes, row.Body = s.getFlags(memberIndex), s.writeBytes, s.body
 		w.table = row.AppendRow(w.table)
 	}
 	first, kind := receivers.members[0], getRequestKind(b.phase)

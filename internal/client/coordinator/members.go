@@ -59,13 +59,12 @@ func (t *memberTable) setDescription(description *groupDescription) {
 	t.description = description
 }
 
-// newRequest returns a request of phase without a body.
-func (t *memberTable) newRequest(phase abd.Phase, sequence uint64) request {
-	created := request{kind: getRequestKind(phase), sequence: sequence, description: t.description}
+// initializeRequest makes the zero value r a request of phase without a body.
+func (t *memberTable) initializeRequest(r *request, phase abd.Phase, sequence uint64) {
+	r.kind, r.sequence, r.description = getRequestKind(phase), sequence, t.description
 	if t.isBulk || (t.config.IsBackground && phase == abd.PhaseStore) {
-		created.flags = wire.FlagBulk
+		r.flags = wire.FlagBulk
 	}
-	return created
 }
 
 // isRelayable reports whether a request with bodyBytes takes a relay where there is one.

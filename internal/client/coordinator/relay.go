@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -27,7 +26,11 @@ type relayConnection struct {
 	address   string
 }
 
-func (r *relayConnection) recordRequest() { r.silenceStartTime = cmp.Or(r.silenceStartTime, r.now) }
+func (r *relayConnection) recordRequest() {
+	if r.silenceStartTime == 0 {
+		r.silenceStartTime = r.now
+	}
+}
 
 func (r *relayConnection) recordReply() {
 	r.lastReplyTime, r.silenceStartTime, r.bypasses = r.now, 0, bypassBudget{}

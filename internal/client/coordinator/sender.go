@@ -17,8 +17,8 @@ type sender struct {
 // startBatch sends b, which is a new batch of set.
 func (x *sender) startBatch(set *hostSet, b *batch) {
 	set.batches = append(set.batches, b)
-	for index := range b.sections {
-		s := &b.sections[index]
+	for sectionIndex := range b.present.All() {
+		s := b.getSection(sectionIndex)
 		receivers := s.selectReceivers()
 		x.startSection(b, s, receivers&s.valueSources)
 		x.startSection(b, s, receivers&^s.valueSources)
@@ -29,8 +29,8 @@ func (x *sender) startBatch(set *hostSet, b *batch) {
 			x.transmit(b.getSection(sectionIndex), quorum.SetOf(host.members[sectionIndex].index))
 		}
 	}
-	for index := range b.sections {
-		s := &b.sections[index]
+	for sectionIndex := range b.present.All() {
+		s := b.getSection(sectionIndex)
 		x.hedgeIfShort(s)
 		s.retryDelay = s.group.members.delays.getHedgeDelay(b.phase)
 		b.scheduleRetry(s, x.now+s.retryDelay)
@@ -59,7 +59,7 @@ func (s *section) selectReceivers() (receivers quorum.Set) {
 
 // startSection adds s, which is a section of b, to the host frames for members. The others get an ordinary frame.
 func (x *sender) startSection(b *batch, s *section, members quorum.Set) {
-	if len(b.sections) > 1 && s.isRelayable() {
+	if b.present != s.group.queue.position.getSectionBit() && s.isRelayable() {
 		for memberIndex := range members.All() {
 			if receiver := s.getMember(memberIndex); receiver.selectRelay(&s.request) && x.frames.addSection(receiver) {
 				members &^= quorum.SetOf(memberIndex)

@@ -57,7 +57,9 @@ func (m *Member) addPenalty(now, penalty time.Duration) {
 // RecordRequest records that a request was queued for the member.
 func (m *Member) RecordRequest(now time.Duration) {
 	m.lastSendTime = now
-	m.silenceStartTime = cmp.Or(m.silenceStartTime, now)
+	if m.silenceStartTime == 0 {
+		m.silenceStartTime = now
+	}
 }
 
 // CancelRequest records that the requests since the last reply will get none, for a reason other than the member.
@@ -102,7 +104,10 @@ func (m *Member) RecordFailure() { m.isDown = true }
 
 // GetSilence returns the time since the first request after the last reply, or 0.
 func (m *Member) GetSilence(now time.Duration) time.Duration {
-	return now - cmp.Or(m.silenceStartTime, now)
+	if m.silenceStartTime == 0 {
+		return 0
+	}
+	return now - m.silenceStartTime
 }
 
 // isAvoided reports whether the member's score makes others preferable.

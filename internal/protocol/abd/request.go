@@ -56,7 +56,9 @@ func (b *RequestBuilder) Add(operation *Operation) (entryIndex int) {
 		shared.mark = max(shared.mark, operation.selection.Mark)
 		return entryIndex
 	}
-	b.entries = append(b.entries, entry{representative: operation, operationCount: 1, mark: operation.selection.Mark})
+	b.entries = append(b.entries, entry{})
+	added := &b.entries[len(b.entries)-1] // Copying a new struct would wait for the stores of its fields.
+	added.representative, added.operationCount, added.mark = operation, 1, operation.selection.Mark
 	b.slots[slot] = uint16(len(b.entries))
 	return len(b.entries) - 1
 }
