@@ -47,3 +47,17 @@ func TestStoreIntervalDependsOnlyOnTheFlushDuration(t *testing.T) {
 		}
 	}
 }
+
+func TestSectionsLengthenTheFlushInterval(t *testing.T) {
+	for sectionCount, expected := range map[int]time.Duration{
+		0: 200 * time.Microsecond, 500: 900 * time.Microsecond, 5000: 2 * time.Millisecond,
+	} {
+		policy := FlushPolicy{Parameters: DefaultParameters}
+		for range 200 {
+			policy.RecordFlush(Flush{EndTime: 100 * time.Microsecond, ConnectionCount: 5, SectionCount: sectionCount})
+		}
+		if actual := policy.Interval().Round(time.Microsecond); actual != expected {
+			t.Errorf("interval with %d sections = %v, expected %v", sectionCount, actual, expected)
+		}
+	}
+}

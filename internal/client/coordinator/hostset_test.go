@@ -378,3 +378,17 @@ func TestReadsWithTwoStaleHostsWaitForALateOne(t *testing.T) {
 		})
 	}
 }
+
+func TestHostThatIsBehindGetsNoFurtherQueries(t *testing.T) {
+	runHostScript(t, func(t *testing.T, n *hostNetwork) {
+		n.runCalls(KindGet, n.names[:], time.Second)
+		n.changeHost(0, pauseHost)
+		n.runCalls(KindGet, n.names[:], 2*relayedBacklogTolerance)
+		n.runCalls(KindGet, n.names[:], 2*hostCallInterval) // The host is not yet silent.
+		if actual := n.countHostFrames(); actual != 0 {
+			t.Errorf("the paused host got %d host frames, expected 0", actual)
+		}
+		n.changeHost(0, func(host *scriptedHost) { host.setAllStates(portServing) })
+		n.checkRoutes(KindGet)
+	})
+}
