@@ -11,8 +11,8 @@ const (
 	maxSpacing      = 8 * unitGainSpacing
 	// storeCostFactor is the cost of a direct store to its receivers, each of which syncs, in units of that of a query.
 	storeCostFactor = 3
-	// sectionCost is the time that a section of a host frame takes its relay, its node and the sender's reader. Unlike an
-	// ordinary frame, it adds almost nothing to the duration of the flush (journal/host-sets.md).
+	// sectionCost is the time that a section of a host frame takes its relay, its node and the sender's reader.
+	// Unlike an ordinary frame, it adds almost nothing to the duration of the flush (journal/host-sets.md).
 	sectionCost = 700 * time.Nanosecond
 )
 

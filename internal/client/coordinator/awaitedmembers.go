@@ -38,9 +38,9 @@ func (s *section) getResponsiveMembers() quorum.Set {
 // and the write-backs would double the load whenever one of the others is late.
 func (s *section) awaitsLateMembers() bool { return s.phase != abd.PhaseStore && s.isRelayable() }
 
-// computeWaitEndTime returns the time until which a section with awaitsLateMembers waits for m. That is until its oldest
-// unanswered query has taken as long as a write-back would. If the quorum so far includes a member that has missed
-// stores, most reads would write back and not just the few that overlap a write, so s waits for backlogTolerance.
+// computeWaitEndTime returns the time until which a section with awaitsLateMembers waits for m. That is until its
+// oldest unanswered query has taken as long as a write-back would. If the quorum so far includes a member that has
+// missed stores, most reads would write back and not just the few that overlap a write, so the wait is longer.
 func (s *section) computeWaitEndTime(m *member) time.Duration {
 	if m.hasOutage() {
 		return 0
@@ -56,28 +56,24 @@ func (s *section) computeWaitEndTime(m *member) time.Duration {
 	return endTime
 }
 
-// computeDecisionTime returns the time from which the overdue section s, which has a quorum, expects no further reply.
+// computeDecisionTime returns the time until which the overdue section s, which has a quorum, waits for late members.
 func (s *section) computeDecisionTime() (decisionTime time.Duration) {
+	if !s.awaitsLateMembers() {
+		return 0
+	}
 	for memberIndex := range s.outstanding.All() {
-		if s.awaitsLateMembers() {
-			decisionTime = max(decisionTime, s.computeWaitEndTime(s.getMember(memberIndex)))
-		}
+		decisionTime = max(decisionTime, s.computeWaitEndTime(s.getMember(memberIndex)))
 	}
 	return decisionTime
 }
 
 // isComplete reports whether s, which has just got a reply and has a quorum, expects no further one.
 func (s *section) isComplete() bool {
+	members := &s.group.members
 	if s.awaitsLateMembers() {
-		now := s.group.members.now
-		for memberIndex := range s.outstanding.All() {
-			if now < s.computeWaitEndTime(s.getMember(memberIndex)) {
-				return false
-			}
-		}
-		return true
+		return members.now >= s.computeDecisionTime()
 	}
-	return (s.phase == abd.PhaseQuery && s.isHedged) || s.outstanding&s.group.members.getResponsive() == 0
+	return (s.phase == abd.PhaseQuery && s.isHedged) || s.outstanding&members.getResponsive() == 0
 }
 
 // awaitsReservation reports whether t is a Delete that stays in s for the reply of such a member. A repetition of its

@@ -21,7 +21,8 @@ func (s *section) sendBarriers() {
 			continue
 		}
 		// A silent member may be reachable on its other route.
-		if (isRelayed && !receiver.isBypassPostponed()) || (!isRelayed && s.isRelayable() && receiver.selectRelay(&s.request)) {
+		if (isRelayed && !receiver.isBypassPostponed()) ||
+			(!isRelayed && s.isRelayable() && receiver.selectRelay(&s.request)) {
 			receiver.sendBarrier(s.request, !isRelayed)
 		}
 	}

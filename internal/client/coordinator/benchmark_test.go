@@ -99,7 +99,8 @@ func newBenchmarkLoop(b *testing.B, relays *relayStubs) *loop {
 		first.groups.getGroup(groupIndex, false)
 	}
 	for m := range first.groups.listMembers {
-		m.route = relayRoute{relay: first.relays.getRelay(hostport.Format(getHost(m.address), firstRelayPort)), isUsable: true}
+		relay := first.relays.getRelay(hostport.Format(getHost(m.address), firstRelayPort))
+		m.route = relayRoute{relay: relay, isUsable: true}
 	}
 	return first
 }
@@ -114,7 +115,8 @@ func BenchmarkHostSet(b *testing.B) {
 			calls := make([]Call, 16*benchmarkCallCount)
 			for index := range len(calls) * benchmarkCallLength {
 				call := &calls[index/benchmarkCallLength]
-				operation := Operation{Name: fmt.Sprintf("driver/%08d", index), Value: make([]byte, benchmarkValueBytes)}
+				operation := Operation{Name: fmt.Sprintf("driver/%08d", index)}
+				operation.Value = make([]byte, benchmarkValueBytes)
 				if index/benchmarkCallLength%4 == 0 {
 					operation.Kind = KindPut
 				}
@@ -132,7 +134,9 @@ func BenchmarkHostSet(b *testing.B) {
 				busyTime += time.Since(startTime)
 			}
 			for flushIndex := 0; b.Loop(); flushIndex++ {
-				first.flusher.policy = pacing.FlushPolicy{Parameters: pacing.Parameters{CostFactor: 1e6, MaxCost: time.Second}}
+				// The first iteration flushes, and the stores wait for the next one that does.
+				parameters := pacing.Parameters{CostFactor: 1e6, MaxCost: time.Second}
+				first.flusher.policy = pacing.FlushPolicy{Parameters: parameters}
 				runIteration(func() {
 					for index := range benchmarkCallCount {
 						first.coordinator.Submit(&calls[(flushIndex*benchmarkCallCount+index)%len(calls)])

@@ -217,7 +217,8 @@ func (o *overloadControl) isBacklogTooLong(timeout time.Duration) bool {
 
 // isBehind reports whether the member is answering requests of kind, but so slowly that the next is older than timeout.
 func (m *member) isBehind(kind wire.Kind, timeout time.Duration) bool {
-	return m.getBacklogAge(kind, timeout) > 0 && *m.lastRoundTrips.get(kind) > timeout/2 && m.now-m.lastReplyTime < 2*timeout
+	return m.getBacklogAge(kind, timeout) > 0 && *m.lastRoundTrips.get(kind) > timeout/2 &&
+		m.now-m.lastReplyTime < 2*timeout
 }
 
 // admitsCall reports whether the queue accepts an operation of call. The limit treats all its operations alike,

@@ -60,7 +60,9 @@ func (t *groupTable) addGroup(routingIndex int, isBulk bool) *group {
 	position := groupPosition{setIndex: uint32(setIndex), sectionIndex: uint8(len(set.groups))}
 
 	g := &group{routingIndex: routingIndex}
-	g.queue = taskQueue{loopContext: t.loopContext, summary: &t.summary, calls: t.calls, position: position, isBulk: isBulk}
+	g.queue = taskQueue{
+		loopContext: t.loopContext, summary: &t.summary, calls: t.calls, position: position, isBulk: isBulk,
+	}
 	g.members = memberTable{loopContext: t.loopContext, isBulk: isBulk}
 	g.overload = overloadControl{loopContext: t.loopContext, queue: &g.queue, members: &g.members}
 	g.members.delays.store = pacing.MovingAverage(2 * minHedgeDelay)

@@ -24,7 +24,7 @@ type hostFrame struct {
 	sections wire.SectionSet
 }
 
-// addSection adds the section of receiver to the frame for its relay. It returns false if that relay needs ordinary frames.
+// addSection adds the section of receiver to the frame for its relay. It returns false for one of release 0.4.0.
 func (w *hostFrameWriter) addSection(receiver *member) bool {
 	relay, frames := receiver.route.relay, &w.frames[receiver.id.hostIndex]
 	if relay.refusesHostFrames {
@@ -55,7 +55,8 @@ func (w *hostFrameWriter) sendFrame(b *batch, receivers *host, frame hostFrame) 
 	w.table = wire.AppendSectionSet(w.table[:0], frame.sections)
 	for sectionIndex := range frame.sections.All() {
 		s, memberIndex := b.getSection(sectionIndex), receivers.members[sectionIndex].index
-		row.Group, row.MemberIndex, row.StampHash = s.description.ID, uint8(memberIndex), s.description.stampHashes[memberIndex]
+		row.Group, row.MemberIndex = s.description.ID, uint8(memberIndex)
+		row.StampHash = s.description.stampHashes[memberIndex]
 		row.Flags, row.WriteBytes, row.Body = s.getFlags(memberIndex), s.writeBytes, s.body
 		w.table = row.AppendRow(w.table)
 	}

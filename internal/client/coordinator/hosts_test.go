@@ -92,7 +92,9 @@ func formatHost(hostIndex int) string { return fmt.Sprint("127.0.0.", hostIndex+
 
 // getMemberIndex returns the index of the member of group on the host at hostIndex.
 func getMemberIndex(group directory.Group, hostIndex int) int {
-	return slices.IndexFunc(group.Addresses(), func(address string) bool { return getHost(address) == formatHost(hostIndex) })
+	return slices.IndexFunc(group.Addresses(), func(address string) bool {
+		return getHost(address) == formatHost(hostIndex)
+	})
 }
 
 func runHostScript(t *testing.T, script func(t *testing.T, n *hostNetwork)) {

@@ -87,8 +87,8 @@ func (h *hostSet) removeTasks(g *group, isRemoved func(*task) bool) {
 }
 
 // removeEndedTasks takes amortized constant time per ended task of g, so that the backlog of a group without a quorum
-// does not delay the other groups. Tasks mostly expire in the order of their list. It reads the lists beyond their ended
-// prefixes only once over half of their tasks have ended.
+// does not delay the other groups. Tasks mostly expire in the order of their list. It reads the lists beyond their
+// ended prefixes only once over half of their tasks have ended.
 func (h *hostSet) removeEndedTasks(g *group) {
 	listedCount := 0
 	h.updateTasks(g, func(tasks []task) []task {

@@ -104,13 +104,17 @@ func TestHostsOfASetGetOneFrameWithTheSameEntries(t *testing.T) {
 		expected := b.listSections(b.frames[0])
 		for hostIndex, frame := range b.frames {
 			sections := b.listSections(frame)
-			hasSameEntries := func(a, b sentFrame) bool { return a.Target.Group == b.Target.Group && bytes.Equal(a.body, b.body) }
+			hasSameEntries := func(a, b sentFrame) bool {
+				return a.Target.Group == b.Target.Group && bytes.Equal(a.body, b.body)
+			}
 			if len(sections) != hostNodeCount || !slices.EqualFunc(sections, expected, hasSameEntries) {
-				b.t.Errorf("host %d got %d sections, expected the same %d as host 0", hostIndex, len(sections), hostNodeCount)
+				b.t.Errorf("host %d got %d sections, expected the same %d as host 0",
+					hostIndex, len(sections), hostNodeCount)
 			}
 			for _, section := range sections {
 				group := b.directory.Load().GetGroup(section.Target.Group)
-				if actual, expected := section.Target.MemberIndex, getMemberIndex(group, hostIndex); actual != expected {
+				actual, expected := section.Target.MemberIndex, getMemberIndex(group, hostIndex)
+				if actual != expected {
 					b.t.Errorf("host %d got a section for member %d, expected %d", hostIndex, actual, expected)
 				}
 			}
@@ -228,7 +232,8 @@ func TestRelayOfRelease040GetsOrdinaryFramesUntilItRestarts(t *testing.T) {
 
 func TestPausedNodeIsLeftOutOfTheFramesOfItsHost(t *testing.T) {
 	const pausedPort, callCount = 3, 100
-	runAfterFault(t, func(host *scriptedHost) { host.states[pausedPort] = portPaused }, func(n *hostNetwork, kind Kind) {
+	pauseNode := func(host *scriptedHost) { host.states[pausedPort] = portPaused }
+	runAfterFault(t, pauseNode, func(n *hostNetwork, kind Kind) {
 		n.changeHost(1, killHost)
 		n.runCalls(kind, n.names[:], time.Second)
 		n.runCalls(kind, n.names[:], callCount*hostCallInterval)
@@ -305,7 +310,8 @@ func TestHostWithTwoMembersOfAGroupCountsForBoth(t *testing.T) {
 		n.runCalls(kind, n.names[:], time.Second)
 		n.runCalls(kind, n.names[:], hostCallInterval)
 		n.changeHost(1, func(host *scriptedHost) {
-			if actual, expected := host.requestCounts[1], 2*host.requestCounts[2]; actual != expected || host.directFrameCount > 0 {
+			actual, expected := host.requestCounts[1], 2*host.requestCounts[2]
+			if actual != expected || host.directFrameCount > 0 {
 				n.t.Errorf("the two members got %d requests and %d direct frames, expected %d through the relay",
 					actual, host.directFrameCount, expected)
 			}
@@ -321,7 +327,9 @@ func TestFurtherLoopStartsWithTheRelaysOfTheFirst(t *testing.T) {
 			n.coordinator.loops[0].adjustLoopCount(1)
 		}
 		// The first name of a call selects its loop.
-		first := slices.IndexFunc(n.names[:], func(name string) bool { return uint32(register.HashNameString(name))%2 == 1 })
+		first := slices.IndexFunc(n.names[:], func(name string) bool {
+			return uint32(register.HashNameString(name))%2 == 1
+		})
 		n.runCalls(kind, slices.Concat(n.names[first:], n.names[:first]), 5*hostCallInterval)
 		n.checkDirectTraffic(0, 0)
 		if actual := len(n.coordinator.loops[1].groups.all); actual != hostNodeCount {
@@ -360,14 +368,17 @@ func TestReadsWithTwoStaleHostsWaitForALateOne(t *testing.T) {
 				})
 				b, previous := n.holdBatch(KindGet), n.coordinator.Stats()
 				for hostIndex := range 2 {
-					b.combineReplies(b.frames[hostIndex], func(section sentFrame) { b.answerFrames([]sentFrame{section}, nil) })
+					b.combineReplies(b.frames[hostIndex], func(section sentFrame) {
+						b.answerFrames([]sentFrame{section}, nil)
+					})
 				}
 				b.answerHosts(2, 3)
 				time.Sleep(testCase.delay)
 				synctest.Wait()
 				stats := n.coordinator.Stats()
 				addedCount := stats.BatchedOperationCount - previous.BatchedOperationCount
-				if expected := testCase.expectedWriteBackCount; stats.WriteBackCount != expected || addedCount != expected {
+				expected := testCase.expectedWriteBackCount
+				if stats.WriteBackCount != expected || addedCount != expected {
 					t.Errorf("%d further requests included %d write-backs, expected %d of both",
 						addedCount, stats.WriteBackCount, expected)
 				}

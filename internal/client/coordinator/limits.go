@@ -53,7 +53,8 @@ const maxWakeChainLength = 32
 // Limits on batches.
 const (
 	maxBatchBytes = 256 << 10
-	// A group has at most this many sections and bytes of a phase in flight, which stays below a connection's queue limit.
+	// A group has at most this many sections and bytes of a phase in flight, which stays below the queue limit
+	// of a connection.
 	maxInFlightBatches = 16
 	maxInFlightBytes   = 2 << 20
 	// maxOutageEntryCount bounds a batch for a group without a quorum. Encoding and resending its whole backlog would
@@ -83,8 +84,8 @@ const (
 	maxRetryDelay = 100 * time.Millisecond
 	// A member is backlogged while a request has been unanswered for backlogTolerance beyond the hedge delay.
 	backlogTolerance = 100 * time.Millisecond
-	// relayedBacklogTolerance replaces it for a query that goes to all members. A paused host answers all queries of this
-	// time at once when it resumes.
+	// relayedBacklogTolerance replaces it for a query that goes to all members. A paused host answers all queries of
+	// this time at once when it resumes.
 	relayedBacklogTolerance = 20 * time.Millisecond
 	// A member is later than the others once it exceeds their round trip by 1/hedgeMarginDivisor, or by maxHedgeMargin.
 	hedgeMarginDivisor = 8
@@ -128,8 +129,8 @@ const (
 	maxLoopCount = 8
 	// processorsPerLoop leaves a processor for the callers and the socket readers of each loop.
 	processorsPerLoop = 2
-	// The loops double only after minBusyWindowCount saturated windows in a row. A shorter saturation is usually a stall
-	// of the machine, which more loops would prolong.
+	// The loops double only after minBusyWindowCount saturated windows in a row. A shorter saturation is usually a
+	// stall of the machine, which more loops would prolong.
 	minBusyWindowCount = 3
 )
 

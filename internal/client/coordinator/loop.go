@@ -93,7 +93,9 @@ func newLoop(c *Coordinator, index int) *loop {
 		l.signal, l.start = task, task.Start
 	}
 	l.inbox = inbox{coordinator: c, loop: l}
-	l.context = loopContext{config: &c.config, client: c.client, inbox: &l.inbox, routes: c.routes.Load(), timerTime: never}
+	l.context = loopContext{
+		config: &c.config, client: c.client, inbox: &l.inbox, routes: c.routes.Load(), timerTime: never,
+	}
 	context, groups := &l.context, &l.groups
 	l.calls = callList{loopContext: context}
 	l.relays = relayTable{loopContext: context, knownRoutes: &c.knownRoutes}
@@ -105,7 +107,9 @@ func newLoop(c *Coordinator, index int) *loop {
 		loopContext: context, groups: groups, relays: &l.relays, sender: &l.sender, loopCount: &c.activeLoopCount,
 		builder: batchBuilder{loopContext: context}, policy: pacing.FlushPolicy{Parameters: c.config.Pacing},
 	}
-	l.receiver = receiver{loopContext: context, groups: groups, sender: &l.sender, decider: &l.decider, flusher: &l.flusher}
+	l.receiver = receiver{
+		loopContext: context, groups: groups, sender: &l.sender, decider: &l.decider, flusher: &l.flusher,
+	}
 	l.retrier = retrier{loopContext: context, groups: groups, sender: &l.sender, decider: &l.decider}
 	l.slowMembers = slowMemberDetector{loopContext: context, groups: groups, isReporting: index == 0}
 	return l

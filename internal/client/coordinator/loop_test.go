@@ -11,11 +11,13 @@ func TestLoopCountDoublesUpToHalfOfTheProcessorsAndHalvesWhenIdle(t *testing.T) 
 	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
 		activeCount := &n.coordinator.activeLoopCount
 		var actual []uint32
-		for _, utilization := range []float64{0, 1, 1, 0.6, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0} {
+		utilizations := []float64{0, 1, 1, 0.6, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0}
+		for _, utilization := range utilizations {
 			n.coordinator.loops[activeCount.Load()-1].adjustLoopCount(utilization)
 			actual = append(actual, activeCount.Load())
 		}
-		if expected := []uint32{1, 1, 1, 1, 1, 1, 2, 2, 2, 4, 4, 4, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 3}; !slices.Equal(actual, expected) {
+		expected := []uint32{1, 1, 1, 1, 1, 1, 2, 2, 2, 4, 4, 4, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 3}
+		if !slices.Equal(actual, expected) {
 			t.Errorf("loop counts = %v, expected %v", actual, expected)
 		}
 	})

@@ -119,8 +119,8 @@ func (r *receiver) recordReply(g *group, replier *member, id requestID) (roundTr
 	return roundTrip
 }
 
-// endBypassBudget passes a direct reply that took roundTrip to the budget of a silent relay, and advances the retries that
-// wait for it.
+// endBypassBudget passes a direct reply that took roundTrip to the budget of a silent relay, and advances the retries
+// that wait for it.
 func (r *receiver) endBypassBudget(budget *bypassBudget, roundTrip time.Duration) {
 	budget.recordDirectReply(roundTrip, r.now)
 	for _, set := range r.groups.sets {
@@ -192,9 +192,13 @@ func (r *receiver) advanceSections(
 ) {
 	var decidable wire.SectionSet
 	for sectionIndex := range answered.All() {
-		if s := b.getSection(sectionIndex); s.round.Counted().IsQuorum() {
+		s := b.getSection(sectionIndex)
+		if s.round.Counted().IsQuorum() {
 			decidable |= 1 << sectionIndex
-		} else if r.sender.hedgeIfShort(s); s.retryCount > 0 && !s.isHedged {
+			continue
+		}
+		r.sender.hedgeIfShort(s)
+		if s.retryCount > 0 && !s.isHedged {
 			b.scheduleRetry(s, min(s.retryTime, s.computeHedgeTime()))
 		}
 	}

@@ -43,7 +43,8 @@ func (m *member) selectRelay(r *request) bool {
 // probeRelay sends an empty query, whose reply makes the route usable.
 func (m *member) probeRelay(description *groupDescription) {
 	m.route.probeTime = m.now + relayProbeInterval
-	m.route.relay.send(m.newHeader(&request{kind: wire.KindQuery, sequence: m.takeSequence(), description: description}), nil)
+	empty := request{kind: wire.KindQuery, sequence: m.takeSequence(), description: description}
+	m.route.relay.send(m.newHeader(&empty), nil)
 }
 
 // permitFallback reports whether a relayable request that no quorum needs may go to the member's own address.

@@ -158,7 +158,8 @@ func (t *groupTable) addGroupStats(total *Stats, includesDiagnosis bool) {
 	now := t.config.Runtime.Now() // An idle loop does not advance its own time.
 	for _, g := range t.all {
 		group := GroupStats{
-			Group: g.members.description.ID.String(), ReadLatency: g.queue.readLatency, WriteLatency: g.queue.writeLatency,
+			Group:       g.members.description.ID.String(),
+			ReadLatency: g.queue.readLatency, WriteLatency: g.queue.writeLatency,
 		}
 		for memberIndex := range g.members.byIndex {
 			member, stats := &g.members.byIndex[memberIndex], &group.Members[memberIndex]

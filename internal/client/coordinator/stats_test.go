@@ -17,7 +17,8 @@ func TestTimeoutIsTracedToThePhaseThatLacksAQuorum(t *testing.T) {
 		for _, kind := range []Kind{KindGet, KindPut} {
 			call := n.startCall(kind, n.names[:2]) // The second name has a quorum.
 			time.Sleep(2 * n.coordinator.config.Timeout)
-			if trace := call.Trace; call.doneCount.Load() != 1 || trace.Query < n.coordinator.config.Timeout/2 ||
+			call.checkDoneCount(t, 1)
+			if trace := call.Trace; trace.Query < n.coordinator.config.Timeout/2 ||
 				trace.Store != 0 || trace.SlowestMember != "" {
 				t.Errorf("trace of kind %v = %+v, expected the timeout in Query, and no member", kind, trace)
 			}
