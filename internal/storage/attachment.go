@@ -54,6 +54,8 @@ type logState struct {
 	lastSpanOrdinal uint64
 	// evacuatedBytes is the size of the copies that the current evacuation has made.
 	evacuatedBytes int64
+	// isMostlyLive is set if the last evacuation before a release has copied over half of its spans.
+	isMostlyLive bool
 	// stagedSequence and stagedGeneration belong to the last batch that was staged.
 	stagedSequence   uint64
 	stagedGeneration table.Generation

@@ -119,6 +119,9 @@ func (s *Store) canStage(first *commitBatch) bool {
 		len(queue.batches) > 1 || len(queue.bulkBatches) > 0 || !s.hasRoomToStage(len(first.records())) {
 		return false
 	}
+	if s.log.isMostlyLive && len(first.records()) > maxLiveBatchBytes {
+		return false
+	}
 	for record := range register.Records(first.records()) {
 		if record.IsSystem() || len(record) > maxLoggedRecordBytes {
 			return false

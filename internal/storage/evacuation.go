@@ -166,6 +166,7 @@ func (c *committer) finishEvacuationStep(written writtenBatch, copiedBytes int) 
 	log.evacuatedBytes += int64(copiedBytes)
 	if e.pass.IsComplete() {
 		if log.phase != logDetaching { // Otherwise one manifest serves for the release and the detachment.
+			log.isMostlyLive = 2*log.evacuatedBytes > sumSpanBytes(log.spans[:e.spanCount])
 			log.next.releasedSequence = log.spans[e.spanCount-1].lastSequence
 			store.maintainer.signal.Notify()
 		}

@@ -110,7 +110,7 @@ func newTestHost(t *testing.T, seed uint64, nodeCount int) *testHost {
 		node.disk, node.options.Directory = host.disk, fmt.Sprint(testHostDirectory, "/node-", index)
 		node.options.MinSegmentBytes, node.options.MaxSegmentBytes = 128<<10, 256<<10
 		node.options.HostLog = HostLogOptions{
-			Memory: &host.memory, RequestCycle: func() {}, GetGroupKey: node.groupKey.Load, MaxBatchBytes: 32 << 10,
+			Memory: &host.memory, RequestCycle: func() {}, GetGroupKey: node.groupKey.Load, MaxBatchBytes: 48 << 10,
 		}
 		host.nodes = append(host.nodes, node)
 	}

@@ -696,6 +696,29 @@ func TestRewrittenRecordsAreWrittenOnce(t *testing.T) {
 	})
 }
 
+func TestLargeBatchesAvoidTheLogWhileRecordsAreNotRewritten(t *testing.T) {
+	runOnHost(t, 1, func(host *testHost) {
+		node := host.nodes[0]
+		commitLargeBatch := func() (isLogged bool) {
+			var records []byte
+			for index := range 10 {
+				records = append(records, node.makeRecord(fmt.Sprint("large/", index), 0, 4000)...)
+			}
+			return node.commitLogged(records)
+		}
+		for index := range 200 {
+			node.commitLogged(node.makeRecord(fmt.Sprint("name/", index), 0, 1000))
+			time.Sleep(100 * time.Millisecond)
+		}
+		if commitLargeBatch() {
+			t.Error("a large batch went to the log after an evacuation had copied everything, expected the segments")
+		}
+		if node.rewriteNames(3000, 10*time.Millisecond); !commitLargeBatch() {
+			t.Error("a large batch went to the segments although records are rewritten again, expected the log")
+		}
+	})
+}
+
 func TestIdleHostKeepsNoLog(t *testing.T) {
 	runOnHost(t, 2, func(host *testHost) {
 		host.nodes[0].rewriteNames(100, 0)
