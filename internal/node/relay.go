@@ -33,6 +33,7 @@ func (n *Node) newRelayLink() *relay.Link {
 		},
 		GetLogAnnouncement: func() []byte { return n.replica.Store.LogAnnouncement() },
 		RunCycle:           func() bool { return n.replica.Store.RunCycle() },
+		AfterDisconnect:    func() { n.replica.Store.DisconnectLog() },
 	}
 	if n.mirror != nil {
 		config.Mirror = n.mirror.Address()

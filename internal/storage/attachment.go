@@ -60,6 +60,8 @@ type logState struct {
 	stagedSequence   uint64
 	stagedGeneration table.Generation
 	cycleCount       uint64
+	// withdrawalTime is 0 unless a request from outside the cycle waits for the staged batch.
+	withdrawalTime time.Duration
 }
 
 // LogAnnouncement returns the argument for hostlog.Writer.AddNode, or nil if the store cannot use the host log. The
@@ -84,6 +86,13 @@ func (s *Store) LogAnnouncement() []byte {
 		return nil
 	}
 	return created.Announcement()
+}
+
+// DisconnectLog ends the attachment, because the connection to the relay has ended.
+func (s *Store) DisconnectLog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replaceStaging(nil)
 }
 
 // replaceStaging requires mutex.
@@ -125,6 +134,9 @@ type attacher struct {
 	// stagedSequence, cycleCount and awaitedCycle are from the last tick.
 	stagedSequence, cycleCount uint64
 	awaitedCycle               bool
+	// activeTime advances with the ticks, but not while the process is paused. Nodes that resume together would
+	// otherwise all evacuate at once. lastStagingTime, nextMarkTime and the times of spans are on that clock.
+	activeTime time.Duration
 	// lastStagingTime is the last tick that found a new batch.
 	lastStagingTime time.Duration
 	// mark is a copy of logState.mark from the start of the current commit, and durableMark is in the commit marker.
@@ -148,11 +160,15 @@ func (c *committer) advanceLog(now time.Duration, groupKey uint64) (dueTime time
 		c.takeSlot(now)
 	case logGranted:
 		if log.durable == log.next {
-			log.phase, log.mark, a.lastStagingTime = logAttached, logMark{generation: log.generation}, now
+			log.phase, log.mark, a.lastStagingTime = logAttached, logMark{generation: log.generation}, a.activeTime
 		}
 	case logAttached:
 		if now >= a.nextTickTime {
-			c.runLogTick(now)
+			c.runLogTick(now - a.nextTickTime)
+		}
+		if log.withdrawalTime != 0 && now >= log.withdrawalTime {
+			log.withdrawalTime = 0
+			store.queue.stopAwaitingRelay()
 		}
 	}
 	if log.phase == logDetaching {
@@ -165,6 +181,9 @@ func (c *committer) advanceLog(now time.Duration, groupKey uint64) (dueTime time
 	}
 	if store.Err() != nil {
 		return platform.NoTimeout, false
+	}
+	if log.phase == logAttached && log.withdrawalTime != 0 {
+		return min(a.nextTickTime, log.withdrawalTime), false
 	}
 	return a.nextTickTime, false
 }
@@ -199,9 +218,11 @@ func (c *committer) takeSlot(now time.Duration) {
 	}
 }
 
-// runLogTick is the only timer of an attached store, because arming one for each batch would cost more than the batch.
-func (c *committer) runLogTick(now time.Duration) {
+// runLogTick is the timer of an attached store, because arming one for each batch would cost more than the batch.
+func (c *committer) runLogTick(tickDelay time.Duration) {
 	store, log, queue, a := c.store, &c.store.log, &c.store.queue, &c.attacher
+	a.activeTime += logTickInterval + min(tickDelay, logTickInterval)
+	now := a.activeTime
 	if log.stagedSequence != a.stagedSequence {
 		a.lastStagingTime = now
 	} else if queue.cycleBatch != nil || (queue.awaitsCycle && a.awaitedCycle && log.cycleCount == a.cycleCount) {

@@ -103,7 +103,8 @@ func (s *Store) stageQueuedBatch() (unchanged writtenBatch) {
 		queue.withdrawCycleBatch()
 		return writtenBatch{}
 	}
-	queue.cyclePhase, log.stagedSequence = cycleStaged, log.staging.StageBatch(current.records(), s.CommitSequence())
+	queue.cyclePhase, log.withdrawalTime = cycleStaged, 0
+	log.stagedSequence = log.staging.StageBatch(current.records(), s.CommitSequence())
 	log.stagedGeneration = log.addStagedBytes(int64(len(current.records())), s.usage.droppedBytes)
 	s.refreshLoggedBytes()
 	if s.usage.needsSpareFile() {
@@ -132,6 +133,15 @@ func (s *Store) canStage(first *commitBatch) bool {
 
 func (s *Store) hasRoomToStage(recordBytes int) bool {
 	return recordBytes <= s.log.staging.MaxBatchBytes() && s.usage.canEvacuate(int64(recordBytes))
+}
+
+// limitRelayWait follows a request from outside the cycle. Coordinators send stores directly when the relay is late, so
+// such a request does not wait for the next ticks. The caller holds mutex.
+func (s *Store) limitRelayWait() {
+	if s.queue.cycleBatch != nil && s.queue.cyclePhase == cycleStaged && s.log.withdrawalTime == 0 {
+		s.log.withdrawalTime = s.runtime.Now() + maxRelayWait
+		s.wakeCommitter()
+	}
 }
 
 // changesTable reports whether a merge of records would change source.

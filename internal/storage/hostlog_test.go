@@ -33,7 +33,7 @@ func TestLaterRequestWaitsForTheStagedBatch(t *testing.T) {
 			wasStagedDone.Store(staged.isDone())
 			isDone.Store(true)
 		}))
-		time.Sleep(logTickInterval / 2)
+		time.Sleep(maxRelayWait / 2)
 		host.runCyclesUntil("the later request", isDone.Load, node)
 		if !wasStagedDone.Load() {
 			t.Error("a later request ended before the staged batch, expected the order of the calls")
@@ -65,6 +65,52 @@ func TestNodeCommitsItsBatchOnceIfTheRelayIsLate(t *testing.T) {
 		node.requireLogged("resumed", 10)
 		host.losePower()
 		host.start()
+	})
+}
+
+func TestDirectRequestOrDisconnectionEndsTheWaitForTheRelay(t *testing.T) {
+	for name, interrupt := range map[string]func(*testNode){
+		"direct request": func(node *testNode) {
+			node.requireSuccess(node.store.Commit(node.makeRecord("direct", 0, 10), func(error) {}))
+		},
+		"disconnection": func(node *testNode) { node.store.DisconnectLog() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnHost(t, 1, func(host *testHost) {
+				staged := host.nodes[0].stage(host.nodes[0].makeRecord("staged", 0, 10))
+				interrupt(host.nodes[0])
+				if time.Sleep(2 * maxRelayWait); !staged.isDone() {
+					t.Errorf("the batch still waits for the relay after %v, expected a commit to the segments", 2*maxRelayWait)
+				}
+			})
+		})
+	}
+}
+
+// pausableRuntime has a clock that jumps, as it does for a process that has been paused.
+type pausableRuntime struct {
+	testkit.VirtualClockRuntime
+	pausedDuration *atomic.Int64
+}
+
+func (r pausableRuntime) Now() time.Duration {
+	return r.VirtualClockRuntime.Now() + time.Duration(r.pausedDuration.Load())
+}
+
+func TestPauseOfANodeCausesNoEvacuation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host, pausedDuration := newTestHost(t, 1, 1), new(atomic.Int64)
+		node := host.nodes[0]
+		node.runtime = pausableRuntime{pausedDuration: pausedDuration}
+		host.start()
+		host.attach(node)
+		node.rewriteNames(20, 50*time.Millisecond)
+		expectedBytes := node.store.getUsage().loggedBytes
+		pausedDuration.Store(int64(time.Hour))
+		if time.Sleep(time.Second); node.store.getUsage().loggedBytes != expectedBytes {
+			t.Errorf("the log has %d bytes of the node after a pause, expected %d as before",
+				node.store.getUsage().loggedBytes, expectedBytes)
+		}
 	})
 }
 

@@ -52,6 +52,8 @@ const (
 	maxLiveBatchBytes = 32 << 10
 	// logTickInterval is the period of an attached store's timer. A staged batch waits for one to two ticks.
 	logTickInterval = 100 * time.Millisecond
+	// maxRelayWait is the longest time for which a request from outside the cycle waits for a staged batch.
+	maxRelayWait = 10 * time.Millisecond
 	// logMarkDelay is the period at which an attached store writes a batch and its commit marker, if it has a change.
 	logMarkDelay = 500 * time.Millisecond
 	// The delay before the repetition of a refused attachment doubles within these bounds.

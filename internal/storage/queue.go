@@ -208,10 +208,14 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	growthBytes, err := s.admitRequest(records, class)
-	if err == nil {
-		s.appendRequest(records, class, growthBytes, done)
+	if err != nil {
+		return err
 	}
-	return err
+	s.appendRequest(records, class, growthBytes, done)
+	if class != priorityCycle {
+		s.limitRelayWait()
+	}
+	return nil
 }
 
 // appendRequest queues a request that has been admitted. The caller holds mutex.

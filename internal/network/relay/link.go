@@ -28,9 +28,11 @@ type LinkConfig struct {
 	// Mirror, unless it is zero, lets the relay answer queries.
 	Mirror mirror.Address
 	// GetLogAnnouncement returns the argument for Log.AddNode, or nil. RunCycle follows the frames of each step, and
-	// reports whether the node has staged a batch for Log.Commit. Both may be nil, and must not block.
+	// reports whether the node has staged a batch for Log.Commit. AfterDisconnect follows the end of each connection.
+	// They may be nil, and must not block.
 	GetLogAnnouncement func() []byte
 	RunCycle           func() (isStaged bool)
+	AfterDisconnect    func()
 	Logger             *slog.Logger
 }
 
@@ -53,6 +55,9 @@ func NewLink(config LinkConfig) *Link {
 	config.RingBytes = cmp.Or(config.RingBytes, defaultRingBytes)
 	if config.RunCycle == nil {
 		config.GetLogAnnouncement, config.RunCycle = func() []byte { return nil }, func() bool { return false }
+	}
+	if config.AfterDisconnect == nil {
+		config.AfterDisconnect = func() {}
 	}
 	return &Link{config: config, signal: config.Runtime.NewSignal()}
 }
@@ -169,5 +174,6 @@ func (h *socketHandler) HandleClose(_ platform.Conn, cause error) {
 	if channel != nil {
 		channel.Close()
 	}
+	h.config.AfterDisconnect()
 	h.link.signal.Notify()
 }
