@@ -21,7 +21,7 @@ func (s *section) sendBarriers() {
 			continue
 		}
 		// A silent member may be reachable on its other route.
-		if (isRelayed && !receiver.isBypassPostponed()) ||
+		if (isRelayed && !s.postponeBypass(receiver)) ||
 			(!isRelayed && s.isRelayable() && receiver.selectRelay(&s.request)) {
 			receiver.sendBarrier(s.request, !isRelayed)
 		}

@@ -403,3 +403,25 @@ func TestHostThatIsBehindGetsNoFurtherQueries(t *testing.T) {
 		n.checkRoutes(KindGet)
 	})
 }
+
+// Three hosts have their relays and all nodes but the last paused, so the other groups compete for every bypass.
+func TestGroupsWithoutAQuorumDoNotTakeEveryBypass(t *testing.T) {
+	runWithKnownRelays(t, func(n *hostNetwork, kind Kind) {
+		n.runCalls(kind, n.names[:], time.Second)
+		for hostIndex := range quorum.Size {
+			n.changeHost(hostIndex, func(host *scriptedHost) {
+				pauseHost(host)
+				host.states[hostNodeCount] = portServing
+			})
+		}
+		var call *scriptedCall
+		for index := range 100 {
+			n.startCall(kind, n.names[:hostNodeCount-1])
+			if index == 70 {
+				call = n.startCall(kind, n.names[hostNodeCount-1:])
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		call.checkOutcome(n.t)
+	})
+}

@@ -53,12 +53,6 @@ func (m *member) permitFallback() bool {
 	return relay == nil || relay.lastReplyTime == 0 || (m.direct.peer.IsOpen() && !m.isSilent()) || relay.permitProbe(m)
 }
 
-// isBypassPostponed reports whether a relayable request that a quorum needs must not yet go to the member's own
-// address.
-func (m *member) isBypassPostponed() bool {
-	return m.hasRelayFailed() && !m.route.relay.bypasses.permitBypass(m, m.now)
-}
-
 // getEndpoint returns the destination of a control call. It uses the relay only if that saves a dial.
 func (m *member) getEndpoint() rpc.Endpoint {
 	if m.route.isUsable && !m.direct.peer.IsOpen() {

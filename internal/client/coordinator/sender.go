@@ -112,9 +112,11 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 	return true
 }
 
-// postponeBypass reports whether s must not yet go to the receiver's own address, and if so lowers bypassTime.
+// postponeBypass reports whether s, which a quorum needs, must not yet go to the receiver's own address. If so, it
+// lowers bypassTime. A group with an outage is exempt, because those without any quorum could use every permit.
 func (s *section) postponeBypass(receiver *member) bool {
-	if !receiver.isBypassPostponed() {
+	if !receiver.hasRelayFailed() || s.group.members.hasOutage() ||
+		receiver.route.relay.bypasses.permitBypass(receiver, receiver.now) {
 		return false
 	}
 	s.bypassTime = min(cmp.Or(s.bypassTime, never), receiver.route.relay.bypasses.nextTime)
