@@ -44,9 +44,10 @@ func (anonymousFiles) Open(name string) (Region, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer file.Close() // Only the creator's descriptor has to stay open, because it is the name of the region.
 	info, err := file.Stat()
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, err
 	}
 	return mapFile(file, int(info.Size()))
 }
