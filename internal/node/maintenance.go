@@ -37,7 +37,7 @@ func (n *Node) runMaintenance() {
 	var monitor groupMonitor
 	schedule := gossipSchedule{interval: minGossipInterval}
 	schedule.dueTime = runtime.Now() + platform.AddJitter(runtime, minGossipInterval)
-	for !n.closeSignal.Wait(heartbeatInterval) {
+	for n.waitForMaintenance() {
 		current, now := n.Snapshot(), runtime.Now()
 		n.hotNames.rotate(now)
 		n.replica.LimitMirror()
@@ -69,6 +69,18 @@ func (n *Node) runMaintenance() {
 			n.startTask(&isGossiping, "gossip", n.gossipDirectory)
 		}
 	}
+}
+
+// waitForMaintenance returns false after Close. It adds a random delay after a pause, because nodes that resume together
+// would otherwise run their periodic tasks at the same instant from then on.
+func (n *Node) waitForMaintenance() (isDue bool) {
+	runtime := n.config.Runtime
+	startTime := runtime.Now()
+	if n.closeSignal.Wait(heartbeatInterval) {
+		return false
+	}
+	wasPaused := runtime.Now()-startTime > 2*heartbeatInterval
+	return !wasPaused || !n.closeSignal.Wait(time.Duration(runtime.Random()%uint64(heartbeatInterval)))
 }
 
 // startTask runs task in the background, unless isRunning shows that its previous run has not ended.

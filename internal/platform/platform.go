@@ -81,6 +81,13 @@ type MeteredConn interface {
 	MeasureStall() time.Duration
 }
 
+// TimedConn is a Conn that knows for how long its input has waited in the kernel.
+type TimedConn interface {
+	Conn
+	// MeasureInputDelay returns, during Handler.HandleFrame, at most the time since the frame reached this host.
+	MeasureInputDelay() time.Duration
+}
+
 // BoundedConn is a Conn that predicts the result of Send, so that a large frame is not built in vain.
 type BoundedConn interface {
 	Conn

@@ -73,7 +73,9 @@ type channelHeader struct {
 	_ uint64 // regionAddress.ID
 	// started is the last wakeup, which follows the publication of its requests.
 	started atomic.Uint64
-	_       [48]byte
+	// minStoreID is the ID of the oldest merged store that is younger than maxRequestAge.
+	minStoreID atomic.Uint64
+	_          [40]byte
 	// finished is the last wakeup whose requests the node has handled.
 	finished atomic.Uint64
 	// needs holds the nodeNeeds that the relay has not yet seen.

@@ -3,6 +3,7 @@ package relay
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -120,6 +121,45 @@ func TestCyclesContinueWithoutAPausedNode(t *testing.T) {
 	for id := uint64(64); id < 100*64; id += 64 {
 		sender.sendFrame(encodeHostStore(id, 1, encodeStore("a"), encodeStore("b"), encodeStore("c")))
 		sender.waitForSections(id, 0b101)
+	}
+}
+
+// pausedNode acknowledges each store. Its first one blocks it until resume is closed.
+type pausedNode struct {
+	echoNode
+	isPaused atomic.Bool
+}
+
+func (n *pausedNode) HandleFrame(conn platform.Conn, frame []byte) error {
+	n.isPaused.Store(true)
+	<-n.resume
+	header, _, err := wire.ParseRequest(frame)
+	conn.Send((&wire.ReplyHeader{Kind: header.Kind, ID: header.ID}).Append(nil), nil)
+	return err
+}
+
+func TestResumedNodeSkipsOldStoresAndAnswersTheirBarrier(t *testing.T) {
+	host, node := startHost(t), &pausedNode{echoNode: echoNode{resume: make(chan struct{})}}
+	host.startNode(0, 1, node)
+	sender := host.connectSender()
+	sendAndWait := func(frames ...[]byte) {
+		for _, frame := range frames {
+			previous := host.Relay.Stats().Requests
+			sender.sendFrame(frame)
+			testkit.WaitUntil(t, "the request is published", func() bool {
+				return node.isPaused.Load() && host.Relay.Stats().Requests.FrameCount > previous.FrameCount &&
+					host.Relay.routes.Load().findNode(getTarget(0)).pending.Load() == 0
+			})
+		}
+	}
+	sendAndWait(encodeBarrier(1), encodeHostStore(64, 1, encodeStore("old")), encodeBarrier(2))
+	time.Sleep(maxRequestAge + time.Millisecond)
+	sendAndWait(encodeHostStore(128, 1, encodeStore("new")))
+	close(node.resume)
+	for _, expectedID := range []uint64{1, 2, 128} {
+		if reply := sender.receiveReply(); reply.header.ID != expectedID {
+			t.Fatalf("reply = %+v, expected ID %d", reply, expectedID)
+		}
 	}
 }
 

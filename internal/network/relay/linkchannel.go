@@ -81,6 +81,9 @@ func (c *linkChannel) runStep() error {
 
 func (c *linkChannel) handleFrame(frame []byte) (err error) {
 	if c.relayEvent != nil {
+		if minID := c.header.minStoreID.Load(); minID != 0 && isExpiredStore(frame, minID) {
+			return nil
+		}
 		return c.senders.HandleFrame(c, frame)
 	}
 	c.mutex.Lock()

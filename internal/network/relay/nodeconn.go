@@ -106,6 +106,7 @@ func (n *nodeConn) publishRequests(now time.Duration, counts *directionCounts) (
 	n.pending.Store(0)
 	n.sendMergedStore(counts)
 	if n.channel != nil {
+		n.channel.header.minStoreID.Store(n.stores.recordPublication(now))
 		n.channel.requests.Publish()
 		n.channel.hasBacklog = n.channel.requests.CountUnpublishedBytes() > 0
 	}

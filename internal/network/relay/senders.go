@@ -57,6 +57,10 @@ func (r senderHandler) HandleFrame(conn platform.Conn, frame []byte) error {
 		return nil
 	}
 	if header.Kind.IsHostKind() {
+		if timed, isTimed := conn.(platform.TimedConn); isTimed && timed.MeasureInputDelay() > maxRequestAge {
+			r.requests.dropCount.Add(1)
+			return nil
+		}
 		return r.handleHostFrame(sender, &header, body)
 	}
 	node := r.routes.Load().findNode(header.Target)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/network/transport"
 )
 
@@ -16,6 +17,9 @@ type Server struct {
 
 // Serve accepts coordinators on listener, and nodes at socketPath, whose directory it makes private to the user.
 func Serve(listener net.Listener, tlsConfig *tls.Config, socketPath string, config Config) (*Server, error) {
+	if err := rawsocket.EnableArrivalTimes(listener.(*net.TCPListener)); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	socketListener, err := listenForNodes(socketPath)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

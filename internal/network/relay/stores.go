@@ -1,9 +1,12 @@
 package relay
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -30,6 +33,8 @@ type mergedStore struct {
 	parts       []storePart
 	recordCount int
 	isBulk      bool
+	// publicationTime is 0 until the wakeup that follows the request.
+	publicationTime time.Duration
 }
 
 // storeMerger joins the consecutive stores for one node that have the same header into one request. A node thus
@@ -112,6 +117,24 @@ func (n *nodeConn) sendMergedStore(counts *directionCounts) {
 	if cap(m.records) > 2*maxMergedStoreBytes {
 		m.records = nil
 	}
+}
+
+// recordPublication returns the ID below which every request is older than maxRequestAge.
+func (m *storeMerger) recordPublication(now time.Duration) (minID uint64) {
+	for index := len(m.sent) - 1; index >= 0; index-- {
+		sent := &m.sent[index]
+		if sent.publicationTime = cmp.Or(sent.publicationTime, now); now-sent.publicationTime > maxRequestAge {
+			return sent.id + 1
+		}
+	}
+	return 0
+}
+
+// isExpiredStore reports whether frame is a merged store with an ID below minID, and no barrier.
+func isExpiredStore(frame []byte, minID uint64) bool {
+	request, isMerged := bytes.CutPrefix(frame, mergerEnvelope)
+	header, body, err := wire.ParseRequest(request)
+	return isMerged && err == nil && header.ID < minID && !bytes.Equal(body, wire.GetBarrierBody(wire.KindStore))
 }
 
 func (m *storeMerger) releaseParts(parts []storePart) {

@@ -34,6 +34,11 @@ func encodeHostStore(id, stampHash uint64, bodies ...[]byte) []byte {
 	return append(frame, slices.Concat(bodies...)...)
 }
 
+func encodeBarrier(id uint64) []byte {
+	header := wire.RequestHeader{Kind: wire.KindStore, ID: id, Target: getTarget(0)}
+	return append(header.Append(nil), wire.GetBarrierBody(wire.KindStore)...)
+}
+
 // queueTogether passes frames[i] from sender i, all before the next cycle.
 func (h *memoryHost) queueTogether(frames ...[]byte) {
 	h.cycle.changeNodes(func() {
@@ -163,9 +168,8 @@ func TestRefusalReachesEveryPartAndSuspendsMerging(t *testing.T) {
 func TestBarrierAndItsReplyFollowEarlierSections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newMemoryHost(t, 0)
-		barrier := wire.RequestHeader{Kind: wire.KindStore, ID: 5, Target: getTarget(0)}.Append(nil)
 		h.deliverFrames(h.SenderHandler(), &h.senders[0], [][]byte{
-			encodeHostStore(64, 77, encodeStore("a")), append(barrier, wire.GetBarrierBody(wire.KindStore)...),
+			encodeHostStore(64, 77, encodeStore("a")), encodeBarrier(5),
 		})
 		ids := h.expectStores(0, "77 a/1", "0")
 		h.sendStoreReplies(0,
@@ -190,5 +194,25 @@ func TestMalformedStoreSpoilsNoOther(t *testing.T) {
 		time.Sleep(time.Second)
 		h.expectStores(0, "77 b/1")
 		h.expectStores(1, "77 c/1")
+	})
+}
+
+// delayedConn is a platform.TimedConn.
+type delayedConn struct {
+	countingConn
+	inputDelay time.Duration
+}
+
+func (c *delayedConn) MeasureInputDelay() time.Duration { return c.inputDelay }
+
+func TestResumedRelayDropsOldHostFramesAndKeepsTheirBarrier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newMemoryHost(t, 0)
+		sender := &delayedConn{inputDelay: maxRequestAge + 1}
+		h.deliverFrames(h.SenderHandler(), sender, [][]byte{encodeHostStore(64, 77, encodeStore("old")), encodeBarrier(5)})
+		sender.inputDelay = maxRequestAge
+		h.deliverFrames(h.SenderHandler(), sender, [][]byte{encodeHostStore(128, 77, encodeStore("new"))})
+		time.Sleep(time.Second)
+		h.expectStores(0, "0", "77 new/3")
 	})
 }

@@ -170,6 +170,11 @@ func (c *conn) IsAcknowledged() (isAcknowledged bool) {
 	return isAcknowledged
 }
 
+// MeasureInputDelay implements platform.TimedConn. It is about 0 unless rawsocket.EnableArrivalTimes applies.
+func (c *conn) MeasureInputDelay() time.Duration {
+	return time.Since(time.UnixMicro(int64(c.stream.GetArrivalTime())))
+}
+
 func (c *conn) Close() { c.cancel(net.ErrClosed) }
 
 func (c *conn) Role() platform.Role { return c.role }

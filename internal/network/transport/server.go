@@ -40,6 +40,7 @@ func Serve(listener net.Listener, tlsConfig *tls.Config, handler platform.Handle
 		c.queue.budget = &server.budget
 		err := establishAccepted(c, connection, socket, tlsConfig)
 		if err == nil {
+			c.stream.RecordArrivalTimes()
 			err = c.exchangeFrames(handler)
 		}
 		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && !errors.Is(err, syscall.ECONNRESET) &&
