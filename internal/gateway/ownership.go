@@ -21,12 +21,11 @@ func (d *dispatcher) waitInReactor(state waitState) {
 	if state == notWaiting {
 		return
 	}
-	startTime, deadline := platform.System{}.Now(), platform.NoTimeout
+	deadline := platform.NoTimeout
 	if state == waitingForCalls {
-		deadline = startTime + maxPollDelay
+		deadline = platform.System{}.Now() + maxPollDelay
 	}
-	d.reactor.Wait(state == waitingForSockets, deadline)
-	d.ownership.waitTime += platform.System{}.Now() - startTime
+	d.ownership.waitTime += d.reactor.Wait(state == waitingForSockets, deadline)
 }
 
 // adjustOwnership follows each iteration of a dispatcher that has a reactor.

@@ -16,8 +16,8 @@ func (*poller) addSocket(int) error { return errors.ErrUnsupported }
 
 func (*poller) addOwnerDescriptor(int) error { return errors.ErrUnsupported }
 
-func (*poller) pollEvents(func(int, eventSet) bool) {}
+func (*poller) pollEvents(func(int, eventSet)) bool { return false }
 
-func (*poller) waitForEvents(bool, time.Duration) {}
+func (*poller) waitForEvents(bool, time.Duration, func(uintptr) bool) {}
 
 func (*poller) interruptWait() {}

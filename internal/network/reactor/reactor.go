@@ -21,8 +21,12 @@ type Reactor struct {
 	// isOwned is true from Acquire to Release, and ends the goroutines of background.
 	isOwned    atomic.Bool
 	background sync.WaitGroup
-	// isOwnerWaiting is true during Wait.
-	isOwnerWaiting atomic.Bool
+	// isBlocked is true during a wait, except while that reads sockets.
+	isBlocked, isInterrupted atomic.Bool
+	// checkCallback is checkEvents. It is bound once, because a method value allocates.
+	checkCallback func(uintptr) bool
+	// readTime is the part of the current wait in which it has read sockets.
+	readTime time.Duration
 
 	mutex   sync.Mutex
 	sockets map[int]*socket // sockets is keyed by descriptor.
@@ -36,6 +40,7 @@ func New(runtime platform.Runtime) (*Reactor, error) {
 	}
 	r := &Reactor{poller: created, sockets: map[int]*socket{}}
 	r.task = Task{reactor: r, signal: runtime.NewSignal(), deadline: platform.NoTimeout}
+	r.checkCallback = r.checkEvents
 	r.Release()
 	return r, nil
 }
@@ -61,8 +66,7 @@ func (r *Reactor) Release() {
 	r.isOwned.Store(false)
 	r.background.Go(func() {
 		for !r.isOwned.Load() {
-			r.poller.waitForEvents(false, platform.NoTimeout)
-			r.readSockets()
+			r.waitForEvents(false, platform.NoTimeout)
 		}
 	})
 	r.background.Go(func() {
@@ -80,27 +84,52 @@ func (r *Reactor) Poll() {
 	r.task.resumeIfDue()
 }
 
-func (r *Reactor) readSockets() {
-	for descriptor, events := range r.poller.pollEvents {
+// readSockets reports whether an event was that of the timer or of the owner's descriptor, or further ones are pending.
+func (r *Reactor) readSockets() (hasOtherEvent bool) {
+	return r.poller.pollEvents(func(descriptor int, events eventSet) {
 		r.mutex.Lock()
 		polled := r.sockets[descriptor]
 		r.mutex.Unlock()
 		if polled != nil { // An event of a closed socket with the same descriptor causes only an empty read.
 			polled.handleEvents(events)
 		}
-	}
+	})
 }
 
-// Wait returns when Poll has work, at deadline, after Interrupt, or earlier. If includesOwnerDescriptor is true, it
-// also returns when that descriptor is readable. deadline is a time of platform.System, or platform.NoTimeout.
-func (r *Reactor) Wait(includesOwnerDescriptor bool, deadline time.Duration) {
-	r.isOwnerWaiting.Store(true)
-	defer r.isOwnerWaiting.Store(false)
-	deadline = min(deadline, r.task.deadline)
-	if !r.task.isNotified.Load() && (platform.System{}).Now() < deadline {
-		r.poller.waitForEvents(includesOwnerDescriptor, deadline)
+// Wait reads sockets until the task is due, deadline passes or Interrupt is called, and may return earlier. If
+// includesOwnerDescriptor is true, it also returns when that descriptor is readable. deadline is a time of
+// platform.System, or platform.NoTimeout. idleTime excludes the reads.
+func (r *Reactor) Wait(includesOwnerDescriptor bool, deadline time.Duration) (idleTime time.Duration) {
+	startTime, deadline := platform.System{}.Now(), min(deadline, r.task.deadline)
+	if r.task.isNotified.Load() || startTime >= deadline {
+		return 0
 	}
+	r.readTime = 0
+	r.waitForEvents(includesOwnerDescriptor, deadline)
+	return platform.System{}.Now() - startTime - r.readTime
+}
+
+func (r *Reactor) waitForEvents(includesOwnerDescriptor bool, deadline time.Duration) {
+	r.poller.waitForEvents(includesOwnerDescriptor, deadline, r.checkCallback)
+	r.isBlocked.Store(false)
+	r.isInterrupted.Store(false)
+}
+
+// checkEvents runs at the start of a wait and after each wakeup. It sets isBlocked before it loads the flags, and the
+// other goroutines set a flag before they load isBlocked, so one of the two notices the other.
+func (r *Reactor) checkEvents(uintptr) (isFinished bool) {
+	r.isBlocked.Store(false)
+	startTime := platform.System{}.Now()
+	isFinished = r.readSockets()
+	r.readTime += platform.System{}.Now() - startTime
+	r.isBlocked.Store(true)
+	return isFinished || r.isInterrupted.Load() || (r.task.isNotified.Load() && r.isOwned.Load())
 }
 
 // Interrupt ends the current or next Wait. Any goroutine may call it.
-func (r *Reactor) Interrupt() { r.poller.interruptWait() }
+func (r *Reactor) Interrupt() {
+	r.isInterrupted.Store(true)
+	if r.isBlocked.Load() {
+		r.poller.interruptWait()
+	}
+}

@@ -53,7 +53,7 @@ type socket struct {
 }
 
 // Adopt closes conn, and returns a connection on the same socket that r polls. The callback of its
-// syscall.RawConn.Read usually runs inside Poll, while the caller of Read stays blocked.
+// syscall.RawConn.Read usually runs inside Poll or Wait, while the caller of Read stays blocked.
 func (r *Reactor) Adopt(conn *net.TCPConn) (net.Conn, error) {
 	descriptor, err := rawsocket.Detach(conn)
 	if err != nil {

@@ -34,8 +34,8 @@ func (t *Task) Start(body func()) {
 func (t *Task) Notify() {
 	switch {
 	case t.isNotified.Swap(true):
-	case t.reactor.isOwnerWaiting.Load():
-		t.reactor.Interrupt()
+	case t.reactor.isOwned.Load() && t.reactor.isBlocked.Load():
+		t.reactor.poller.interruptWait()
 	default:
 		t.signal.Notify()
 	}
