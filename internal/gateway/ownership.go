@@ -32,15 +32,18 @@ func (d *dispatcher) waitInReactor(state waitState) {
 func (d *dispatcher) adjustOwnership() {
 	meter, now := &d.ownership, platform.System{}.Now()
 	elapsed := now - meter.startTime
-	if elapsed < pacing.UtilizationWindow {
+	if elapsed < pacing.OwnershipWindow {
 		return
 	}
 	cpuTime := process.ReadCPUTime()
-	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, pacing.OwnerLoad{
+	load := pacing.OwnerLoad{
 		Utilization:    1 - float64(meter.waitTime)/float64(elapsed),
 		CoreCount:      float64(cpuTime-meter.startCPUTime) / float64(elapsed),
 		ProcessorCount: runtime.GOMAXPROCS(0),
-	}))
+	}
+	// Utilization is 1 without ownership, so a new owner starts with the longest flush interval.
+	d.reactor.GetTask().SetUtilization(load.Utilization)
+	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, load))
 	meter.startTime, meter.startCPUTime, meter.waitTime = now, cpuTime, 0
 }
 

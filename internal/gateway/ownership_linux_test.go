@@ -30,7 +30,7 @@ func TestSaturatedDispatcherReleasesTheReactorUntilTheLoadEnds(t *testing.T) {
 	shared.GetTask().Start(func() {
 		for !hasOverlapped.Load() && t.Context().Err() == nil {
 			previousCount := server.commandCount.Load()
-			time.Sleep(pacing.UtilizationWindow)
+			time.Sleep(4 * pacing.OwnershipWindow)
 			hasOverlapped.Store(server.commandCount.Load() > previousCount+1)
 			shared.GetTask().Wait(0)
 		}

@@ -14,6 +14,14 @@ const (
 	// sectionCost is the time that a section of a host frame takes its relay, its node and the sender's reader.
 	// Unlike an ordinary frame, it adds almost nothing to the duration of the flush (journal/host-sets.md).
 	sectionCost = 700 * time.Nanosecond
+	// From minBusyUtilization to maxBusyUtilization, the interval grows by up to busyCostFactor times the cost of an
+	// empty flush, and at most maxBusyWait. Larger batches are cheaper than a second thread (journal/gateway-speed.md).
+	minBusyUtilization = 0.6
+	maxBusyUtilization = 0.85
+	busyCostFactor     = 3
+	maxBusyWait        = time.Millisecond
+	// connectionCost is the time of one write to a socket, without that of its bytes.
+	connectionCost = 10 * time.Microsecond
 )
 
 // FlushPolicy decides when a sender writes its queued frames. The interval between two flushes is a multiple of their
@@ -35,6 +43,15 @@ type Flush struct {
 	ConnectionCount, OperationCount int
 	// SectionCount is the number of sections in all host frames.
 	SectionCount int
+	// Utilization is that of the sender's thread if it also has other work, and otherwise 0.
+	Utilization float64
+}
+
+// computeBusyWait ignores the time for the bytes of f, which a larger batch would not save.
+func (f *Flush) computeBusyWait() time.Duration {
+	fixedCost := time.Duration(f.ConnectionCount)*connectionCost + time.Duration(f.SectionCount)*sectionCost
+	busyShare := (f.Utilization - minBusyUtilization) / (maxBusyUtilization - minBusyUtilization)
+	return scaleDuration(min(busyCostFactor*fixedCost, maxBusyWait), min(max(busyShare, 0), 1))
 }
 
 // RecordFlush starts the next interval.
@@ -45,7 +62,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime+time.Duration(flush.SectionCount)*sectionCost, p.MaxCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
 	p.queueWait = p.computeQueueWait(&p.queue, gain)
-	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + p.queueWait
+	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + flush.computeBusyWait() + p.queueWait
 	p.lastFlushTime = flush.StartTime
 }
 

@@ -1,20 +1,28 @@
 package pacing
 
+import "time"
+
 const (
-	// releaseUtilization is higher than growUtilization, because a stage that falls behind makes larger batches, which
-	// are cheaper.
-	releaseUtilization = 0.92
-	// maxOwnedCoreCount is about the CPU time of separate stages that one goroutine runs at releaseUtilization.
-	maxOwnedCoreCount = 1.2
-	// acquireWindowCount is the number of consecutive windows below maxOwnedCoreCount after which the stages join.
-	acquireWindowCount = 3
+	// OwnershipWindow is the period of an OwnerLoad. It is short, because a saturated owner builds a queue.
+	OwnershipWindow = 25 * time.Millisecond
+	// The stages separate after releaseWindowCount consecutive windows at releaseUtilization. FlushPolicy has made the
+	// batches as large as it can by then.
+	releaseUtilization = 0.98
+	releaseWindowCount = 2
+	// They join after acquireWindowCount consecutive windows below maxOwnedCoreCount. That is one core times the cost of
+	// the handoffs, 1.3, and of the smaller batches, 1.15.
+	maxOwnedCoreCount  = 1.5
+	acquireWindowCount = 4
 )
 
-// OwnershipPolicy decides whether one goroutine, the owner, runs all stages of a server. Separate goroutines take about
-// 30% more CPU time, and are faster only if the owner is saturated.
-type OwnershipPolicy struct{ lowWindowCount int }
+// OwnershipPolicy decides whether one goroutine, the owner, runs all stages of a server. Separate goroutines take more
+// CPU time, and are faster only if the owner is saturated.
+type OwnershipPolicy struct {
+	// windowCount is the number of consecutive windows that have called for a change.
+	windowCount int
+}
 
-// OwnerLoad describes one UtilizationWindow.
+// OwnerLoad describes one OwnershipWindow.
 type OwnerLoad struct {
 	// Utilization is the share of the window in which the owner ran or waited for a CPU.
 	Utilization float64
@@ -25,10 +33,15 @@ type OwnerLoad struct {
 
 // ChooseOwnership reports whether the next window has an owner. isOwned tells that for the window of load.
 func (p *OwnershipPolicy) ChooseOwnership(isOwned bool, load OwnerLoad) bool {
-	p.lowWindowCount++
-	if isOwned || load.CoreCount >= maxOwnedCoreCount {
-		p.lowWindowCount = 0
+	needsChange, requiredCount := load.CoreCount < maxOwnedCoreCount, acquireWindowCount
+	if isOwned {
+		needsChange = load.Utilization >= releaseUtilization && load.ProcessorCount > 1
+		requiredCount = releaseWindowCount
 	}
-	return load.ProcessorCount == 1 || (isOwned && load.Utilization < releaseUtilization) ||
-		p.lowWindowCount >= acquireWindowCount
+	p.windowCount++
+	if needsChange && p.windowCount < requiredCount {
+		return isOwned
+	}
+	p.windowCount = 0
+	return isOwned != needsChange
 }

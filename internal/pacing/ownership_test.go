@@ -1,25 +1,55 @@
 package pacing
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-func TestOwnershipEndsAtSaturationAndReturnsAfterThreeLowWindows(t *testing.T) {
+func TestOwnershipEndsAtSaturationAndReturnsAfterFourLowWindows(t *testing.T) {
 	var policy OwnershipPolicy
 	isOwned := true
 	for index, window := range []struct {
 		load     OwnerLoad
 		expected bool
 	}{
-		{OwnerLoad{Utilization: 0.85, CoreCount: 1.5, ProcessorCount: 2}, true},
-		{OwnerLoad{Utilization: 1, CoreCount: 1, ProcessorCount: 1}, true}, // Other goroutines would have no processor.
-		{OwnerLoad{Utilization: 0.95, CoreCount: 0.95, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.5, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1, ProcessorCount: 2}, true},
+		{OwnerLoad{Utilization: 1, ProcessorCount: 2}, true},
+		{OwnerLoad{Utilization: 0.95, ProcessorCount: 2}, true},
+		{OwnerLoad{Utilization: 1, ProcessorCount: 1}, true}, // Other goroutines would have no processor.
+		{OwnerLoad{Utilization: 1, ProcessorCount: 1}, true},
+		{OwnerLoad{Utilization: 1, ProcessorCount: 2}, true},
+		{OwnerLoad{Utilization: 1, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.6, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, true},
 	} {
 		if isOwned = policy.ChooseOwnership(isOwned, window.load); isOwned != window.expected {
 			t.Fatalf("window %d with %+v: isOwned = %v, expected %v", index, window.load, isOwned, window.expected)
+		}
+	}
+}
+
+func TestBusyThreadLengthensTheIntervalByTheFixedCostOfAFlush(t *testing.T) {
+	const us = time.Microsecond
+	for _, testCase := range []struct {
+		flush    Flush
+		expected time.Duration
+	}{
+		{Flush{ConnectionCount: 5, Utilization: 0.5}, 0},
+		{Flush{ConnectionCount: 5, Utilization: 0.725}, 75 * us},
+		{Flush{ConnectionCount: 5, Utilization: 1, EndTime: 900 * us}, 150 * us},
+		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 200}, 570 * us},
+		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 2000}, 1000 * us},
+	} {
+		busy, idle := FlushPolicy{Parameters: DefaultParameters}, FlushPolicy{Parameters: DefaultParameters}
+		flush := testCase.flush
+		busy.RecordFlush(flush)
+		flush.Utilization = 0
+		idle.RecordFlush(flush)
+		if actual := (busy.Interval() - idle.Interval()).Round(us); actual != testCase.expected {
+			t.Errorf("%+v adds %v to the interval, expected %v", testCase.flush, actual, testCase.expected)
 		}
 	}
 }

@@ -106,6 +106,9 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 		}
 		f.outbox.flushConnections()
 		flush.EndTime = f.config.Runtime.Now()
+		if task := f.config.FirstLoop; task != nil {
+			flush.Utilization = task.GetUtilization()
+		}
 		f.policy.RecordFlush(flush)
 	}
 }

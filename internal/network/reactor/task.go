@@ -2,6 +2,7 @@ package reactor
 
 import (
 	"iter"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -10,9 +11,10 @@ import (
 
 // Task implements platform.Task as a coroutine.
 type Task struct {
-	reactor    *Reactor
-	body       atomic.Pointer[func()]
-	isNotified atomic.Bool
+	reactor         *Reactor
+	body            atomic.Pointer[func()]
+	isNotified      atomic.Bool
+	utilizationBits atomic.Uint64
 	// signal wakes the goroutine that resumes the task while the Reactor has no owner.
 	signal platform.Signal
 
@@ -28,6 +30,19 @@ type Task struct {
 func (t *Task) Start(body func()) {
 	t.body.Store(&body)
 	t.Notify()
+}
+
+// SetUtilization sets the result of GetUtilization for the times at which the Reactor has an owner.
+func (t *Task) SetUtilization(utilization float64) {
+	t.utilizationBits.Store(math.Float64bits(utilization))
+}
+
+// GetUtilization implements platform.Task.
+func (t *Task) GetUtilization() float64 {
+	if !t.reactor.isOwned.Load() {
+		return 0
+	}
+	return math.Float64frombits(t.utilizationBits.Load())
 }
 
 // Notify implements platform.Signal.
