@@ -5,3 +5,21 @@
 Written before the run. Killing processes keeps the page cache, and the simulator's disk is our own model. Does every acknowledged
 write survive when the machines of two zones, and then of all five, lose their unsynced data while their nodes are attached to host logs?
 Does every disk stay trusted (R18)? Five hosts with eight nodes each are the fewest that use relays with some margin, and a sixth machine keeps the record.
+
+## Result
+
+One run of f54c8ca: five machines with two cores and ext4, one gateway, and `quoreg bench --records 100000 --mode groups --duration 110s` at 100,000
+operations per second. The relays' metrics showed all 40 nodes attached before the first cut and before the third.
+
+| Cut | Throughput |
+|---|---|
+| Two zones, for 4 s | Unchanged in every second |
+| All five, for 2 s | None for 4 s |
+| All five, and again within a second of their start | None for 8 s, of which they were down for 5 |
+| All five, within 2 s of a kill of all relays | None for 2 s |
+
+No answer was wrong, all 100,000 records were read back with an acknowledged or later version, and no node reported an untrusted disk or any other warning
+about storage. A million operations failed; the run does not list them by second, but the three outages cover that many.
+
+These machines keep a direct write that has not been synced, and tear no block. The test therefore covers the manifests, the creation and reuse of
+files and the order of the steps, and not a torn entry or marker, which only the simulator's disk produces.
