@@ -108,7 +108,7 @@ func (s *Store) replaceStaging(next *hostlog.Staging) {
 // startDetaching requires mutex.
 func (s *Store) startDetaching() {
 	if log := &s.log; log.phase != logDetached && log.phase != logDetaching {
-		log.phase = logDetaching
+		log.phase, log.hasDemand = logDetaching, false
 		s.queue.stopAwaitingRelay()
 		s.queueBackgroundRecords()
 		s.wakeCommitter()
@@ -129,6 +129,10 @@ func (s *Store) LoggedSequence() uint64 { return s.loggedSequence.Load() }
 // attacher is the part of the committer that changes logState.phase.
 type attacher struct {
 	nextTickTime time.Duration
+	// endSequence follows the marked entries that Open has replayed. The store evacuates them when its node serves, or
+	// at evacuationTime, because the recovery often replaces their records.
+	endSequence    uint64
+	evacuationTime time.Duration
 	// A refused request for a slot is repeated at retryTime.
 	retryTime, retryDelay time.Duration
 	// stagedSequence, cycleCount and awaitedCycle are from the last tick.
@@ -171,7 +175,10 @@ func (c *committer) advanceLog(now time.Duration, groupKey uint64) (dueTime time
 			store.queue.stopAwaitingRelay()
 		}
 	}
-	if log.phase == logDetaching {
+	if groupKey != 0 || store.usage.isVolumeFull {
+		a.evacuationTime = 0
+	}
+	if log.phase == logDetaching && now >= a.evacuationTime {
 		c.continueDetaching()
 	}
 	a.mark, store.usage.writtenBytes = log.mark, c.computeWrittenBytes()
@@ -261,12 +268,31 @@ func (c *committer) continueDetaching() {
 	}
 }
 
-// detach returns when the manifest no longer names the log, or the store has failed. It takes no request meanwhile.
-//
-// A start detaches before its first request, and so ignores later entries of the previous generation. Otherwise:
+// endGeneration precedes the first request of a store that has replayed the log. It makes every later replay ignore the
+// entries that this one has not seen. Otherwise:
 //  1. The relay is paused with the node's batch in its buffer.
 //  2. The node restarts, and a reclamation raises the fence above that batch.
 //  3. The relay resumes and writes the batch, which the next replay would load past the fence.
+func (c *committer) endGeneration() error {
+	store, log := c.store, &c.store.log
+	if !store.IsAttached() || store.Err() != nil {
+		return nil
+	}
+	if store.Damage() != nil {
+		return c.detach()
+	}
+	c.usage = store.getUsage()
+	if err := c.evacuateSpans(1); err != nil { // These entries have no marker.
+		return err
+	}
+	store.updateState(func() { log.next.endSequence = c.attacher.endSequence })
+	store.maintainer.signal.Notify()
+	store.waitUntil(func() bool { return log.durable == log.next || store.Err() != nil })
+	c.attacher.evacuationTime = store.runtime.Now() + store.options.HostLog.Retention
+	return nil
+}
+
+// detach returns when the manifest no longer names the log, or the store has failed. It takes no request meanwhile.
 func (c *committer) detach() error {
 	store, log := c.store, &c.store.log
 	for pauseEndTime := store.runtime.Now() + maxDetachmentDelay; store.Err() == nil; {

@@ -48,7 +48,7 @@ func (c *committer) run() {
 	if c.store.Err() == nil {
 		c.store.recordFailure(c.resetMarker())
 	}
-	c.store.recordFailure(c.detach())
+	c.store.recordFailure(c.endGeneration())
 	for next := c.waitForBatch(); next != nil; next = c.waitForBatch() {
 		c.commitBatch(next)
 		c.stallTime.Store(0)

@@ -192,18 +192,24 @@ func (c *committer) commitUrgentEvacuation() error {
 // evacuateAll leaves no record in the log, so that a store which lacks space has only its segments to account for.
 // The committer has taken a batch of requests, so RunCycle has none.
 func (c *committer) evacuateAll() error {
-	for {
-		c.store.mutex.Lock()
-		c.startEvacuation(len(c.store.log.spans))
-		c.store.mutex.Unlock()
-		if c.evacuation.spanCount == 0 {
-			return nil
-		}
+	defer c.restartStallTimer()
+	if err := c.evacuateSpans(0); err != nil {
+		return err
+	}
+	return c.evacuateSpans(math.MaxInt)
+}
+
+// evacuateSpans finishes the running evacuation, or else one of up to spanCount spans.
+func (c *committer) evacuateSpans(spanCount int) error {
+	c.store.mutex.Lock()
+	c.startEvacuation(min(spanCount, len(c.store.log.spans)))
+	c.store.mutex.Unlock()
+	for c.evacuation.spanCount > 0 {
 		if err := c.commitUrgentEvacuation(); err != nil {
 			return err
 		}
-		c.restartStallTimer()
 	}
+	return nil
 }
 
 // computeEvacuationBytes returns the space in the segments for the copies of loggedBytes and of stagedBytes more. It

@@ -355,6 +355,7 @@ func TestStartIgnoresLaterEntriesOfThePreviousGeneration(t *testing.T) {
 			close(written)
 		}()
 		synctest.Wait()
+		node.groupKey.Store(0)
 		node.restart()
 		node.requireSuccess(node.store.Commit(node.makeRecord("fence", register.FlagSystem, 1), func(err error) {
 			isFenced.Store(err == nil)
@@ -368,6 +369,55 @@ func TestStartIgnoresLaterEntriesOfThePreviousGeneration(t *testing.T) {
 		if stored := node.readAllRecords(); stored["fence"] == nil || stored["abandoned"] != nil {
 			t.Errorf("replay has the fence: %t, and the abandoned record: %t, expected only the fence",
 				stored["fence"] != nil, stored["abandoned"] != nil)
+		}
+	})
+}
+
+// Whatever a start has made visible must be durable (R1), although the relay never synced it.
+func TestStartCopiesAnEntryWithoutAMarker(t *testing.T) {
+	for seed := range uint64(16) {
+		synctest.Test(t, func(t *testing.T) {
+			host := newTestHost(t, seed, 1)
+			node := host.nodes[0]
+			host.start()
+			host.attach(node)
+			record := node.makeRecord("unmarked", 0, 10)
+			node.stage(record)
+			host.setHook(func(kind vfstest.OperationKind, path string) error {
+				if kind == vfstest.OperationSync && strings.HasPrefix(path, testLogDirectory+"/log-") {
+					node.unmount()
+					host.unmountRelay()
+				}
+				return nil
+			})
+			host.writer.Commit()
+			node.groupKey.Store(0)
+			node.restart()
+			node.requireSuccess(node.commitRequests(record)) // It changes nothing, and so needs no write.
+			host.losePower()
+			host.setHook(nil)
+			host.start()
+		})
+	}
+}
+
+func TestStartCopiesNoRecordThatItsRecoveryReplaces(t *testing.T) {
+	runOnHost(t, 1, func(host *testHost) {
+		node := host.nodes[0]
+		replaced := node.requireLogged("name", 100)
+		groupKey := node.groupKey.Swap(0)
+		host.losePower()
+		host.start()
+		time.Sleep(time.Second)
+		node.requireSuccess(node.commitRequests(node.makeRecord("name", 0, 100)))
+		node.groupKey.Store(groupKey)
+		if time.Sleep(time.Second); node.store.IsAttached() {
+			t.Error("a serving node still has its previous attachment")
+		}
+		for _, path := range host.disk.ListPaths() {
+			if content, _ := host.disk.ReadFile(path); strings.Contains(path, segmentNamePrefix) && bytes.Contains(content, replaced) {
+				t.Errorf("%s has a copy of a record that the recovery has replaced", path)
+			}
 		}
 	})
 }
@@ -768,7 +818,14 @@ func TestLargeBatchesAvoidTheLogWhileRecordsAreNotRewritten(t *testing.T) {
 func TestIdleHostKeepsNoLog(t *testing.T) {
 	runOnHost(t, 2, func(host *testHost) {
 		host.nodes[0].rewriteNames(100, 0)
-		time.Sleep(idleRetentionCount*defaultLogRetention + 2*testGracePeriod)
+		for range (idleRetentionCount*defaultLogRetention + time.Second) / logTickInterval {
+			host.runCycle(host.nodes...)
+			time.Sleep(logTickInterval)
+		}
+		if host.nodes[0].store.IsAttached() {
+			t.Error("an idle node is still attached, or has attached again")
+		}
+		time.Sleep(2 * testGracePeriod)
 		var operationCount atomic.Int64
 		host.setHook(func(_ vfstest.OperationKind, path string) error {
 			if strings.HasPrefix(path, testLogDirectory) {

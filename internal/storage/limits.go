@@ -74,8 +74,8 @@ const (
 	// evacuationPause, so that a node with one thread runs its cycles in between.
 	scanStepRecordCount = 16 << 10
 	evacuationPause     = 500 * time.Microsecond
-	// An evacuation for which requests wait takes larger steps if it would need over urgentStepCount. At a start or a
-	// stop, it yields to other users of the disk for up to maxDetachmentDelay.
+	// An evacuation for which requests wait takes larger steps if it would need over urgentStepCount. At a stop, it
+	// yields to other users of the disk for up to maxDetachmentDelay.
 	urgentStepCount    = 32
 	maxDetachmentDelay = time.Second
 )

@@ -16,19 +16,29 @@ func (copiedLogError) Error() string { return "the log is a copy" }
 
 func (copiedLogError) Is(target error) bool { return errors.Is(ErrCopy, target) }
 
-// replayHostLog merges the entries that reference has not released, and makes the committer detach at its start. It
+// replayHostLog merges the entries that reference has not released, and prepares committer.endGeneration. It
 // precedes the segments, so a record that an interrupted evacuation has copied does not need the space for it again.
 func (r *replayer) replayHostLog(reference logReference, mark logMark) error {
 	store := r.store
-	generation := table.LogGeneration(store.log.lastSpanOrdinal)
+	unmarked, marked := table.LogGeneration(0), table.LogGeneration(1)
 	request := hostlog.ReplayRequest{
 		FileSystem: store.options.FileSystem, Directory: store.options.HostLog.Directory,
 		Generation: reference.generation, ReleasedSequence: reference.releasedSequence,
-		Visit: func(records []byte) { store.table.Replay(records, generation) },
+		EndSequence: reference.endSequence,
+		Visit: func(records []byte, isMarked bool) {
+			if isMarked {
+				store.table.Replay(records, marked)
+			} else {
+				store.table.Replay(records, unmarked)
+			}
+		},
 	}
 	if mark.generation == reference.generation {
 		request.AcknowledgedSequence, store.log.mark = mark.sequence, mark
 		store.committer.attacher.mark, store.committer.attacher.durableMark = mark, mark
+	}
+	if reference.endSequence != 0 { // The segments have any later entry that was acknowledged.
+		request.AcknowledgedSequence = reference.endSequence - 1
 	}
 	// The log is beside the data directory, unless only the latter has been moved.
 	result, err := hostlog.Replay(request)
@@ -47,7 +57,8 @@ func (r *replayer) replayHostLog(reference logReference, mark logMark) error {
 	}
 	r.loggedCommitSequence, reference.directory = result.CommitSequence, request.Directory
 	store.log.phase, store.log.next, store.log.durable = logDetaching, reference, reference
-	store.log.spans = []logSpan{{generation: generation, isClosed: true}}
+	store.log.spans = []logSpan{{generation: unmarked, isClosed: true}, {generation: marked, isClosed: true}}
+	store.log.lastSpanOrdinal, store.committer.attacher.endSequence = 1, result.EndSequence
 	return nil
 }
 
@@ -79,5 +90,6 @@ func (r *replayer) checkLogMark(marked markerContent) error {
 func (r *replayer) measureReplayedLog() {
 	if spans := r.store.log.spans; len(spans) > 0 {
 		spans[0].recordBytes = r.store.table.EstimatePassBytes(spans[0].generation)
+		spans[1].recordBytes = r.store.table.EstimatePassBytes(spans[1].generation) - spans[0].recordBytes
 	}
 }

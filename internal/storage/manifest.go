@@ -4,7 +4,7 @@ import "slices"
 
 const (
 	manifestHeaderBytes     = 24
-	logReferenceHeaderBytes = 24
+	logReferenceHeaderBytes = 32
 )
 
 // manifest lists the segments that replay requires. Its payload is a sequence of 8-byte fields:
@@ -13,7 +13,7 @@ const (
 //
 // With attachedFormatVersion, these precede it:
 //
-//	generation in the host log | released sequence | length of the log's path | that path, of any length
+//	generation in the host log | released sequence | end sequence | length of the log's path | that path, of any length
 type manifest struct {
 	// compactedSequence is the sequence of the last batch that precedes the listed segments.
 	compactedSequence uint64
@@ -30,7 +30,9 @@ type logReference struct {
 	generation uint64
 	// The live records of the entries through releasedSequence are durable in the segments.
 	releasedSequence uint64
-	directory        string
+	// endSequence, unless it is 0, is the first entry that replay ignores.
+	endSequence uint64
+	directory   string
 }
 
 func (m manifest) encode() []byte {
@@ -38,7 +40,8 @@ func (m manifest) encode() []byte {
 	version := uint32(FormatVersion)
 	if m.log.generation != 0 {
 		version = attachedFormatVersion
-		payload = appendUint64s(nil, m.log.generation, m.log.releasedSequence, uint64(len(m.log.directory)))
+		payload = appendUint64s(nil, m.log.generation, m.log.releasedSequence, m.log.endSequence,
+			uint64(len(m.log.directory)))
 		payload = append(payload, m.log.directory...)
 	}
 	var hasMetadata uint64
@@ -55,11 +58,13 @@ func (m manifest) encode() []byte {
 func decodeManifest(payload []byte, version uint32) (decoded manifest, _ error) {
 	if version == attachedFormatVersion {
 		if len(payload) < logReferenceHeaderBytes ||
-			decodeUint64(payload, 2) > uint64(len(payload)-logReferenceHeaderBytes) {
+			decodeUint64(payload, 3) > uint64(len(payload)-logReferenceHeaderBytes) {
 			return manifest{}, errCorrupt
 		}
-		path := payload[logReferenceHeaderBytes:][:decodeUint64(payload, 2)]
-		decoded.log = logReference{decodeUint64(payload, 0), decodeUint64(payload, 1), string(path)}
+		path := payload[logReferenceHeaderBytes:][:decodeUint64(payload, 3)]
+		decoded.log = logReference{
+			decodeUint64(payload, 0), decodeUint64(payload, 1), decodeUint64(payload, 2), string(path),
+		}
 		payload = payload[logReferenceHeaderBytes+len(path):]
 	}
 	if len(payload) < manifestHeaderBytes || (len(payload)-manifestHeaderBytes)%descriptorBytes != 0 {

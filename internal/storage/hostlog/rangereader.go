@@ -28,8 +28,8 @@ func (r *rangeReader) readRange(fileNumber uint64, offset, byteCount int64) ([]b
 	return content[min(skippedBytes, size):min(skippedBytes+byteCount, size)], err
 }
 
-// openFile does not sync. An entry that has no marker yet was never acknowledged, and the node copies it to its
-// segments before it serves.
+// openFile does not sync. An entry with a marker is durable, and the node copies any other to its segments before it
+// serves.
 func (r *rangeReader) openFile(fileNumber uint64) error {
 	if r.file != nil && r.fileNumber == fileNumber {
 		return nil

@@ -2,9 +2,11 @@ package hostlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,9 +28,11 @@ type ReplayRequest struct {
 	Generation uint64
 	// The node needs no entry through ReleasedSequence, and has acknowledged the one with AcknowledgedSequence.
 	ReleasedSequence, AcknowledgedSequence uint64
+	// EndSequence, unless it is 0, is the first entry to ignore.
+	EndSequence uint64
 	// Visit receives the records of each intact entry, in no particular order and possibly twice. They are valid during
-	// the call.
-	Visit func(records []byte)
+	// the call. An entry without isMarked may not be durable, and the writer may not keep it.
+	Visit func(records []byte, isMarked bool)
 }
 
 // ReplayResult is what a log shows about its own state.
@@ -38,6 +42,8 @@ type ReplayResult struct {
 	// Damage is the evidence that an acknowledged entry may be lost. It is nil after any crash or power loss.
 	Damage error
 	IsCopy bool
+	// EndSequence follows the last entry with isMarked.
+	EndSequence uint64
 	// CommitSequence is the highest that Staging.StageBatch received for a visited entry.
 	CommitSequence uint64
 }
@@ -46,11 +52,14 @@ type ReplayResult struct {
 // them. Only after damage does it read those of other nodes too.
 func Replay(request ReplayRequest) (result ReplayResult, err error) {
 	r := replayer{ReplayRequest: request}
+	r.EndSequence = cmp.Or(r.EndSequence, math.MaxUint64)
 	r.directory = directory{request.FileSystem, request.Directory}
 	defer func() { err = errors.Join(err, r.closeFile()) }()
 	found, markerInfo, err := r.findSlot()
 	if err == nil {
 		result.HasSlot, result.IsCopy = true, !found.markerIdentity.IsSameFile(markerInfo.Identity)
+		result.EndSequence = min(found.last.sequence+1, r.EndSequence)
+		r.markedSequence = found.last.sequence
 		err = r.replayChain(found)
 	}
 	if errors.Is(err, errDamaged) {
@@ -63,7 +72,7 @@ func Replay(request ReplayRequest) (result ReplayResult, err error) {
 type replayer struct {
 	ReplayRequest
 	rangeReader
-	commitSequence uint64
+	commitSequence, markedSequence uint64
 }
 
 func (r *replayer) findSlot() (found slot, info vfs.FileInfo, err error) {
@@ -152,8 +161,10 @@ func (r *replayer) visitEntry(expected location) (previous location, err error) 
 		header.previous.sequence < header.sequence {
 		records := content[entryHeaderBytes:]
 		if xxhash.Sum64(records) == header.recordChecksum && areUserRecords(records) {
-			r.Visit(records)
-			r.commitSequence = max(r.commitSequence, header.commitSequence)
+			if header.sequence < r.EndSequence {
+				r.Visit(records, header.sequence <= r.markedSequence)
+				r.commitSequence = max(r.commitSequence, header.commitSequence)
+			}
 			return header.previous, nil
 		}
 	}
