@@ -151,16 +151,21 @@ func (d *dispatcher) runIterations() {
 
 // waitForEvents returns the result of poller.pollEvents.
 func (d *dispatcher) waitForEvents(state waitState) (eventCount int) {
-	switch {
-	case d.ownsReactor:
+	if state == notWaiting {
+		return d.poller.pollEvents(false)
+	}
+	if d.ownsReactor {
 		d.waitInReactor(state)
-	case state == waitingForSockets:
-		return d.poller.pollEvents(true)
-	case state == waitingForCalls:
+		return d.poller.pollEvents(false)
+	}
+	startTime := platform.System{}.Now()
+	if state == waitingForCalls {
 		d.poller.setWakeups(false)
 		d.signal.Wait(maxPollDelay)
 	}
-	return d.poller.pollEvents(false)
+	eventCount = d.poller.pollEvents(state == waitingForSockets)
+	d.ownership.waitTime += platform.System{}.Now() - startTime
+	return eventCount
 }
 
 func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {

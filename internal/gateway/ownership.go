@@ -18,9 +18,6 @@ type ownershipMeter struct {
 
 // waitInReactor is the wait of an iteration while the dispatcher owns the reactor.
 func (d *dispatcher) waitInReactor(state waitState) {
-	if state == notWaiting {
-		return
-	}
 	deadline := platform.NoTimeout
 	if state == waitingForCalls {
 		deadline = platform.System{}.Now() + maxPollDelay
@@ -41,8 +38,9 @@ func (d *dispatcher) adjustOwnership() {
 		CoreCount:      float64(cpuTime-meter.startCPUTime) / float64(elapsed),
 		ProcessorCount: runtime.GOMAXPROCS(0),
 	}
-	// Utilization is 1 without ownership, so a new owner starts with the longest flush interval.
-	d.reactor.GetTask().SetUtilization(load.Utilization)
+	if d.ownsReactor { // After a release, the next owner thus starts with the longest flush interval.
+		d.reactor.GetTask().SetUtilization(load.Utilization)
+	}
 	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, load))
 	meter.startTime, meter.startCPUTime, meter.waitTime = now, cpuTime, 0
 }

@@ -13,6 +13,9 @@ const (
 	// the handoffs, 1.3, and of the smaller batches, 1.15.
 	maxOwnedCoreCount  = 1.5
 	acquireWindowCount = 4
+	// They stay separate while the owner's own stage has maxStageUtilization. On a machine that is short of cores, the
+	// CPU time understates the demand.
+	maxStageUtilization = 0.7
 )
 
 // OwnershipPolicy decides whether one goroutine, the owner, runs all stages of a server. Separate goroutines take more
@@ -24,7 +27,7 @@ type OwnershipPolicy struct {
 
 // OwnerLoad describes one OwnershipWindow.
 type OwnerLoad struct {
-	// Utilization is the share of the window in which the owner ran or waited for a CPU.
+	// Utilization is the share of the window in which the owner, or the former one, ran or waited for a CPU.
 	Utilization float64
 	// CoreCount is the CPU time of the process divided by the window.
 	CoreCount      float64
@@ -33,7 +36,8 @@ type OwnerLoad struct {
 
 // ChooseOwnership reports whether the next window has an owner. isOwned tells that for the window of load.
 func (p *OwnershipPolicy) ChooseOwnership(isOwned bool, load OwnerLoad) bool {
-	needsChange, requiredCount := load.CoreCount < maxOwnedCoreCount, acquireWindowCount
+	needsChange := load.CoreCount < maxOwnedCoreCount && load.Utilization < maxStageUtilization
+	requiredCount := acquireWindowCount
 	if isOwned {
 		needsChange = load.Utilization >= releaseUtilization && load.ProcessorCount > 1
 		requiredCount = releaseWindowCount

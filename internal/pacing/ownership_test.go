@@ -21,6 +21,8 @@ func TestOwnershipEndsAtSaturationAndReturnsAfterFourLowWindows(t *testing.T) {
 		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
 		{OwnerLoad{CoreCount: 1.6, ProcessorCount: 2}, false},
 		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
+		{OwnerLoad{Utilization: 0.9, CoreCount: 0.6, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
 		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
 		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
 		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, true},
