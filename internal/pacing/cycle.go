@@ -10,7 +10,7 @@ const (
 	// of a host take at most half a core.
 	minWakeupSpacing = 60 * time.Microsecond
 	// stepCostFactor is the interval in units of the duration of a step, which grows when the nodes wait for a CPU.
-	stepCostFactor = 3
+	stepCostFactor = 2
 	// maxStepInterval is reached with 250 nodes.
 	maxStepInterval = 15 * time.Millisecond
 	// minStepTimeout covers the wakeup of an idle processor, and a short garbage collection.

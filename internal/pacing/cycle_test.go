@@ -13,9 +13,9 @@ func TestStepIntervalFollowsLoadAndNodeCount(t *testing.T) {
 		duration, minInterval, lowest, most time.Duration
 	}{
 		"one node":        {nodeCount: 1, isConcurrent: true, duration: 500 * microsecond},
-		"one caller":      {nodeCount: 40, duration: 40 * microsecond, lowest: 100 * microsecond, most: 120 * microsecond},
+		"one caller":      {nodeCount: 40, duration: 40 * microsecond, lowest: 70 * microsecond, most: 80 * microsecond},
 		"idle processors": {40, true, 40 * microsecond, 0, 39 * minWakeupSpacing, 39 * minWakeupSpacing},
-		"busy processors": {40, true, 2000 * microsecond, 0, 5000 * microsecond, 6000 * microsecond},
+		"busy processors": {40, true, 2000 * microsecond, 0, 3500 * microsecond, 4000 * microsecond},
 		"stalled nodes":   {40, true, time.Second, 0, maxStepInterval, maxStepInterval},
 		"fixed interval":  {40, true, 40 * microsecond, time.Second, time.Second, time.Second},
 	} {
