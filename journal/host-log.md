@@ -38,6 +38,9 @@ had written to, and the log continues in others. Nothing that a node needs ever 
 node that falls silent at another time. At the limit, the log refuses batches until those nodes return. A file per silent node, to which
 the relay appends the pinned entries once, would remove that cost without the race. It is not built.
 
+At first a new relay pinned all files for each earlier slot. An independent tester, a model, filled the log with one stopped node and two restarts of
+the relay. A slot now has the ordinals of its files.
+
 Discarding by directory name alone failed on paper: after two directories are swapped, the first start would discard the
 other's entries. The relay therefore reads the manifests, and waits for a minute.
 
@@ -52,6 +55,7 @@ other's entries. The relay therefore reads the manifests, and waits for a minute
 | A late batch is refused for space, and the relay then writes it | Replay loads it past a later fence. | A withdrawn batch is never refused. |
 | The segments are replayed before the log | The copies of an interrupted evacuation need their space twice. | The log comes first. |
 | A cycle leaves its stores to a busy committer | The committer stays busy, and the host never returns to the log. | They wait for the next cycle. |
+| A start serves an entry that has no marker, and leaves it in the log | A power loss tears a visible record. | Those entries are copied before the first commit. |
 | The maintainer writes no manifest while it cannot create a segment | On a full volume, a clean stop failed in one of three runs of the test, and a start could wait forever. | A detachment needs no new segment. |
 
 ## Each change's gain
@@ -61,14 +65,34 @@ other's entries. The relay therefore reads the manifests, and waits for a minute
 | The log, for new names only: 40 nodes on 5 cores, 16 callers with 1,000 names each, two runs | 228,000 to 240,000 Puts/s | 341,000 to 348,000 |
 | Records written once: one node at 12,500 writes/s for 80 s | 160 MB in the log | 6.5 MB in its own files |
 | Peers' progress in one commit per 0.5 s | Up to 8 commits/s per node | 2 |
+| Batches above 32 KiB avoid a log whose records survive: values of 4,000 bytes, rewritten after 11 s or more | 30 KB written per Put | 26 to 27 KB; 0.4.0 has 24 to 25 |
+| A direct store waits at most 10 ms for a staged batch: slowest write when a needed relay is paused or killed | 180 to 194 ms | 13 to 16 ms |
+| A start ends its generation, and evacuates after the recovery: two hosts of the main job restart | 543 to 573 MB/s; up to 1 s before the first commit | 457 MB/s; 0.06 s |
 
 Release 0.4.0 had 474,000 to 537,000 Puts/s in the first row. A profile attributed 45% of the nodes' CPU time to the growth of their
-mirrors, and the log was not the cause.
+mirrors, and the log was not the cause. Once such a load had no mirror, two alternating runs gave 399,000 and 408,000 against 372,000 and 389,000
+for 0.4.0. One idle Put took 1.02 and 1.15 ms against 1.26 and 1.07. Values of 4,000 bytes reached 20,500 and 24,500 Puts/s against 21,200.
+Before large batches avoided the log, they reached 27,400 and 14,900 against 18,900 and 23,500, on a disk with other users.
 
 The first write to allocated blocks took 0.52 ms for 240 KiB, and a later one 0.38 ms. Files are therefore reused, but not filled with
 zeros, which would double the writes while the log grows.
 
 ## Costs
 
-A start after a crash reads scattered entries and copies them, and a clean stop copies them and removes the files.
+A start after a crash reads scattered entries, and a clean stop copies the live records and removes the files.
 
+| Case, under load | 0.4.0 | With the log |
+|---|---|---|
+| Two of five hosts of the main job are killed: time until their 80 nodes serve | 4.4 s | 3.4 s; 3.5 and 4.9 s while a start still copied the log |
+| Replay of one of those nodes | 0.10 to 0.19 s | 0.45 to 1.65 s |
+| p99 of reads and writes in the 5 s after that restart | 46 and 84 ms | **380 and 225 ms** |
+| A host of 8 nodes on 5 cores is killed: time until it is ready | 1.65 to 1.67 s | 1.58 to 2.11 s |
+| The same host stops cleanly and starts | 1.61 to 1.80 s | 1.27 to 1.95 s |
+
+The third row is open. Five hosts share this disk, and the 160,000 small reads of replay keep it 85 to 96% busy. Replay takes 120 ms of CPU time per
+node, half of it in those reads. The supervisor counts I/O wait as idle time, so it starts all nodes within 2 s, and their recoveries overlap. Two options are not
+tried: to count I/O wait as busy, which would slow the restart of a host with a disk of its own; and to read the log once through the page cache, with a direct
+read before any evidence.
+
+Peers learn of a logged store up to 0.6 s later than of one in a segment, and persist that up to 0.6 s later. A rollback of a whole volume that
+no peer notices can therefore span about two seconds instead of one.

@@ -25,8 +25,8 @@ type detachOutput struct {
 
 func (*detachCommand) Help() string {
 	return "The nodes of quoreg nodes keep their latest writes in one shared log, DIR/hostlog. A node copies them " +
-		"to its own directory when it stops or starts. After a crash or a power loss, run this command before you " +
-		"copy or move a node's directory, or start release 0.4.0 on it. The nodes must be stopped."
+		"to its own directory when it stops and after it starts. After a crash or a power loss, run this command " +
+		"before you copy or move a node's directory, or start release 0.4.0 on it. The nodes must be stopped."
 }
 
 func (c *detachCommand) Run() error {

@@ -48,7 +48,7 @@ const (
 	// maxLoggedRecordBytes keeps large values from being written twice. Such a record fits in every segment.
 	maxLoggedRecordBytes = 8 << 10
 	// While most logged records are written twice, a batch above maxLiveBatchBytes goes to the segments at once. Its
-	// marker and padding there take 6 KiB. A disk that lacks bandwidth makes batches grow, which ends that second write.
+	// marker and padding there take 6 KiB. A disk that lacks bandwidth makes batches grow beyond it.
 	maxLiveBatchBytes = 32 << 10
 	// logTickInterval is the period of an attached store's timer. A staged batch waits for one to two ticks.
 	logTickInterval = 100 * time.Millisecond

@@ -13,7 +13,7 @@ const (
 //
 // With attachedFormatVersion, these precede it:
 //
-//	generation in the host log | released sequence | end sequence | length of the log's path | that path, of any length
+//	generation in the host log | released sequence | end sequence | length of the log's path | that path
 type manifest struct {
 	// compactedSequence is the sequence of the last batch that precedes the listed segments.
 	compactedSequence uint64
