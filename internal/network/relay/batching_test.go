@@ -194,6 +194,23 @@ func TestHeldReplyLeavesWithTheNextAnswerOrAtItsTimeout(t *testing.T) {
 	})
 }
 
+func TestReplyToAQueryIsNeverHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newMemoryHost(t, 0)
+		sender := &h.senders[0]
+		h.deliverFrames(h.SenderHandler(), sender, [][]byte{
+			wire.RequestHeader{Target: getTarget(nodeCount)}.Append(nil), // The relay itself answers: it has no route.
+			wire.AppendFlushEnd(wire.RequestHeader{Flags: wire.FlagFlushEnd}.Append(nil), maxHoldDuration),
+		})
+		queryReply := (&wire.ReplyHeader{Kind: wire.KindQuery}).Append(slices.Clone(h.Relay.senders.get(sender).envelope))
+		h.deliverFrames(h.NodeHandler(), &h.nodes[0], h.replies[:1])
+		h.deliverFrames(h.NodeHandler(), &h.nodes[1], [][]byte{queryReply})
+		if actual := len(sender.takeFrames()); actual != 3 {
+			t.Errorf("written replies = %d, expected the refusal, the held reply and that to the query", actual)
+		}
+	})
+}
+
 // Request IDs of two coordinators can be equal, so such a reply would be a wrong answer.
 func TestLateReplyDoesNotReachTheNextSenderWithItsIndex(t *testing.T) {
 	h := newMemoryHost(t, 0)

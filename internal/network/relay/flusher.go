@@ -77,6 +77,16 @@ func (f *flusher) extendHold(destination *output) (isHeld bool) {
 	return isHeld
 }
 
+// endHold precedes the reply to a query. Its sender would take a hold of that for a queue, and lengthen the next hold.
+func (f *flusher) endHold(destination *output) {
+	if destination.holdEndTime.Load() != 0 {
+		destination.holdEndTime.Store(0)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.releaseOutputs()
+	}
+}
+
 // releaseOutputs makes the held outputs pending whose senders have not renewed their hold.
 func (f *flusher) releaseOutputs() {
 	f.releaseTime = never

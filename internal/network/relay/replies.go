@@ -33,6 +33,9 @@ func (b *replyBatch) addFrame(node *nodeConn, frame []byte) error {
 	case header.kind == kindClose:
 		sender.conn.Close()
 	default:
+		if _, err := b.header.Parse(content); err != nil || b.header.Kind != wire.KindStore {
+			b.flusher.endHold(&sender.output)
+		}
 		b.sendReply(sender, nil, content)
 	}
 	return nil
