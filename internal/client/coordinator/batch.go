@@ -85,7 +85,14 @@ func newBatch(phase abd.Phase, sequence uint64, groupCount int) *batch {
 	return b
 }
 
-func (b *batch) release() { batchPools[b.phase].Put(b) }
+// release clears the pointers of b, which would keep a closed coordinator reachable from the pool.
+func (b *batch) release() {
+	for sectionIndex := range b.sections {
+		b.sections[sectionIndex].delivery = delivery{}
+	}
+	clear(b.tasks)
+	batchPools[b.phase].Put(b)
+}
 
 // getSection requires sectionIndex to be in present.
 func (b *batch) getSection(sectionIndex int) *section { return &b.sections[sectionIndex] }
