@@ -34,32 +34,60 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	isStream := c.Path == bulk.StandardStream
-	if isStream && term.IsTerminal(int(os.Stdout.Fd())) {
-		return newUsageError("a backup is binary, and stdout is a terminal; redirect it or name a file")
+	file := backupFile{c.Path, c.FormatVersion}
+	if err := file.checkDestination(); err != nil {
+		return err
 	}
 	cluster, err := c.connectCoordinator(ctx, c.Timeout, "")
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	process.ConfigureCollector(scanGCPercent, 0)
-	source := bulk.NewBackupSource(cluster)
-	summary, err := runWithProgressBar("Backing up", func(onProgress func(float64)) (backup.Summary, error) {
-		if isStream {
-			return c.FormatVersion.Write(ctx, bulk.NewCancelableWriter(ctx, os.Stdout), source, onProgress)
-		}
-		return c.FormatVersion.Create(ctx, c.Path, source, onProgress)
-	})
+	result, err := file.writeRecords(ctx, "Backing up", bulk.NewBackupSource(cluster))
 	if err != nil {
 		return err
 	}
-	resultOutput, destination := os.Stdout, quoteIfNeeded(c.Path)
-	if isStream {
-		resultOutput, destination = os.Stderr, "stdout"
+	return c.writeResult(file.getResultOutput(), result, func(output io.Writer) { file.printSummary(output, result) })
+}
+
+// backupFile is the destination of backup and salvage.
+type backupFile struct {
+	path   string
+	format backup.Format
+}
+
+func (f backupFile) isStream() bool { return f.path == bulk.StandardStream }
+
+func (f backupFile) checkDestination() error {
+	if f.isStream() && term.IsTerminal(int(os.Stdout.Fd())) {
+		return newUsageError("a backup is binary, and stdout is a terminal; redirect it or name a file")
 	}
-	return c.writeResult(resultOutput, newBackupResult(summary), func(output io.Writer) {
-		fmt.Fprintf(output, "Wrote %s (%s) to %s.\n",
-			formatCount(summary.RecordCount, "record"), formatByteCount(summary.FileBytes), destination)
+	return nil
+}
+
+func (f backupFile) writeRecords(ctx context.Context, label string, source bulk.Source) (backupResult, error) {
+	process.ConfigureCollector(scanGCPercent, 0)
+	summary, err := runWithProgressBar(label, func(onProgress func(float64)) (backup.Summary, error) {
+		if f.isStream() {
+			return f.format.Write(ctx, bulk.NewCancelableWriter(ctx, os.Stdout), source, onProgress)
+		}
+		return f.format.Create(ctx, f.path, source, onProgress)
 	})
+	return newBackupResult(summary), err
+}
+
+func (f backupFile) getResultOutput() *os.File {
+	if f.isStream() {
+		return os.Stderr
+	}
+	return os.Stdout
+}
+
+func (f backupFile) printSummary(output io.Writer, result backupResult) {
+	destination := quoteIfNeeded(f.path)
+	if f.isStream() {
+		destination = "stdout"
+	}
+	fmt.Fprintf(output, "Wrote %s (%s) to %s.\n",
+		formatCount(result.RecordCount, "record"), formatByteCount(result.FileBytes), destination)
 }

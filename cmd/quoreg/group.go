@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -13,7 +12,7 @@ import (
 type groupCommand struct {
 	Add     groupAddCommand     `cmd:"" help:"Add a group per 5 empty nodes, and rebalance."`
 	Remove  groupRemoveCommand  `cmd:"" help:"Move every shard away from a group, so that its nodes can be shut down."`
-	Recover groupRecoverCommand `cmd:"" help:"Restart a group that lost a majority of its disks."`
+	Recover groupRecoverCommand `cmd:"" help:"Rebuild the cluster after groups have lost a majority of their disks."`
 }
 
 type groupAddCommand struct {
@@ -73,40 +72,6 @@ func (c *groupRemoveCommand) Run(ctx context.Context) error {
 		if !c.DryRun {
 			fmt.Fprintf(output,
 				"%s is removed. Delete its nodes from every seed list, and then shut them down.\n", subject)
-		}
-	})
-}
-
-type groupRecoverCommand struct {
-	Group          directory.GroupID `arg:"" help:"ID of the group, as status prints it."`
-	AcceptDataLoss bool              `help:"Required: accept that acknowledged writes may be lost, and that older values may return."`
-	EmptyNodes     addressList       `placeholder:"ADDR,..." help:"One empty node for each member that is permanently stopped."`
-	MovedNodes     addressList       `placeholder:"ADDR,..." help:"Present addresses of members that run on copies of their data directories."`
-	RetiredNodes   addressList       `placeholder:"ADDR,..." help:"Former members whose disks are merged too."`
-	colocationFlags
-	changeFlags
-}
-
-func (c *groupRecoverCommand) Run(ctx context.Context) error {
-	if !c.AcceptDataLoss {
-		return newUsageError("group recover may lose acknowledged writes, and needs --accept-data-loss")
-	}
-	c.Seeds = append(c.Seeds, c.RetiredNodes...) // They may hold the only directory.
-	result, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.RecoverResult, error) {
-		return client.RecoverGroup(ctx, admin.RecoverOptions{
-			Group: c.Group, EmptyAddresses: slices.Concat(c.EmptyNodes, c.MovedNodes),
-			RetiredAddresses: c.RetiredNodes, AllowColocation: c.AllowColocation,
-		})
-	})
-	if err != nil {
-		return err
-	}
-	return c.printResult(result, func(output io.Writer) {
-		printMembers(output, result.GroupMembers)
-		if result.IsForced {
-			fmt.Fprintf(output, "Group %v serves the records that its disks held.\n", c.Group)
-		} else {
-			fmt.Fprintf(output, "Group %v has a quorum, so no recovery was forced.\n", c.Group)
 		}
 	})
 }

@@ -49,6 +49,7 @@ type commandLine struct {
 	Rebalance rebalanceCommand `cmd:"" group:"Administration" help:"Finish every move and even out the bytes or the load of the groups."`
 	Reclaim   reclaimCommand   `cmd:"" group:"Administration" help:"Free the tombstones of deleted names now. Nodes also do so by themselves."`
 	Backup    backupCommand    `cmd:"" group:"Administration" help:"Copy every name and value of a running cluster to one file."`
+	Salvage   salvageCommand   `cmd:"" group:"Administration" help:"Write a backup from whichever disks answer, without a quorum."`
 	Restore   restoreCommand   `cmd:"" group:"Administration" help:"Load a backup, or a part of it, into a cluster of any size."`
 	Import    importCommand    `cmd:"" group:"Administration" help:"Copy records from a running Redis or Valkey, or from JSON lines."`
 	Export    exportCommand    `cmd:"" group:"Administration" help:"Copy records to a running Redis or Valkey."`

@@ -31,7 +31,7 @@ func (f supervisedFlags) getSupervisor() wire.Supervisor {
 }
 
 // markIfRemoved keeps the supervisor from starting the node again if its group is removed.
-func (c *nodeCommand) markIfRemoved(running *node.Node, logger *slog.Logger) (isMarked bool) {
+func (c *nodeCommand) markIfRemoved(running *node.Process, logger *slog.Logger) (isMarked bool) {
 	if c.SupervisorAddress == "" || running.Snapshot().Group.State != directory.GroupRemoved {
 		return false
 	}

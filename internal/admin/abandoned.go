@@ -17,18 +17,18 @@ type groupRepair int
 
 const (
 	repairNothing groupRepair = iota
-	// repairByRestart forces the recovery of a group that has fewer than 3 trusted disks.
-	repairByRestart
+	// repairByErasure removes a group that has fewer than 3 trusted disks, and empties its nodes for a new one.
+	repairByErasure
 	// repairByRemoval removes a group that has no quorum, because 3 of its nodes have joined other groups.
 	repairByRemoval
 )
 
-// repairAbandonedGroups restarts or removes each group that an interrupted AddGroup has announced at the addresses of
+// repairAbandonedGroups removes each group that an interrupted AddGroup has announced at the addresses of
 // nodes, and that cannot form because nodes were wiped since (R20). It updates nodes to match.
 //
-// Neither action can lose data. A move stores its target at a quorum of the shard's placement before it copies a
-// record, so a group that no placement names after a sync with those quorums has never held a record that is needed.
-// removeUnusedGroup excludes later moves, and a node that may have lost their records refuses the forced join (R19).
+// That loses no data. A move stores its target at a quorum of the shard's placement before it copies a record, so a
+// group that no placement names after a sync with those quorums has never held a record that is needed.
+// removeUnusedGroup excludes later moves.
 func (c *Client) repairAbandonedGroups(
 	ctx context.Context, s *probeRound, nodes []wire.NodeStatus, isDryRun bool,
 ) error {
@@ -42,34 +42,55 @@ func (c *Client) repairAbandonedGroups(
 		if repair, _ := chooseRepair(s.connection.Directory(), id, nodes); repair == repairNothing {
 			continue
 		}
-		err := syncPlacements()
-		if err != nil {
+		if err := syncPlacements(); err != nil {
 			return err
 		}
-		current := s.connection.Directory()
-		switch repair, members := chooseRepair(current, id, nodes); repair {
-		case repairByRestart:
-			markJoined(nodes, current, findGroupManifest(current, id, members))
-			if !isDryRun {
-				err = c.restartMembers(ctx, s, id, members, true)
-			}
-		case repairByRemoval:
-			if !isDryRun { // Any later request can send the directory of the connection to a node.
-				err = removeUnusedGroup(s.connection, id, syncPlacements)
-			}
+		repair, members := chooseRepair(s.connection.Directory(), id, nodes)
+		if repair == repairNothing || isDryRun { // Any later request can send the directory of the connection to a node.
+			continue
 		}
-		if err != nil {
+		if err := removeUnusedGroup(s.connection, id, syncPlacements); err != nil {
 			return err
+		}
+		if s.connection.Directory().GetGroupState(id) != directory.GroupRemoved {
+			continue
+		}
+		for _, member := range slices.DeleteFunc(members, func(node wire.NodeStatus) bool { return !isInitialized(node) }) {
+			erased, err := c.eraseNode(ctx, s.connection, member)
+			if err != nil {
+				return fmt.Errorf("empty %s, a member of the abandoned group %v: %w", member.Address, id, err)
+			}
+			nodes[findNodeIndex(nodes, member.Address)] = erased
 		}
 	}
+	sortByNodeID(nodes)
 	return nil
 }
 
-// previewRemovals returns current with the removals that a dry run of repairAbandonedGroups has omitted.
+// eraseNode empties the data directory of a member of a removed group, and returns its new status.
+func (c *Client) eraseNode(
+	ctx context.Context, connection *cluster.Client, node wire.NodeStatus,
+) (wire.NodeStatus, error) {
+	if err := c.syncNode(ctx, connection, node); err != nil {
+		return node, err
+	}
+	if err := c.sendRebuildStep(ctx, node, wire.StepErase, nil); err != nil {
+		return node, err
+	}
+	return c.waitForStatus(ctx, node.Address, func(current wire.NodeStatus) bool { return current.NodeID != node.NodeID })
+}
+
+// previewRemovals returns current with the removals that a dry run of repairAbandonedGroups has omitted, and updates
+// nodes to match.
 func previewRemovals(current *directory.Directory, nodes []wire.NodeStatus) *directory.Directory {
 	for _, id := range current.ListLiveGroups() {
-		if repair, _ := chooseRepair(current, id, nodes); repair == repairByRemoval {
+		repair, members := chooseRepair(current, id, nodes)
+		if repair != repairNothing {
 			current = current.Merge([]directory.Register{directory.NewGroupRegister(id, directory.GroupRemoved)})
+		}
+		for _, member := range members {
+			node := &nodes[findNodeIndex(nodes, member.Address)]
+			node.Target, node.HasData = wire.Target{}, false
 		}
 	}
 	return current
@@ -128,7 +149,7 @@ func removeUnusedGroup(connection *cluster.Client, id directory.GroupID, syncPla
 	return storeState(directory.GroupRemoved)
 }
 
-// chooseRepair returns the action for the group with id. For repairByRestart, it also returns its nodes by member
+// chooseRepair returns the action for the group with id. For repairByErasure, it also returns its nodes by member
 // index.
 func chooseRepair(
 	current *directory.Directory, id directory.GroupID, nodes []wire.NodeStatus,
@@ -152,7 +173,7 @@ func chooseRepair(
 	case foreignCount >= quorum.Size:
 		return repairByRemoval, nil
 	case len(members) == quorum.MemberCount && !canFormQuorum(findGroupManifest(current, id, members), members):
-		return repairByRestart, members
+		return repairByErasure, members
 	}
 	return repairNothing, nil
 }
@@ -166,14 +187,6 @@ func canFormQuorum(manifest directory.GroupManifest, members []wire.NodeStatus) 
 		}
 	}
 	return trustedCount >= quorum.Size
-}
-
-// markJoined changes the status of the members of group among nodes to that after their join.
-func markJoined(nodes []wire.NodeStatus, current *directory.Directory, group directory.GroupManifest) {
-	for memberIndex, address := range current.GetGroup(group.ID()).Addresses() {
-		node := &nodes[findNodeIndex(nodes, address)]
-		node.Target, node.GroupManifest = getMemberTarget(current, group.ID(), memberIndex), group
-	}
 }
 
 func findNodeIndex(nodes []wire.NodeStatus, address string) int {

@@ -125,7 +125,11 @@ func (c *copier) copyChunkUnder(
 	if err != nil {
 		return 0, err
 	}
-	for _, records := range splitIntoFrames(chunk.Entries) {
+	copied := make([]register.Record, len(chunk.Entries))
+	for index, entry := range chunk.Entries {
+		copied[index] = entry.Record
+	}
+	for _, records := range splitIntoFrames(copied) {
 		if err := c.storeRecords(ctx, store, records); err != nil {
 			return 0, err
 		}
@@ -139,19 +143,19 @@ func (c *copier) copyChunkUnder(
 	return chunk.LastHash, nil
 }
 
-// splitIntoFrames concatenates the records of entries. It returns at least one payload, because even an empty store
+// splitIntoFrames concatenates entries. It returns at least one payload, because even an empty store
 // proves that the destination had the placement and was not draining (R11, R12).
-func splitIntoFrames(entries []transfer.Entry) (payloads [][]byte) {
+func splitIntoFrames(entries []register.Record) (payloads [][]byte) {
 	totalBytes := 0
 	for _, entry := range entries {
-		totalBytes += len(entry.Record)
+		totalBytes += len(entry)
 	}
 	records := make([]byte, 0, totalBytes)
 	for _, entry := range entries {
-		if len(records)+len(entry.Record) > maxStoreBytes {
+		if len(records)+len(entry) > maxStoreBytes {
 			payloads, records = append(payloads, records), records[len(records):]
 		}
-		records = append(records, entry.Record...)
+		records = append(records, entry...)
 	}
 	return append(payloads, records)
 }

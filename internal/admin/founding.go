@@ -37,8 +37,12 @@ func (c *Client) fetchFounders(ctx context.Context, addresses []string) ([]wire.
 			register.ErrInvalidArgument, len(addresses), quorum.MemberCount)
 	}
 	nodes, err := c.fetchCandidates(ctx, addresses)
-	slices.SortFunc(nodes, func(a, b wire.NodeStatus) int { return cmp.Compare(a.NodeID, b.NodeID) })
+	sortByNodeID(nodes)
 	return nodes, err
+}
+
+func sortByNodeID(nodes []wire.NodeStatus) {
+	slices.SortFunc(nodes, func(a, b wire.NodeStatus) int { return cmp.Compare(a.NodeID, b.NodeID) })
 }
 
 func isInitialized(node wire.NodeStatus) bool { return node.Cluster != 0 }

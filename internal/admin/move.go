@@ -83,17 +83,15 @@ func hasAssignments(current *directory.Directory, run directory.Move, placement 
 func (m *mover) addTarget(
 	ctx context.Context, snapshot *directory.Directory, run directory.Move,
 ) (*directory.Placement, error) {
-	// A speculative target contests no sweep (R19), so it could free the records of a copy.
 	placement := snapshot.GetPlacement(run.FirstShard)
-	if placement.GetFinalAssignment().Group == run.Destination &&
-		!snapshot.HasSpeculativeTarget(placement, run.Destination) {
+	if placement.GetFinalAssignment().Group == run.Destination {
 		return placement, nil
 	}
 	var counter uint64
 	for shard := run.FirstShard; shard <= run.LastShard; shard++ {
 		counter = max(counter, snapshot.GetPlacement(shard).HighestTag.Counter+1)
 	}
-	target := snapshot.NewMoveTarget(placement, counter, run.Destination)
+	target := placement.NewMoveTarget(counter, run.Destination)
 	registers := newShardRegisters(run, directory.NewTargetRegister, target)
 	return snapshot.Merge(registers).GetPlacement(run.FirstShard), m.storeRegisters(ctx, registers, run.Destination)
 }
@@ -111,9 +109,6 @@ func (m *mover) finishMove(
 	}
 	if !m.connection.Directory().CanReceive(owner.Group, run.FirstShard) {
 		return cluster.ErrObsolete
-	}
-	if err := m.markRetainedValues(ctx, placement, run); err != nil {
-		return err
 	}
 	if err := m.copyRecords(ctx, placement, run, usesReserve); err != nil {
 		return err

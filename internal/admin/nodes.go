@@ -29,6 +29,21 @@ func (c *Client) fetchStatus(ctx context.Context, address string) (status wire.N
 	return status, err
 }
 
+// waitForStatus polls the node at address until isExpected accepts its status, for at most Config.Timeout.
+func (c *Client) waitForStatus(
+	ctx context.Context, address string, isExpected func(wire.NodeStatus) bool,
+) (status wire.NodeStatus, err error) {
+	for startTime := c.config.Runtime.Now(); ; c.sleepBeforeRetry(startTime) {
+		if status, err = c.fetchStatus(ctx, address); err != nil || isExpected(status) {
+			return status, err
+		}
+		if c.config.Runtime.Now()-startTime >= c.config.Timeout {
+			return status, fmt.Errorf("%w: %s has not reopened its data directory within %v",
+				register.ErrUnavailable, address, c.config.Timeout)
+		}
+	}
+}
+
 // fetchCandidates returns the status of each node that an operator has listed for joining a group. The nodes are
 // distinct, have working storage, and answer at the addresses that they advertise.
 func (c *Client) fetchCandidates(ctx context.Context, addresses []string) ([]wire.NodeStatus, error) {
@@ -95,6 +110,18 @@ func (c *Client) sendJoin(
 	})
 }
 
+// sendRebuildStep waits for node to accept or refuse step, which it does only in the process that reported that status.
+func (c *Client) sendRebuildStep(ctx context.Context, node wire.NodeStatus, step wire.RebuildStep, records []byte) error {
+	endpoint := c.getEndpoint(node.Address)
+	if step == wire.StepLoad || step == wire.StepTrust { // They can write many records.
+		endpoint.Timeout = c.config.Timeout
+	}
+	return c.retryCall(ctx, func() error {
+		_, err := rpc.Call(endpoint, wire.Rebuild, wire.RebuildRequest{Step: step, StartID: node.StartID}, records)
+		return err
+	})
+}
+
 var errRetired = errors.New("retired")
 
 // waitUntilServing returns when each of nodes has served.
@@ -113,6 +140,8 @@ func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 			return err
 		case node.State == wire.StateFailed:
 			return newFailureError(node)
+		case node.State == wire.StateSealed:
+			return fmt.Errorf("%w: %s is sealed by a run of group recover", register.ErrUnavailable, address)
 		case node.State == wire.StateRetired:
 			return fmt.Errorf("%s is %w: another node is member %d of group %v",
 				address, errRetired, node.MemberIndex, node.Group)

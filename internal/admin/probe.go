@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -55,12 +56,41 @@ type prober struct {
 	hasSearched  bool // hasSearched is set by startSharedSeedSearch.
 }
 
-// probeNodes probes the seeds, and each member as soon as it learns its address. All probes run concurrently, so any
-// number of silent nodes costs one timeout.
+// probeNodes probes the seeds and the members of their cluster, or of its latest successor that a node has adopted (R19).
 func (c *Client) probeNodes(ctx context.Context, timeout time.Duration) (*probeRound, error) {
+	return c.probeLatestCluster(ctx, timeout, func(string) bool { return true })
+}
+
+// probeLatestCluster is probeNodes that follows only the nodes for whose address isFollowed returns true.
+func (c *Client) probeLatestCluster(
+	ctx context.Context, timeout time.Duration, isFollowed func(address string) bool,
+) (*probeRound, error) {
+	s, err := c.probeFrom(ctx, timeout, nil)
+	for err == nil && s.connection != nil {
+		ancestry := s.connection.Directory().Manifest.Ancestry
+		index := slices.IndexFunc(s.probes, func(answer *probe) bool {
+			return answer.node.Origin == ancestry.Origin && answer.node.Ballot > ancestry.Ballot &&
+				isFollowed(answer.address)
+		})
+		if index < 0 {
+			break
+		}
+		var successor *cluster.Client
+		if successor, err = cluster.Connect(ctx, c.pool, []string{s.probes[index].address}); err == nil {
+			s, err = c.probeFrom(ctx, timeout, successor)
+		}
+	}
+	return s, err
+}
+
+// probeFrom probes the seeds, and each member as soon as it learns its address. All probes run concurrently, so any
+// number of silent nodes costs one timeout. Unless connection is nil, it selects the cluster.
+func (c *Client) probeFrom(
+	ctx context.Context, timeout time.Duration, connection *cluster.Client,
+) (*probeRound, error) {
 	runtime := c.config.Runtime
 	s := &prober{
-		Client: c, probeRound: probeRound{byAddress: make(map[string]*probe)}, timeout: timeout,
+		Client: c, probeRound: probeRound{connection: connection, byAddress: make(map[string]*probe)}, timeout: timeout,
 		results: platform.NewInbox[func()](runtime),
 	}
 	s.startProbes(ctx, c.config.Seeds)
@@ -91,7 +121,10 @@ func (c *Client) probeNodes(ctx context.Context, timeout time.Duration) (*probeR
 
 // probeCluster is probeNodes for a procedure that needs a cluster.
 func (c *Client) probeCluster(ctx context.Context, timeout time.Duration) (*probeRound, error) {
-	s, err := c.probeNodes(ctx, timeout)
+	return requireCluster(c.probeNodes(ctx, timeout))
+}
+
+func requireCluster(s *probeRound, err error) (*probeRound, error) {
 	if err == nil && s.connection == nil {
 		err = fmt.Errorf("%w: every seed that answered is uninitialized", register.ErrUnavailable)
 	}

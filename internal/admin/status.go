@@ -68,7 +68,7 @@ type GroupReport struct {
 }
 
 // applyFailures sets HasQuorum and ToleratedFailureCount without the members that cannot store. It is not part
-// of describeGroup, because a group whose disks are only stalled or full must not be forced to recover (R19).
+// of describeGroup, because a group whose disks are only stalled or full must not be rebuilt (R19).
 func (r *GroupReport) applyFailures(members [quorum.MemberCount]NodeReport) {
 	var tolerance wire.Tolerance
 	for _, member := range members {
@@ -117,7 +117,9 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 	report = GroupReport{Group: id, State: group.State.String()}
 	for memberIndex, member := range group.Members {
 		answer := *s.byAddress[member.Address]
-		if answer.err == nil && isInitialized(answer.node) &&
+		if answer.err == nil && current.Manifest.Ancestry.Succeeds(answer.node.Cluster) {
+			answer.node.State, answer.node.Failure = wire.StateSealed, describeMissedRebuild(current, answer.node)
+		} else if answer.err == nil && isInitialized(answer.node) &&
 			answer.node.Target != getMemberTarget(current, id, memberIndex) {
 			answer = probe{
 				address: member.Address,
@@ -147,6 +149,14 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 	return report, members
 }
 
+// describeMissedRebuild tells the operator what follows for node, which is in a predecessor of current (R19).
+func describeMissedRebuild(current *directory.Directory, node wire.NodeStatus) string {
+	if current.Manifest.Ancestry.ContinuesGroup(node.Cluster, node.Group) {
+		return "it has missed a rebuild, and joins when a peer serves; if none does, repeat group recover"
+	}
+	return "it has not joined the rebuild of its group; if that has finished, delete its data directory"
+}
+
 // appendOtherNodes appends the probed nodes that are not among members.
 func (s *probeRound) appendOtherNodes(members []NodeReport) []NodeReport {
 	// A start ID identifies a process under any of its addresses. The copy of a data directory has the same node ID.
@@ -171,10 +181,11 @@ func (s *probeRound) appendOtherNodes(members []NodeReport) []NodeReport {
 	return members
 }
 
-// isRetired reports whether node has been replaced, which it may not have learned yet, or its group removed.
+// isRetired reports whether node has been replaced, which it may not have learned yet, or left behind by a rebuild, or
+// its group removed.
 func isRetired(current *directory.Directory, node wire.NodeStatus) bool {
 	group := current.GetGroup(node.Group)
-	return group.State == directory.GroupRemoved ||
+	return group.State == directory.GroupRemoved || current.Manifest.Ancestry.Succeeds(node.Cluster) ||
 		(!node.Incarnation.IsZero() && node.Incarnation.Less(group.View[node.MemberIndex]))
 }
 

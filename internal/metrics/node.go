@@ -8,7 +8,8 @@ import (
 )
 
 var nodeStates = []wire.State{
-	wire.StateUninitialized, wire.StateRecovering, wire.StateServing, wire.StateRetired, wire.StateFailed,
+	wire.StateUninitialized, wire.StateRecovering, wire.StateServing, wire.StateSealed, wire.StateRetired,
+	wire.StateFailed,
 }
 
 // NewNodeSource reports the result of getStatus.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
@@ -29,9 +30,14 @@ func handleControl[Request, Reply wire.Message](
 	if err != nil {
 		return err
 	}
-	return handle(controlCall[Request, Reply]{
-		request: r, snapshot: r.node.Snapshot(), message: message, payload: payload,
-	})
+	current := r.node.Snapshot()
+	switch {
+	case !r.header.Target.Matches(current.Target): // The node has just adopted a successor.
+		return wire.StatusWrongTarget.Refuse("node is in cluster " + current.Target.Cluster.String())
+	case current.State == wire.StateSealed && !slices.Contains(sealedKinds, method.Kind):
+		return wire.StatusNotServing.Refuse("it is sealed")
+	}
+	return handle(controlCall[Request, Reply]{request: r, snapshot: current, message: message, payload: payload})
 }
 
 // respond sends the reply. It returns nil, the result of a handler that has replied.
@@ -74,6 +80,9 @@ func (n *Node) handleExchange(call controlCall[wire.Empty, wire.ExchangeReply]) 
 	digests, registers, err := wire.ParseExchange(call.payload)
 	if err != nil {
 		return err
+	}
+	if call.snapshot.State == wire.StateSealed {
+		registers = nil // The successor is based on the directory at the seal (R19).
 	}
 	for _, entry := range registers {
 		if call.conn.Role() == platform.RoleClient && !call.snapshot.Directory.Supersedes(entry) &&

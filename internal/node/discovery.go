@@ -172,7 +172,7 @@ func (n *Node) startSeedCall(seed *seedState, address, taskName string, call fun
 
 // callOnce runs call on a connection to the node at address, which may be of any group, and closes that connection.
 func (n *Node) callOnce(address string, timeout time.Duration, call func(rpc.Endpoint) error) error {
-	peer := rpc.NewPeer(n.config.Runtime, n.config.Network, address, nil)
+	peer := n.pool.NewPeer(address)
 	defer peer.Close()
 	return call(rpc.Endpoint{Peer: peer, Target: wire.Target{Cluster: n.Snapshot().Target.Cluster}, Timeout: timeout})
 }

@@ -28,7 +28,7 @@ type groupMonitor struct {
 
 // monitorNextGroup exchanges the directory with one member of the next group in the background, or with all five while
 // that one does not serve. Disks that missed a move, even to a group that they do not know, thus learn of it before
-// group recover trusts them (R19).
+// group recover rebuilds the cluster without that group (R19).
 func (n *Node) monitorNextGroup(monitor *groupMonitor, current *replica.Snapshot) {
 	if digest := current.Directory.Digest(); digest != monitor.directoryDigest {
 		monitor.nextGroup, monitor.directoryDigest = findNextGroup(current), digest

@@ -120,7 +120,8 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 	n.peers[memberIndex].agreed.Store(nil)
 	n.peers[memberIndex].silenceStartTime.CompareAndSwap(0, int64(n.config.Runtime.Now()))
 	reply, err := rpc.Call(endpoint, wire.Probe, request, nil)
-	if errors.Is(err, wire.StatusUninitialized) {
+	hasPredecessor := len(current.Metadata.Manifest.Ancestry.Predecessors) > 0
+	if errors.Is(err, wire.StatusUninitialized) || (hasPredecessor && errors.Is(err, wire.StatusWrongTarget)) {
 		return n.invitePeer(endpoint)
 	} else if err != nil {
 		return err
@@ -139,7 +140,8 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 	return err
 }
 
-// invitePeer makes the empty node at the address of a member join as that member (R20).
+// invitePeer makes the node at the address of a member join as that member, if it is empty (R20) or has missed a
+// rebuild (R19).
 func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
 	current := n.Snapshot()
 	if current.State != wire.StateServing || current.Group.State == directory.GroupRemoved {
@@ -152,11 +154,11 @@ func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
 		return err
 	}
 	if address := current.Group.Members[endpoint.Target.MemberIndex].Address; status.Message.Address != address {
-		return fmt.Errorf("the empty node at %s advertises the address %s", address, status.Message.Address)
+		return fmt.Errorf("the node at %s advertises the address %s", address, status.Message.Address)
 	}
 	invitation := wire.JoinRequest{
 		Group: current.Metadata.Group, MemberIndex: endpoint.Target.MemberIndex, Secret: current.Metadata.Secret,
-		StartID: status.Message.StartID,
+		StartID: status.Message.StartID, HasQuorum: 1+n.countServingPeers(quorum.MemberCount) >= quorum.Size,
 	}
 	payload := wire.EncodeDirectory(current.Directory)
 	_, err = rpc.Call(invited, wire.Join, invitation, payload)

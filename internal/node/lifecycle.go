@@ -15,37 +15,39 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
+// pendingChange is a change of the metadata that awaits the lifecycle task.
+type pendingChange struct {
+	apply func() error
+	done  func(error)
+}
+
 type pendingJoin struct {
 	wire.JoinRequest
 	directory *directory.Directory
-	done      func(error)
 }
 
 func (j *pendingJoin) getTarget() wire.Target {
 	return wire.Target{Cluster: j.directory.Manifest.ClusterID, Group: j.Group.ID(), MemberIndex: j.MemberIndex}
 }
 
-func (j *pendingJoin) isReplacing() bool { return j.Replace || j.Force != nil }
-
 // isRepetition reports whether j gives a node at address, in the state current, no authority that it lacks.
 func (j *pendingJoin) isRepetition(current *replica.Snapshot, address string) bool {
 	isExtension := current.MayReplace && current.Metadata.ReplacedIncarnation.Less(j.ReplacedIncarnation)
 	isFirstCommand := j.Replace && !current.HasCommand() && current.GetRecordedAddress() != address
-	return current.Target == j.getTarget() && j.Force == nil && !current.NeedsCommand && !isExtension && !isFirstCommand
+	return current.Target == j.getTarget() && !current.NeedsCommand && !isExtension && !isFirstCommand &&
+		current.State != wire.StateSealed
 }
 
 func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err error) {
 	join := pendingJoin{JoinRequest: call.message}
-	join.done = call.deferReply(func() error { return call.respond(wire.Empty{}, nil) })
-	if join.isReplacing() {
+	done := call.deferReply(func() error { return call.respond(wire.Empty{}, nil) })
+	if join.Replace || join.Ballot != 0 {
 		if err := call.requireRole(platform.RoleAdmin); err != nil {
 			return err
 		}
 	}
-	if join.MemberIndex < 0 || join.MemberIndex >= quorum.MemberCount || len(join.Secret) == 0 ||
-		(join.Force != nil && len(join.Force) < quorum.MemberCount) {
-		return fmt.Errorf("join is invalid: member index=%d, secret bytes=%d, forced addresses=%d",
-			join.MemberIndex, len(join.Secret), len(join.Force))
+	if join.MemberIndex < 0 || join.MemberIndex >= quorum.MemberCount || len(join.Secret) == 0 {
+		return fmt.Errorf("join is invalid: member index=%d, secret bytes=%d", join.MemberIndex, len(join.Secret))
 	}
 	join.directory, err = wire.ParseDirectory(call.payload)
 	if err != nil {
@@ -53,13 +55,28 @@ func (n *Node) handleJoin(call controlCall[wire.JoinRequest, wire.Empty]) (err e
 	}
 	// A repeated join must not interrupt the recovery that the first one started.
 	if join.isRepetition(call.snapshot, n.config.Address) {
-		return n.replica.StartDirectoryMerge(join.directory.Registers(), join.done)
+		return n.replica.StartDirectoryMerge(join.directory.Registers(), done)
 	}
-	if n.pendingJoinCount.Load() >= maxPendingJoins {
-		return wire.StatusOverloaded.Refuse(fmt.Sprintf("%d joins are pending", maxPendingJoins))
+	return n.startChange(done, func() error {
+		err := n.applyJoin(&join)
+		n.logJoin(&join, err)
+		if err == nil {
+			n.isReachable.Store(true)
+		}
+		return err
+	})
+}
+
+// startChange interrupts a recovery, and calls apply and then done on the lifecycle task, unless it returns an error.
+func (n *Node) startChange(done func(error), apply func() error) error {
+	switch {
+	case n.restart.isPending.Load():
+		return errRestarting
+	case n.pendingChangeCount.Load() >= maxPendingChanges:
+		return wire.StatusOverloaded.Refuse(fmt.Sprintf("%d changes are pending", maxPendingChanges))
 	}
-	n.pendingJoinCount.Add(1)
-	n.joins.Put(join)
+	n.pendingChangeCount.Add(1)
+	n.changes.Put(pendingChange{apply, done})
 	return nil
 }
 
@@ -67,36 +84,35 @@ func (n *Node) newRecoveryConfig() recovery.Config {
 	return recovery.Config{
 		Replica: n.replica, Pool: n.pool, GracePeriod: n.config.RecoveryGracePeriod,
 		IsInterrupted: func() bool {
-			return n.isClosed.Load() || n.pendingJoinCount.Load() > 0 || n.replica.Store.Err() != nil
+			return n.isClosed.Load() || n.pendingChangeCount.Load() > 0 || n.replica.Store.Err() != nil
 		},
 		GetAddress:    func(memberIndex int) string { return n.getGroupAnnouncements().Members[memberIndex].Address },
 		ReceivedBytes: &n.recoveryReceivedBytes, IsReachable: &n.isReachable, StartID: n.startID,
 	}
 }
 
-// runLifecycle is the only task that writes the metadata: it applies joins and runs recovery.
+// runLifecycle is the only task that writes the metadata: it applies changes and runs recovery.
 func (n *Node) runLifecycle() {
 	defer n.lifecycleEnded.Notify()
+	if err := n.replica.FinishAdoption(); err != nil {
+		n.config.Logger.Error("adoption of the successor failed", "error", err)
+	}
 	config := n.newRecoveryConfig()
 	for timeout := time.Duration(0); !n.isClosed.Load(); {
-		joins := n.joins.Take(timeout)
+		changes := n.changes.Take(timeout)
 		if timeout == platform.NoTimeout {
 			n.isReachable.Store(false) // The address may have been given to the node that has superseded this one.
 		}
-		for _, join := range joins {
-			err := n.applyJoin(&join)
-			n.logJoin(&join, err)
-			if err == nil {
-				n.isReachable.Store(true)
+		for _, change := range changes {
+			err := errRestarting
+			if !n.restart.isPending.Load() {
+				err = change.apply()
 			}
-			if err == nil && join.Force != nil {
-				config.ForcedSources, config.ForcedDirectory = join.Force, join.directory
-			}
-			n.pendingJoinCount.Add(-1)
-			join.done(err)
+			n.pendingChangeCount.Add(-1)
+			change.done(err)
 		}
 		if n.getState(n.Snapshot()) != wire.StateRecovering || n.isClosed.Load() {
-			timeout, config.ForcedSources = platform.NoTimeout, nil
+			timeout = platform.NoTimeout
 			continue
 		}
 		timeout = 0
@@ -110,32 +126,42 @@ func (n *Node) runLifecycle() {
 // applyJoin applies R20.
 func (n *Node) applyJoin(join *pendingJoin) (err error) {
 	current, target, owner := n.Snapshot(), join.getTarget(), n.replica.GetSegmentOwner()
+	ancestry, isUninitialized := join.directory.Manifest.Ancestry, current.State == wire.StateUninitialized
 	switch {
-	case current.State != wire.StateUninitialized && current.Target != target:
+	case (isUninitialized || join.Ballot != 0) && join.StartID != 0 && join.StartID != n.startID:
+		return errRestarted
+	case ancestry.Succeeds(current.Target.Cluster) || (isUninitialized && ancestry.Succeeds(owner.Cluster)):
+		return n.joinSuccessor(join)
+	case !isUninitialized && current.Target != target:
 		return fmt.Errorf("node is already member %d of group %v in cluster %v",
 			current.Target.MemberIndex, current.Target.Group, current.Target.Cluster)
-	case owner != wire.Target{} && (owner.Cluster != target.Cluster || owner.Group != target.Group):
-		return fmt.Errorf("data directory holds records of group %v in cluster %v", owner.Group, owner.Cluster)
-	case (current.State == wire.StateUninitialized || join.Force != nil) &&
-		join.StartID != 0 && join.StartID != n.startID:
-		return errors.New("node has restarted since the command read its status; repeat the command")
-	case current.State == wire.StateUninitialized:
+	case current.State == wire.StateSealed:
+		return errors.New("node is sealed; repeat group recover, or run it with --abort")
+	case isUninitialized && owner != wire.Target{} && (owner.Cluster != target.Cluster || owner.Group != target.Group):
+		return newForeignRecordsError(owner)
+	case isUninitialized && join.IsLost:
+		return n.adoptSuccessor(join)
+	case isUninitialized:
 		err = n.replica.UpdateMetadata(func(next *replica.Metadata) {
 			next.Manifest, next.Secret = join.directory.Manifest, join.Secret
 			next.Group, next.MemberIndex = join.Group, join.MemberIndex
-			if join.isReplacing() {
+			if join.Replace {
 				n.markReplacing(next, join)
 			} else if join.Group.Founders[join.MemberIndex].ID == next.NodeID {
 				next.Incarnation, next.IsTrusted = directory.InitialTag, true
 			}
 		})
-	case current.State != wire.StateServing && join.isReplacing():
+	case current.State != wire.StateServing && join.Replace:
 		err = n.replica.UpdateMetadata(func(next *replica.Metadata) { n.markReplacing(next, join) })
 	}
 	if err != nil {
 		return err
 	}
 	return n.replica.MergeDirectory(join.directory.Registers())
+}
+
+func newForeignRecordsError(owner wire.Target) error {
+	return fmt.Errorf("data directory holds records of group %v in cluster %v", owner.Group, owner.Cluster)
 }
 
 // markReplacing also records the replaced address, by which a repeated replace command recognizes its earlier run.
@@ -153,7 +179,7 @@ func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
 func (n *Node) logJoin(join *pendingJoin, err error) {
 	target := join.getTarget()
 	logger := n.config.Logger.With("cluster", target.Cluster, "group", target.Group, "member_index", target.MemberIndex,
-		"is_replacement", join.isReplacing(), "is_forced", join.Force != nil)
+		"is_replacement", join.Replace)
 	if err != nil {
 		logger.Warn("join refused", "error", err)
 		return

@@ -50,7 +50,8 @@ const (
 // Joins and recovery.
 const (
 	recoveryRetryDelay = 100 * time.Millisecond
-	maxPendingJoins    = 16
+	reopenRetryDelay   = time.Second
+	maxPendingChanges  = 16
 )
 
 // Heartbeats and gossip.

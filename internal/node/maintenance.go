@@ -46,7 +46,8 @@ func (n *Node) runMaintenance() {
 			return
 		}
 		isRecovering := current.State == wire.StateRecovering
-		if current.State == wire.StateUninitialized || (isRecovering && current.NeedsCommand) {
+		if current.State == wire.StateUninitialized || current.State == wire.StateSealed ||
+			(isRecovering && current.NeedsCommand) {
 			continue
 		}
 		if isRecovering {

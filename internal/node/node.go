@@ -50,13 +50,14 @@ type Node struct {
 	mirror     *mirror.Writer
 	mirrorFill mirrorFillState
 
-	// joins carries requests to the lifecycle task, and also wakes it when the state changes.
-	joins            *platform.Inbox[pendingJoin]
-	pendingJoinCount atomic.Int32
-	lifecycleEnded   platform.Signal
-	closeSignal      platform.Signal
-	isDraining       atomic.Bool
-	isClosed         atomic.Bool
+	// changes carries requests to the lifecycle task, and also wakes it when the state changes.
+	changes            *platform.Inbox[pendingChange]
+	pendingChangeCount atomic.Int32
+	restart            restartState
+	lifecycleEnded     platform.Signal
+	closeSignal        platform.Signal
+	isDraining         atomic.Bool
+	isClosed           atomic.Bool
 	// isReachable is recovery.Config.IsReachable.
 	isReachable         atomic.Bool
 	pendingForwardCount atomic.Int32
@@ -88,11 +89,12 @@ func Open(config Config) (*Node, error) {
 	runtime := config.Runtime
 	n := &Node{
 		config: config, startID: max(runtime.Random(), 1), pool: rpc.NewPool(runtime, config.Network),
-		joins:          platform.NewInbox[pendingJoin](runtime),
+		changes:        platform.NewInbox[pendingChange](runtime),
 		lifecycleEnded: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 	}
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
-	n.pool.IdleTimeout = peerIdleTimeout
+	n.pool.IdleTimeout, n.pool.OnRebuilt = peerIdleTimeout, n.handleSuccessor
+	n.restart.signal = runtime.NewSignal()
 	n.openMirror()
 	n.link = n.newRelayLink()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
@@ -121,7 +123,7 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) handleStateChange() {
-	n.joins.Wake()
+	n.changes.Wake()
 	n.link.AnnounceIdentity()
 }
 
@@ -144,7 +146,7 @@ func (n *Node) Close() error {
 	n.closeMirror()
 	n.replica.Store.StopRetries()
 	n.closeSignal.Notify()
-	n.joins.Wake()
+	n.changes.Wake()
 	n.pool.Close()
 	n.reclamation.stop()
 	n.link.Close()

@@ -55,6 +55,10 @@ func (n *Node) checkTarget(header wire.RequestHeader) error {
 	switch {
 	case needsMembership && current.State == wire.StateUninitialized:
 		return wire.StatusUninitialized.Refuse("it joins a cluster through init, group add or replace")
+	case current.State == wire.StateServing && header.Target.Cluster != current.Target.Cluster &&
+		current.Metadata.Manifest.Ancestry.Succeeds(header.Target.Cluster):
+		return wire.StatusRebuilt.Refuse("group recover has replaced it with cluster " + current.Target.Cluster.String() +
+			"; connect again")
 	case !header.Target.Matches(current.Target):
 		return wire.StatusWrongTarget.Refuse(
 			fmt.Sprintf("request is for %+v, node is %+v", header.Target, current.Target),
@@ -78,6 +82,8 @@ func (n *Node) handleRequest(r request, body []byte) error {
 		return handleControl(r, body, wire.ExchangeDirectory, n.handleExchange)
 	case wire.Join.Kind:
 		return handleControl(r, body, wire.Join, n.handleJoin)
+	case wire.Rebuild.Kind:
+		return handleControl(r, body, wire.Rebuild, n.handleRebuild)
 	case wire.Probe.Kind:
 		return handleControl(r, body, wire.Probe, n.handleProbe)
 	case wire.Transfer.Kind:

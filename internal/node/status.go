@@ -22,10 +22,14 @@ func (n *Node) getState(current *replica.Snapshot) wire.State {
 // getReportedState returns the state that operators see. A member of a removed group reports wire.StateRetired, but
 // still answers, so that a coordinator with an old directory learns the new placements from it (R9).
 func (n *Node) getReportedState(current *replica.Snapshot) wire.State {
-	if current.Group.State == directory.GroupRemoved {
+	switch state := n.getState(current); {
+	case state == wire.StateSealed && (n.restart.isPending.Load() || len(current.Metadata.AdoptedRegisters) > 0):
+		return wire.StateRecovering // Its records or its directory can still change.
+	case state != wire.StateSealed && current.Group.State == directory.GroupRemoved:
 		return wire.StateRetired
+	default:
+		return state
 	}
-	return n.getState(current)
 }
 
 // Status describes the node. It omits the secret.
@@ -43,7 +47,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
 		GroupManifest: current.Metadata.Group, Failure: n.describeFailure(),
 		ReplacedAddress: current.Metadata.ReplacedAddress, ReplacedHost: current.Metadata.ReplacedHost,
-		RelayPort: n.config.Relay.Port,
+		RelayPort: n.config.Relay.Port, Seal: current.Metadata.Seal, SupportsRebuild: true,
 
 		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
 		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes,
@@ -64,6 +68,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 	}
 	if current.Directory != nil {
 		status.HighestFloor = current.Directory.GetHighestFloor()
+		status.Origin, status.Ballot = current.Metadata.Manifest.Ancestry.Origin, current.Metadata.Manifest.Ancestry.Ballot
 	}
 	status.ServingMemberCount, status.UnusableMemberCount = n.countMembers(status.State, status.Failure)
 	return status

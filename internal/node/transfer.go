@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"sync"
 
-	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
@@ -42,7 +41,7 @@ func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, re
 			return nil, reply, err
 		}
 		if request.IncludesVoid {
-			payload, reply = recovery.AppendDiskReply(buffer, n.replica, request)
+			payload, reply = replication.AppendDiskReply(buffer, n.replica, request)
 			return payload, reply, nil
 		}
 		return replication.AppendReply(buffer, n.replica, request, call.payload)

@@ -27,7 +27,7 @@ type directoryCopy struct{ current *directory.Directory }
 
 func (c *directoryCopy) Directory() *directory.Directory { return c.current }
 
-func (c *directoryCopy) MergeDirectory(registers []directory.Register) error {
+func (c *directoryCopy) MergeRemoteDirectory(_ directory.ClusterID, registers []directory.Register) error {
 	c.current = c.current.Merge(registers)
 	return nil
 }

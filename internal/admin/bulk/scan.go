@@ -11,14 +11,16 @@ import (
 
 // NewClusterSource returns the names in a cluster that begin with prefix, each read linearizably (R5).
 func NewClusterSource(cluster *coordinator.Coordinator, prefix string) Source {
-	return scanRecords(cluster, prefix, func(register.Record) uint64 { return 0 })
+	return scanRecords(cluster, prefix, func(record register.Record) (Record, bool) {
+		return Record{Name: record.Name(), Value: record.Value()}, !record.IsTombstone()
+	})
 }
 
 // NewBackupSource is NewClusterSource for all names, with their timestamps and with the tombstones that have one.
 // If timestamps have expired, it ends with a record for Record.GetFloor.
 func NewBackupSource(cluster *coordinator.Coordinator) Source {
 	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
-		err := scanRecords(cluster, "", abd.GetTimestamp)(ctx, visit, onProgress)
+		err := scanRecords(cluster, "", NewBackupRecord)(ctx, visit, onProgress)
 		// The directory has every floor under which the scan has read a shard (R9).
 		if floor := cluster.Cluster().Directory().GetHighestFloor(); err == nil && floor > abd.MinTimestamp {
 			return visit(NewFloorRecord(floor))
@@ -27,7 +29,15 @@ func NewBackupSource(cluster *coordinator.Coordinator) Source {
 	}
 }
 
-func scanRecords(cluster *coordinator.Coordinator, prefix string, getTimestamp func(register.Record) uint64) Source {
+// NewBackupRecord converts record. isSaved is false for a tombstone without a timestamp, which a backup omits.
+func NewBackupRecord(record register.Record) (converted Record, isSaved bool) {
+	converted = Record{
+		Name: record.Name(), Value: record.Value(), Timestamp: abd.GetTimestamp(record), IsTombstone: record.IsTombstone(),
+	}
+	return converted, !converted.IsTombstone || converted.Timestamp != 0
+}
+
+func scanRecords(cluster *coordinator.Coordinator, prefix string, convert func(register.Record) (Record, bool)) Source {
 	return func(ctx context.Context, visit Visitor, onProgress func(float64)) error {
 		var fraction float64
 		for page, err := range scanner.ReadPages(ctx, cluster, prefix) {
@@ -35,11 +45,8 @@ func scanRecords(cluster *coordinator.Coordinator, prefix string, getTimestamp f
 				return err
 			}
 			for _, entry := range page.Entries {
-				record := Record{
-					Name: entry.Record.Name(), Value: entry.Record.Value(),
-					Timestamp: getTimestamp(entry.Record), IsTombstone: entry.Record.IsTombstone(),
-				}
-				if record.IsTombstone && record.Timestamp == 0 {
+				record, isIncluded := convert(entry.Record)
+				if !isIncluded {
 					continue
 				}
 				if err := visit(record); err != nil {

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ type Client struct {
 	refreshTime   atomic.Int64 // The last refresh that refreshAfterTimeout started.
 	directory     atomic.Pointer[directory.Directory]
 	mutex         sync.Mutex
+	isFollowing   bool                               // See SetFollowing.
 	health        map[directory.GroupID]health.Group // It covers the requests with IsHedged.
 }
 
@@ -45,10 +47,26 @@ func (c *Client) Directory() *directory.Directory { return c.directory.Load() }
 func (c *Client) MergeDirectory(registers []directory.Register) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if merged := c.Directory().Merge(registers); c.directory.Swap(merged) != merged && c.OnChange != nil {
-		c.OnChange(merged)
-	}
+	c.setDirectory(c.Directory().Merge(registers))
 	return nil
+}
+
+// MergeRemoteDirectory implements rpc.DirectoryStore.
+func (c *Client) MergeRemoteDirectory(cluster directory.ClusterID, registers []directory.Register) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := rpc.CheckCluster(c.Directory(), cluster); err != nil {
+		return err
+	}
+	c.setDirectory(c.Directory().Merge(registers))
+	return nil
+}
+
+// setDirectory replaces the cache. The caller holds the mutex.
+func (c *Client) setDirectory(next *directory.Directory) {
+	if c.directory.Swap(next) != next && c.OnChange != nil {
+		c.OnChange(next)
+	}
 }
 
 // GetMemberEndpoint returns the endpoint of a member at its cached address.
@@ -125,5 +143,8 @@ func (c *Client) trySync(peer *rpc.Peer) (isSynced bool) {
 	defer c.syncingPeers.Delete(peer)
 	endpoint := rpc.Endpoint{Peer: peer, Target: wire.Target{Cluster: c.Directory().Manifest.ClusterID}}
 	_, err := rpc.SyncDirectory(endpoint, c)
+	if errors.Is(err, wire.StatusRebuilt) {
+		return c.followSuccessor(peer)
+	}
 	return err == nil
 }

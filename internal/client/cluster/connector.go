@@ -88,8 +88,12 @@ func (c *Connector) Connect(ctx context.Context) (*Client, error) {
 		for _, result := range c.results.Take(stepInterval) {
 			switch {
 			case result.err == nil:
-				if err := result.client.checkSeeds(ctx, c.firstIndex, runtime.Now()-startTime); err != nil {
+				successorAddress, err := result.client.checkSeeds(ctx, c.firstIndex, runtime.Now()-startTime)
+				switch {
+				case err != nil:
 					return nil, err
+				case successorAddress != "":
+					return connectToSeed(c.Pool, c.seeds, successorAddress, timeout).unpack()
 				}
 				return result.client, nil
 			case result.callCount != c.callCount: // The failure may precede this call.

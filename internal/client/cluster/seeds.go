@@ -35,6 +35,13 @@ type connectResult struct {
 	err    error
 }
 
+func (r connectResult) unpack() (*Client, error) {
+	if r.err != nil {
+		return nil, fmt.Errorf("%w: %w", register.ErrUnavailable, r.err)
+	}
+	return r.client, nil
+}
+
 // IsIPAddress reports whether address has an IP address in place of a host name, and so denotes one node.
 func IsIPAddress(address string) bool {
 	_, err := netip.ParseAddrPort(address)
@@ -86,9 +93,11 @@ func readDirectory(pool *rpc.Pool, seeds []string, endpoint rpc.Endpoint) connec
 	return connectResult{client, err}
 }
 
-// CheckSameCluster fails if node, which answered at address, belongs to another cluster than current.
+// CheckSameCluster fails if node, which answered at address, belongs to another cluster than current. A predecessor or
+// successor counts as the same one.
 func CheckSameCluster(current *directory.Directory, address string, node wire.NodeStatus) error {
-	if node.Cluster == 0 || node.Cluster == current.Manifest.ClusterID {
+	if node.Cluster == 0 || node.Cluster == current.Manifest.ClusterID ||
+		node.GetOrigin() == current.Manifest.Ancestry.Origin {
 		return nil
 	}
 	return fmt.Errorf("%w: %s is in cluster %v, but a seed is in cluster %v",
@@ -99,7 +108,11 @@ func CheckSameCluster(current *directory.Directory, address string, node wire.No
 // cluster may have taken over the addresses of members, so it also asks some that the directory lists. For those it
 // waits only as long as readDuration, in which a seed returned the directory, so that a paused member costs little.
 // The same holds for the further nodes that the host name of an unlisted seed may denote.
-func (c *Client) checkSeeds(ctx context.Context, firstIndex int, readDuration time.Duration) error {
+//
+// If one of those seeds serves in a successor, it returns that seed.
+func (c *Client) checkSeeds(
+	ctx context.Context, firstIndex int, readDuration time.Duration,
+) (successorAddress string, _ error) {
 	current, runtime := c.Directory(), c.Pool.Runtime
 	isMember := make(map[string]bool)
 	for _, id := range current.ListLiveGroups() {
@@ -124,7 +137,7 @@ func (c *Client) checkSeeds(ctx context.Context, firstIndex int, readDuration ti
 	for index := 0; index < maxSeedDials && len(named) > 0; index++ {
 		addresses = append(addresses, named[index%len(named)])
 	}
-	results, pendingCount := platform.NewInbox[error](runtime), len(addresses)
+	results, pendingCount := platform.NewInbox[seedStatus](runtime), len(addresses)
 	for index, address := range addresses {
 		runtime.Go(func() {
 			endpoint := rpc.Endpoint{Peer: c.Pool.GetPeer(address), Timeout: timeout}
@@ -136,16 +149,24 @@ func (c *Client) checkSeeds(ctx context.Context, firstIndex int, readDuration ti
 				defer endpoint.Peer.Close()
 			}
 			reply, _ := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil) // A seed may be stopped.
-			results.Put(CheckSameCluster(current, address, reply.Message))
+			results.Put(seedStatus{address, reply.Message})
 		})
 	}
-	for pendingCount > 0 && ctx.Err() == nil {
-		for _, err := range results.Take(pollInterval) {
-			if err != nil {
-				return err
+	for ballot := current.Manifest.Ancestry.Ballot; pendingCount > 0 && ctx.Err() == nil; {
+		for _, seed := range results.Take(pollInterval) {
+			if err := CheckSameCluster(current, seed.address, seed.node); err != nil {
+				return "", err
+			}
+			if seed.node.State == wire.StateServing && seed.node.Ballot > ballot {
+				successorAddress, ballot = seed.address, seed.node.Ballot
 			}
 			pendingCount--
 		}
 	}
-	return nil
+	return successorAddress, nil
+}
+
+type seedStatus struct {
+	address string
+	node    wire.NodeStatus
 }

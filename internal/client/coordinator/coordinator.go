@@ -83,6 +83,7 @@ func New(client *cluster.Client, config Config) *Coordinator {
 		c.loops[index] = newLoop(c, index)
 	}
 	client.OnChange = c.updateRoutes
+	client.SetFollowing(true)
 	return c
 }
 

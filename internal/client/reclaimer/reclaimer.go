@@ -46,9 +46,11 @@ type Options struct {
 	OnScan func(shardCount int)
 }
 
-// Run reclaims tombstones (R29). It may be interrupted at any time.
+// Run reclaims tombstones (R29). It may be interrupted at any time. client then follows no successor, in which the
+// marks of the cycle may be lost (R19).
 func Run(ctx context.Context, client *coordinator.Coordinator, options Options) (reclamation.Result, error) {
 	r := &reclaimer{Options: options, ctx: ctx, coordinator: client, Client: client.Cluster()}
+	r.SetFollowing(false)
 	clock, err := r.fetchConfirmedClock()
 	if err != nil {
 		return reclamation.Result{}, err
@@ -58,7 +60,6 @@ func Run(ctx context.Context, client *coordinator.Coordinator, options Options) 
 	if options.Bound != 0 {
 		bound = min(bound, options.Bound)
 	}
-	r.cycle = directory.Cycle{Origin: options.Group, LogicalTime: r.Directory().GetLogicalTime()}
 	return reclamation.Run(r, options.Shards, bound)
 }
 
@@ -69,16 +70,12 @@ type reclaimer struct {
 	ctx         context.Context
 	coordinator *coordinator.Coordinator
 	lastStep    scanStep
-	cycle       directory.Cycle
 }
 
 // StoreThresholds implements reclamation.Cluster.
 func (r *reclaimer) StoreThresholds(registers []directory.Register, groups []directory.GroupID) error {
 	if r.Bound == 0 {
 		return ErrNoBound
-	}
-	for index := range registers {
-		registers[index].SetCycle(r.cycle)
 	}
 	if err := r.MergeDirectory(registers); err != nil {
 		return err

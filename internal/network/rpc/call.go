@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -51,7 +52,16 @@ func Call[Request, Response wire.Message](
 // DirectoryStore is the local side of SyncDirectory.
 type DirectoryStore interface {
 	Directory() *directory.Directory
-	MergeDirectory(registers []directory.Register) error
+	// MergeRemoteDirectory merges the registers of a node of cluster. It fails if the store has adopted a successor.
+	MergeRemoteDirectory(cluster directory.ClusterID, registers []directory.Register) error
+}
+
+// CheckCluster fails unless current is a directory of cluster. Registers never pass between two clusters (R19).
+func CheckCluster(current *directory.Directory, cluster directory.ClusterID) error {
+	if own := current.Manifest.ClusterID; own != cluster {
+		return fmt.Errorf("%w: the directory is of cluster %v, not %v", wire.StatusWrongTarget, own, cluster)
+	}
+	return nil
 }
 
 // SyncDirectory merges the directories of local and of a node in both directions. On success the node durably holds
@@ -63,7 +73,11 @@ func SyncDirectory(endpoint Endpoint, local DirectoryStore) (reply Reply[wire.Ex
 	remote := local.Directory().Digests()
 	for {
 		previousStartID := reply.Message.StartID
-		payload := wire.EncodeExchange(local.Directory(), remote, endpoint.Target.Group)
+		current := local.Directory()
+		if err := CheckCluster(current, endpoint.Target.Cluster); err != nil {
+			return reply, err
+		}
+		payload := wire.EncodeExchange(current, remote, endpoint.Target.Group)
 		if reply, err = Call(endpoint, wire.ExchangeDirectory, wire.Empty{}, payload); err != nil {
 			return reply, err
 		}
@@ -71,7 +85,7 @@ func SyncDirectory(endpoint Endpoint, local DirectoryStore) (reply Reply[wire.Ex
 		if remote, registers, err = wire.ParseExchange(reply.Payload); err != nil {
 			return reply, err
 		}
-		err = local.MergeDirectory(registers)
+		err = local.MergeRemoteDirectory(endpoint.Target.Cluster, registers)
 		if err != nil || reply.Message.StartID == previousStartID || local.Directory().Digests() == remote {
 			return reply, err
 		}

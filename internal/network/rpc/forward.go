@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"errors"
+
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -17,6 +19,9 @@ func CallEncoded(endpoint Endpoint, kind wire.Kind, body []byte) (wire.ForwardRe
 		return reply.Message, reply.Payload, err
 	}
 	header, body, err := endpoint.Peer.roundTrip(endpoint, wire.RequestHeader{Kind: kind, Target: endpoint.Target}, body)
+	if errors.Is(err, wire.StatusRebuilt) && endpoint.Peer.onRebuilt != nil {
+		endpoint.Peer.onRebuilt()
+	}
 	return wire.ForwardReply{Stamp: header.Stamp, Clock: header.Clock}, body, err
 }
 

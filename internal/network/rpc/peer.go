@@ -50,6 +50,8 @@ type Peer struct {
 	runtime  platform.Runtime
 	network  platform.Network
 	listener Listener
+	// onRebuilt is Pool.OnRebuilt.
+	onRebuilt func()
 
 	mutex            sync.Mutex
 	address          string

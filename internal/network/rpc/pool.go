@@ -15,6 +15,8 @@ type Pool struct {
 	Network platform.Network
 	// IdleTimeout closes a connection that carries no request. It may be changed before the first GetPeer.
 	IdleTimeout time.Duration
+	// OnRebuilt, if set before the first GetPeer, is called after each refusal with wire.StatusRebuilt.
+	OnRebuilt func()
 
 	mutex       sync.Mutex
 	byAddress   map[string]*Peer
@@ -33,13 +35,20 @@ func NewPool(runtime platform.Runtime, network platform.Network) *Pool {
 	}
 }
 
+// NewPeer returns a Peer with a connection of its own, which the caller closes.
+func (p *Pool) NewPeer(address string) *Peer {
+	peer := NewPeer(p.Runtime, p.Network, address, nil)
+	peer.onRebuilt = p.OnRebuilt
+	return peer
+}
+
 // GetPeer returns the Peer for address.
 func (p *Pool) GetPeer(address string) *Peer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	peer := p.byAddress[address]
 	if peer == nil {
-		peer = NewPeer(p.Runtime, p.Network, address, nil)
+		peer = p.NewPeer(address)
 		peer.isClosed = p.isClosed
 		p.byAddress[address], p.peers = peer, append(p.peers, peer)
 	}

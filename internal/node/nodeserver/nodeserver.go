@@ -15,7 +15,7 @@ import (
 
 // Server is a node with its listener.
 type Server struct {
-	Node        *node.Node
+	Node        *node.Process
 	connections *transport.Server
 }
 
@@ -25,7 +25,7 @@ func Start(listener net.Listener, credentials *security.Credentials, config node
 	config.Runtime = cmp.Or(config.Runtime, platform.Runtime(platform.System{}))
 	config.Network = transport.Dialer{TLS: credentials.ClientConfig()}
 	config.Storage.FileSystem = vfs.OS{}
-	opened, err := node.Open(config)
+	opened, err := node.Start(config)
 	if err != nil {
 		_ = listener.Close()
 		return nil, err

@@ -35,7 +35,7 @@ func (n *Network) Dial(address string, handler platform.Handler) platform.Conn {
 func (n *Network) StartNode(t testing.TB, config node.Config) (stop func()) {
 	t.Helper()
 	config.Runtime, config.Network = platform.System{}, cmp.Or(config.Network, platform.Network(n))
-	opened, err := node.Open(config)
+	opened, err := node.Start(config)
 	testkit.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", unboundAddress)
 	testkit.RequireNoError(t, err)

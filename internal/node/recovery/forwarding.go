@@ -13,7 +13,7 @@ const forwardTimeout = 2 * rpc.DefaultTimeout
 // mutex.
 func (s *source) selectRoute() {
 	r := s.round
-	if s.isForwarded || r.ForcedSources != nil || r.trustedQuorumTime != 0 {
+	if s.isForwarded || r.trustedQuorumTime != 0 {
 		s.isForwarded = false
 		return
 	}

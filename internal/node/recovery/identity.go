@@ -58,7 +58,7 @@ func (a *attempt) checkAddress(recorded *rpc.Peer) addressCheck {
 		pendingCount++
 		runtime.Go(func() {
 			duplicate, err := a.fetchDuplicate(rpc.Endpoint{
-				Peer:   a.Pool.GetPeer(a.getSourceAddress(memberIndex)),
+				Peer:   a.Pool.GetPeer(a.GetAddress(memberIndex)),
 				Target: current.Target, ForwardAddress: current.GetRecordedAddress(),
 			})
 			results.Put(addressCheck{duplicate: duplicate, isPaused: errors.Is(err, wire.StatusOverloaded)})

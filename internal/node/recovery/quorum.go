@@ -9,19 +9,11 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// checkQuorum applies R17, or R19 to a forced recovery, and updates trustedQuorumTime. The caller holds the mutex.
+// checkQuorum applies R17 and updates trustedQuorumTime. The caller holds the mutex.
 func (r *round) checkQuorum(own *replica.Snapshot, now time.Duration) (isComplete bool) {
 	serving, trusted := r.countAnswers(own)
-	// Three serving peers also end a forced recovery: they have merged every source, which may have stopped since.
 	if serving.IsQuorum() {
 		return true
-	}
-	if r.ForcedSources != nil {
-		// R17 applies too, so that a lost node does not block three trusted disks. It cannot cover retired nodes.
-		hasAllAnswers := !slices.ContainsFunc(r.sources, func(peer *source) bool { return peer.answer == nil })
-		if hasAllAnswers || len(r.ForcedSources) > quorum.MemberCount {
-			return hasAllAnswers
-		}
 	}
 	if !trusted.IsQuorum() {
 		r.trustedQuorumTime = 0
@@ -56,7 +48,7 @@ func (r *round) countAnswers(own *replica.Snapshot) (serving, trusted quorum.Set
 		trusted = quorum.SetOf(own.Target.MemberIndex)
 	}
 	for _, peer := range r.sources {
-		if peer.answer == nil || peer.index >= quorum.MemberCount {
+		if peer.answer == nil {
 			continue
 		}
 		collector.Add(peer.index, peer.answer.Stamp)

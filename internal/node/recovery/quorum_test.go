@@ -19,7 +19,6 @@ const startTime = time.Hour
 func newTestRound(members string) *round {
 	a := &attempt{
 		Config: Config{GracePeriod: DefaultGracePeriod}, start: &replica.Snapshot{IsTrusted: members[0] == 'T'},
-		contacts: make([]contact, quorum.MemberCount),
 	}
 	r := a.newRound(nil)
 	for _, peer := range r.sources {
@@ -55,14 +54,6 @@ func replyInStep3(update func(peer *source, now time.Duration)) func(*round, tim
 func TestCheckQuorum(t *testing.T) {
 	const never = 10 * DefaultGracePeriod
 	longSilence := wire.Silence{Duration: DefaultGracePeriod, HasContact: true}
-	forceRecovery := func(r *round, _ time.Duration) { r.ForcedSources = make([]string, quorum.MemberCount) }
-	addRetiredNode := func(answer *probeReply) func(*round, time.Duration) {
-		return func(r *round, _ time.Duration) {
-			r.ForcedSources = make([]string, quorum.MemberCount+1)
-			retired := &source{contact: new(contact), round: r, index: quorum.MemberCount, answer: answer}
-			r.sources = append(r.sources[:quorum.MemberCount-1], retired)
-		}
-	}
 	for name, testCase := range map[string]struct {
 		members string
 		// update runs before each check.
@@ -93,9 +84,6 @@ func TestCheckQuorum(t *testing.T) {
 		"peer that answers only probes": {
 			"TSSRN", replyInStep3(func(peer *source, _ time.Duration) { peer.hasFailed = true }), DefaultGracePeriod,
 		},
-		"forced with a peer that keeps transferring": {"TTTUN", replyInStep3(func(peer *source, now time.Duration) {
-			forceRecovery(peer.round, now)
-		}), never},
 		"peer that has replied only to this node": {"TSSRN", func(r *round, now time.Duration) {
 			reportSilence(longSilence, longSilence)(r, now)
 			r.contacts[4].hasReplied = true
@@ -103,17 +91,7 @@ func TestCheckQuorum(t *testing.T) {
 		"superseded incarnation": {
 			"USSSR", func(r *round, _ time.Duration) { r.sources[0].answer.Stamp.View[3] = register.Tag{Counter: 2} }, never,
 		},
-		"rolled-back peer":                {"TTTRR", func(r *round, _ time.Duration) { r.observed[2].CommitSequence = 1 }, never},
-		"forced with every node":          {"UUUUU", forceRecovery, 0},
-		"forced without one node":         {"TTUUR", forceRecovery, never},
-		"forced with three trusted disks": {"TTTUR", forceRecovery, 0},
-		"forced with a silent peer":       {"TTTUN", forceRecovery, DefaultGracePeriod},
-		"forced with a rolled-back peer": {"TTTUR", func(r *round, delay time.Duration) {
-			forceRecovery(r, delay)
-			r.observed[2].CommitSequence = 1
-		}, never},
-		"forced with an answer of a retired node": {"UUUUU", addRetiredNode(new(probeReply)), 0},
-		"forced with a silent retired node":       {"TTTTT", addRetiredNode(nil), never},
+		"rolled-back peer": {"TTTRR", func(r *round, _ time.Duration) { r.observed[2].CommitSequence = 1 }, never},
 	} {
 		r, delay := newTestRound(testCase.members), time.Duration(0)
 		for ; delay < never; delay += checkInterval {

@@ -1,4 +1,4 @@
-// Package recovery brings a member up to date before it counts in any quorum (R16 to R19).
+// Package recovery brings a member up to date before it counts in any quorum (R16 to R18).
 package recovery
 
 import (
@@ -27,10 +27,6 @@ type Config struct {
 	Pool    *rpc.Pool
 	// GracePeriod is the time for which a quorum of trusted disks waits for a silent or slow peer (R17).
 	GracePeriod time.Duration
-	// ForcedSources is wire.JoinRequest.Force. Answers from all of these nodes suffice, without trusted disks (R19).
-	ForcedSources []string
-	// ForcedDirectory is the directory that came with ForcedSources. Its floors are the marks of R19.
-	ForcedDirectory *directory.Directory
 	// IsInterrupted is polled while recovery waits for peers.
 	IsInterrupted func() bool
 	// GetAddress returns the latest known address of a member, which may be newer than the directory.
@@ -59,16 +55,13 @@ type attempt struct {
 	mutex sync.Mutex
 	// reserved is the highest incarnation that any process has reserved for the member at a peer.
 	reserved register.Tag
-	// contacts has one element for each member, and for each further element of ForcedSources.
-	contacts []contact
+	contacts [quorum.MemberCount]contact
 }
 
 func newAttempt(config Config) *attempt {
 	runtime := config.Pool.Runtime
 	a := &attempt{
-		Config: config, start: config.Replica.Snapshot(),
-		changed: runtime.NewSignal(), contacts: make([]contact, max(quorum.MemberCount, len(config.ForcedSources))),
-		startTime: runtime.Now(),
+		Config: config, start: config.Replica.Snapshot(), changed: runtime.NewSignal(), startTime: runtime.Now(),
 	}
 	a.roundEndTime = a.startTime
 	for index := range a.contacts {
@@ -165,7 +158,7 @@ func (a *attempt) mergeRecords() error {
 	if err := transfer.run(); err != nil {
 		return err
 	}
-	return transfer.resolveVoidRecords(initial)
+	return a.Replica.FreeVoidRecords(initial)
 }
 
 // persistIncarnation is step 2 of R16.
@@ -195,21 +188,13 @@ func (a *attempt) persistIncarnation() error {
 }
 
 // newIncarnation returns an incarnation for an untrusted disk. Its counter exceeds the known ones, and reaches the
-// clock to outrank those that step 1 cannot find: those that peers of release 0.3.0 have not reserved and, after the
-// loss of three disks, those that only coordinators and other groups hold (R19).
+// clock to outrank those that peers of release 0.3.0 have not reserved.
 func (a *attempt) newIncarnation() register.Tag {
 	runtime, knownCounter := a.Pool.Runtime, max(a.getStoredCounter(), a.getReservedIncarnation().Counter)
-	incarnation := register.Tag{
+	return register.Tag{
 		Counter:  max(knownCounter+1, platform.ReadUnixMicroseconds(runtime)),
-		Sequence: a.Replica.Snapshot().Group.GetIncarnationSequence(),
 		WriterID: runtime.Random() >> 2 << 1, // The top bit is clear, so that restarts cannot overflow it.
 	}
-	if a.ForcedSources != nil {
-		// The moves that the directory knows of precede this recovery, whatever the clocks of earlier ones were.
-		incarnation.Counter = max(incarnation.Counter, a.Replica.Directory().GetLogicalTime()+1)
-		incarnation.Sequence = directory.ForcedSequence
-	}
-	return incarnation
 }
 
 func (a *attempt) markTrusted() error {

@@ -21,8 +21,6 @@ type round struct {
 	reservation register.Tag
 	// loggedBytes is ReceivedBytes at the last call of logProgress.
 	loggedBytes uint64
-	// isForced reports that run has returned without the answers of three trusted disks (R19).
-	isForced bool
 
 	// attempt.mutex guards the fields below and those of the sources.
 	sources []*source
@@ -57,8 +55,6 @@ func (r *round) run() error {
 		r.mutex.Lock()
 		own, now := r.Replica.Snapshot(), runtime.Now()
 		isComplete, observed, failures := r.checkQuorum(own, now), r.observed[own.Target.MemberIndex], r.joinFailures()
-		_, trusted := r.countAnswers(own)
-		hasIntactGroup := r.ForcedSources == nil || r.isGroupServing()
 		r.mutex.Unlock()
 		if err := r.checkRollback(observed); err != nil {
 			return err
@@ -68,12 +64,11 @@ func (r *round) run() error {
 			return ErrInterrupted
 		}
 		if isComplete {
-			r.isForced = r.ForcedSources != nil && !trusted.IsQuorum()
 			return nil
 		}
 		// Step 1 has found a quorum that holds every value, so void records need not delay its transfer (R28).
 		lacksSpace := r.Replica.Store.IsNearLimit() || errors.Is(failures, register.ErrNoSpace)
-		if r.receiver != nil && hasIntactGroup && lacksSpace {
+		if r.receiver != nil && lacksSpace {
 			if err := r.Replica.FreeVoidRecords(own.Directory); err != nil {
 				return err
 			}

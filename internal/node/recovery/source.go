@@ -31,7 +31,7 @@ type contact struct {
 type source struct {
 	*contact
 	round *round
-	// index is the member index, or above those for a retired node in a forced recovery.
+	// index is the member index.
 	index int
 
 	// answer is the peer's state after everything that the round needs from it was merged, or nil.
@@ -53,7 +53,7 @@ type source struct {
 // isAbsent reports that no process of the member listens at its address.
 func (s *source) isAbsent() bool {
 	return errors.Is(s.failure, platform.ErrConnectionRefused) || errors.Is(s.failure, wire.StatusUninitialized) ||
-		errors.Is(s.failure, wire.StatusWrongTarget)
+		errors.Is(s.failure, wire.StatusWrongTarget) || errors.Is(s.failure, wire.StatusRebuilt)
 }
 
 func (s *source) run() {
@@ -76,18 +76,8 @@ func (s *source) run() {
 
 func (s *source) getEndpoint() rpc.Endpoint {
 	r := s.round
-	target := wire.Target{Cluster: r.start.Target.Cluster}
-	if s.index < quorum.MemberCount {
-		target.Group, target.MemberIndex = r.start.Target.Group, s.index
-	}
-	return rpc.Endpoint{Peer: r.Pool.GetPeer(r.getSourceAddress(s.index)), Target: target, OnProgress: s.recordReply}
-}
-
-func (a *attempt) getSourceAddress(index int) string {
-	if a.ForcedSources != nil {
-		return a.ForcedSources[index]
-	}
-	return a.GetAddress(index)
+	target := wire.Target{Cluster: r.start.Target.Cluster, Group: r.start.Target.Group, MemberIndex: s.index}
+	return rpc.Endpoint{Peer: r.Pool.GetPeer(r.GetAddress(s.index)), Target: target, OnProgress: s.recordReply}
 }
 
 // recordReply ends the silence of the peer. A part of a chunk counts, because a whole one can outlast the grace period.

@@ -32,16 +32,24 @@ type localState struct {
 
 // loadSystemRecords restores the local state and returns the stored directory registers.
 func (r *Replica) loadSystemRecords() ([]directory.Register, error) {
-	var directoryRecords []byte
 	for record := range register.Records(r.Store.Table().AppendSystemRecords(nil)) {
 		if string(record.Name()) != localRecordName {
-			directoryRecords = append(directoryRecords, record...)
 			continue
 		}
 		if err := json.Unmarshal(record.Value(), &r.local); err != nil {
 			return nil, fmt.Errorf("parse local record: %w", err)
 		}
 		r.local.tag = record.Tag()
+	}
+	return r.parseStoredRegisters()
+}
+
+func (r *Replica) parseStoredRegisters() ([]directory.Register, error) {
+	var directoryRecords []byte
+	for record := range register.Records(r.Store.Table().AppendSystemRecords(nil)) {
+		if string(record.Name()) != localRecordName {
+			directoryRecords = append(directoryRecords, record...)
+		}
 	}
 	return directory.ParseRegisters(directoryRecords)
 }

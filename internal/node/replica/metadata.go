@@ -40,7 +40,17 @@ type Metadata struct {
 	ReplacedAddress string `json:"replaced_address,omitempty"`
 	// ReplacedHost is the host name that belongs to ReplacedAddress.
 	ReplacedHost string `json:"replaced_host,omitempty"`
+	// Seal is zero unless the node has stopped taking part in its cluster (R19).
+	Seal wire.Seal `json:"seal,omitzero"`
+	// AdoptedRegisters holds the encoded directory of a successor from its adoption until the segments have it.
+	AdoptedRegisters []byte `json:"adopted_registers,omitempty"`
 }
+
+// sealPrefix precedes the metadata of a sealed node. Release 0.4.0, which would ignore the seal, fails to parse it.
+const sealPrefix = `{"node_id":"sealed by group recover"}`
+
+// IsSealed reports whether the node takes part in no cluster, because of a rebuild (R19).
+func (m *Metadata) IsSealed() bool { return m.Seal != wire.Seal{} || len(m.AdoptedRegisters) > 0 }
 
 func newMetadata(runtime platform.Runtime) Metadata {
 	metadata := Metadata{NodeID: directory.NodeID(max(runtime.Random(), 1))}
@@ -52,6 +62,9 @@ func newMetadata(runtime platform.Runtime) Metadata {
 
 func (m *Metadata) encode() ([]byte, error) {
 	encoded, err := json.Marshal(m)
+	if m.IsSealed() {
+		encoded = append([]byte(sealPrefix+"\n"), encoded...)
+	}
 	if m.Manifest != nil {
 		encoded = append(append(encoded, '\n'), m.Manifest.Encoded...)
 	}
@@ -59,7 +72,7 @@ func (m *Metadata) encode() ([]byte, error) {
 }
 
 func parseMetadata(encoded []byte) (metadata Metadata, err error) {
-	line, manifest, hasManifest := bytes.Cut(encoded, []byte{'\n'})
+	line, manifest, hasManifest := bytes.Cut(bytes.TrimPrefix(encoded, []byte(sealPrefix+"\n")), []byte{'\n'})
 	if err = json.Unmarshal(line, &metadata); err == nil && hasManifest {
 		metadata.Manifest, err = directory.ParseManifest(manifest)
 	}

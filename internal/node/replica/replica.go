@@ -143,11 +143,6 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 	update(next)
 	next.departureIncarnation = r.local.DepartureIncarnation
 	next.derive(r.Member.Address)
-	// A node whose contested records read as absent recovers again (R28).
-	if next.isRecovered && len(r.listContestedShards(next)) > 0 {
-		next.isRecovered = false
-		next.derive(r.Member.Address)
-	}
 	if previous.Directory == nil && next.Directory != nil {
 		r.Store.Table().SetHasher(next.Directory.Manifest.Hasher)
 	}
@@ -203,7 +198,6 @@ func (r *Replica) StartDirectoryMerge(registers []directory.Register, done func(
 		done(nil)
 		return nil
 	}
-	registers = append(registers, r.newRetainingTargets(current, registers)...)
 	for index := range registers {
 		registers[index].Sign(current.Metadata.Secret)
 	}
@@ -221,7 +215,13 @@ func (r *Replica) StartDirectoryMerge(registers []directory.Register, done func(
 	}, done)
 }
 
-// MergeDirectory implements rpc.DirectoryStore.
+// MergeRemoteDirectory implements rpc.DirectoryStore. A Replica changes its cluster only while it is sealed, and then has
+// no exchange in progress.
+func (r *Replica) MergeRemoteDirectory(_ directory.ClusterID, registers []directory.Register) error {
+	return r.MergeDirectory(registers)
+}
+
+// MergeDirectory is StartDirectoryMerge for a caller that waits.
 func (r *Replica) MergeDirectory(registers []directory.Register) error {
 	return platform.Await(r.Runtime, func(done func(error)) error { return r.StartDirectoryMerge(registers, done) })
 }
@@ -237,7 +237,7 @@ func (r *Replica) BeginTransfer() error {
 	})
 }
 
-// StartServing ends recovery, unless the disk is no longer trusted or a shard is contested.
+// StartServing ends recovery, unless the disk is no longer trusted.
 func (r *Replica) StartServing() error {
 	return r.Commit(nil, func() {
 		r.publish(func(next *Snapshot) { next.isRecovered = true })

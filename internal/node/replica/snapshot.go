@@ -82,8 +82,11 @@ func (s *Snapshot) derive(address string) {
 		s.State = wire.StateUninitialized
 		return
 	}
-	if s.Directory == nil {
+	if previous := s.Directory; previous == nil || previous.Manifest.ClusterID != s.Metadata.Manifest.ClusterID {
 		s.Directory = directory.New(s.Metadata.Manifest)
+		if previous != nil {
+			s.Directory = s.Directory.Merge(previous.Registers())
+		}
 		s.Target = wire.Target{
 			Cluster: s.Metadata.Manifest.ClusterID, Group: s.Metadata.Group.ID(), MemberIndex: s.Metadata.MemberIndex,
 		}
@@ -93,10 +96,12 @@ func (s *Snapshot) derive(address string) {
 	s.StampHash = s.Stamp.Hash()
 	isSuperseded := s.Metadata.Incarnation.Less(s.Group.View[s.Target.MemberIndex])
 	s.IsTrusted = s.Metadata.IsTrusted && !isSuperseded
-	s.isRecovered = s.isRecovered && s.IsTrusted
+	s.isRecovered = s.isRecovered && s.IsTrusted && !s.Metadata.IsSealed()
 	s.MayReplace = s.Metadata.IsReplacing && !s.Metadata.ReplacedIncarnation.Less(s.Group.View[s.Target.MemberIndex])
 	s.NeedsCommand = !s.IsTrusted && !s.MayReplace && s.GetRecordedAddress() != address
 	switch {
+	case s.Metadata.IsSealed():
+		s.State = wire.StateSealed
 	// A void replacement retires even if it has already chosen a higher incarnation.
 	case s.NeedsCommand && (isSuperseded || (s.Metadata.IsReplacing && s.HasUnpublishedIncarnation())):
 		s.State = wire.StateRetired

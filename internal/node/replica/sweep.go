@@ -124,29 +124,14 @@ func (r *Replica) HasVoidValues() bool {
 }
 
 // FreeVoidRecords frees the records that are void under swept, a directory that the node has published. The caller has
-// since merged the tables of a quorum, or found that none of those records is a value. Contested shards keep theirs.
+// since merged the tables of a quorum, or found that none of those records is a value.
 func (r *Replica) FreeVoidRecords(swept *directory.Directory) error {
-	_, contested := r.ListContestedShards()
-	return r.freeRecords(swept, func(shard int) bool { return !containsShard(contested, shard) })
-}
-
-// FreeContestedRecords is FreeVoidRecords for a result of ListContestedShards, once those shards have been marked.
-func (r *Replica) FreeContestedRecords(swept *directory.Directory, contested []int) error {
-	return r.freeRecords(swept, func(shard int) bool { return containsShard(contested, shard) })
-}
-
-func containsShard(sortedShards []int, shard int) bool {
-	_, isFound := slices.BinarySearch(sortedShards, shard)
-	return isFound
-}
-
-func (r *Replica) freeRecords(swept *directory.Directory, isSelected func(shard int) bool) error {
 	var previous, next sweepRuns
 	record, err := r.updateLocal(func(local *localState) {
 		if local.FreedSweeps == nil {
 			return
 		}
-		previous, next = *local.FreedSweeps, local.FreedSweeps.mergeShards(swept, isSelected)
+		previous, next = *local.FreedSweeps, local.FreedSweeps.mergeDirectory(swept)
 		if r.pendingSweepCount == 0 && slices.Equal(next, next.mergeDirectory(r.Directory())) {
 			local.FreedSweeps = nil
 		} else if !slices.Equal(previous, next) {

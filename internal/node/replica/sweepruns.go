@@ -28,17 +28,9 @@ func (s sweepRuns) findRun(shard int) sweepRun {
 }
 
 // mergeDirectory returns the higher of each shard's sweeps in s and in source.
-func (s sweepRuns) mergeDirectory(source *directory.Directory) sweepRuns {
-	return s.mergeShards(source, func(int) bool { return true })
-}
-
-// mergeShards is mergeDirectory for the selected shards. The others keep their sweeps in s.
-func (s sweepRuns) mergeShards(source *directory.Directory, isSelected func(shard int) bool) (merged sweepRuns) {
+func (s sweepRuns) mergeDirectory(source *directory.Directory) (merged sweepRuns) {
 	for shard := range source.Manifest.ShardCount {
-		sweep := s.findRun(shard).Sweep
-		if isSelected(shard) {
-			sweep = max(sweep, source.GetPlacement(shard).Sweep)
-		}
+		sweep := max(s.findRun(shard).Sweep, source.GetPlacement(shard).Sweep)
 		if len(merged) == 0 || merged[len(merged)-1].Sweep != sweep {
 			merged = append(merged, sweepRun{Sweep: sweep})
 		}

@@ -55,6 +55,22 @@ func AppendRange(records []byte, source *table.Table, request wire.TransferReque
 	})
 }
 
+// AppendDiskReply answers a request with IncludesVoid. All shards up to reply.LastHash have one freed sweep. records
+// may extend beyond that hash.
+func AppendDiskReply(
+	records []byte, source *replica.Replica, request wire.TransferRequest,
+) (_ []byte, reply wire.TransferReply) {
+	stored, layout := source.Store.Table(), source.Directory()
+	length := len(records)
+	sweep, lastShard := source.ReadUnderFreedSweep(layout.GetShard(request.Hashes.First), func() {
+		stored.RLock()
+		defer stored.RUnlock()
+		records, reply = AppendRange(records[:length], stored, request)
+	})
+	reply.LastHash, reply.FreedSweep = min(reply.LastHash, layout.GetHashRange(lastShard, lastShard).Last), sweep
+	return records, reply
+}
+
 // AppendReply answers a request that has IsReplication set. buffer must be empty, and only its capacity is used.
 func AppendReply(
 	buffer []byte, source *replica.Replica, request wire.TransferRequest, encodedListing []byte,

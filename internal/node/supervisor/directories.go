@@ -66,9 +66,10 @@ func checkNotMember(dataDirectory, address string) error {
 	if err != nil {
 		return err
 	}
-	// Until recovery has run, every node that is neither uninitialized nor replaced is in wire.StateRecovering.
+	// Until recovery has run, every node that is neither uninitialized nor replaced is recovering or sealed.
 	current := opened.Snapshot()
-	if current.State == wire.StateRecovering && current.Group.State != directory.GroupRemoved {
+	isMember := current.State == wire.StateRecovering || current.State == wire.StateSealed
+	if isMember && current.Group.State != directory.GroupRemoved {
 		err = fmt.Errorf("%s, with the data directory %q, is member %d of group %v",
 			address, dataDirectory, current.Target.MemberIndex, current.Target.Group)
 	}

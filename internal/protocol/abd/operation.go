@@ -7,6 +7,7 @@
 package abd
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -182,14 +183,20 @@ func (o *Operation) validate() error {
 	return register.ValidateValueLength(len(o.Value))
 }
 
+var errRebuilt = errors.New("the cluster has been rebuilt")
+
 // SetPlacement repeats the operation's phase, with the same tag, if current is not the placement that it has used (R9).
 // A stale record is sent only under the placement of its query (R26).
 func (o *Operation) SetPlacement(current *directory.Placement) Action {
-	if o.placement != nil && o.placement.Fingerprint == current.Fingerprint {
+	isRebuilt := o.placement != nil && o.placement.Cluster != current.Cluster
+	if o.placement != nil && o.placement.Fingerprint == current.Fingerprint && !isRebuilt {
 		return ActionNone
 	}
 	o.placement, o.groupIndex = current, 0
 	switch {
+	case isRebuilt && o.isSent:
+		return o.Fail(errRebuilt)
+	case isRebuilt: // Nothing that a predecessor has answered may reach its successor (R19).
 	case o.phase != PhaseStore || o.selection.Mark >= current.Fence:
 		return ActionSend
 	case o.isSent:

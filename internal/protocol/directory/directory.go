@@ -68,7 +68,7 @@ func (d *Directory) GetGroup(id GroupID) Group {
 	group := Group{ID: id, State: d.GetGroupState(id)}
 	for index := range group.Members {
 		entry := d.GetRegister(Key{Kind: KindMember, Index: index, Group: id})
-		group.Members[index], group.View[index] = decodeMember(entry.value), entry.Tag
+		group.Members[index], group.View[index] = decodeMember(entry.value).omitAncestry(), entry.Tag
 	}
 	return group
 }

@@ -70,6 +70,7 @@ type Manifest struct {
 	ClusterID  ClusterID
 	ShardCount int
 	Hasher     register.Hasher
+	Ancestry   Ancestry
 	// Encoded is the input of ParseManifest. It must not be modified.
 	Encoded []byte
 
@@ -124,12 +125,15 @@ func ParseManifest(encoded []byte) (*Manifest, error) {
 	if err := validateShardCount(manifest.ShardCount, groupCount, manifest.Hasher); err != nil {
 		return nil, err
 	}
+	if err := manifest.parseAncestry(founders[0].Member); err != nil {
+		return nil, err
+	}
 	for members := range slices.Chunk(founders, quorum.MemberCount) {
 		group := &GroupManifest{Founders: [quorum.MemberCount]Founder(members)}
 		id := group.ID()
 		manifest.groups[id] = group
 		manifest.groupIDs = append(manifest.groupIDs, id)
-		placement := newPlacement(Assignment{Group: id, Tag: InitialTag}, nil, InitialTag)
+		placement := newPlacement(manifest.ClusterID, Assignment{Group: id, Tag: InitialTag}, nil, InitialTag)
 		for len(manifest.placements) < len(manifest.groupIDs)*manifest.ShardCount/groupCount {
 			manifest.placements = append(manifest.placements, placement)
 			manifest.fingerprints = append(manifest.fingerprints, placement.Fingerprint)
@@ -158,6 +162,7 @@ func (m *Manifest) Groups() []GroupManifest {
 	for index, id := range m.groupIDs {
 		groups[index] = *m.groups[id]
 	}
+	groups[0].Founders[0].Member = groups[0].Founders[0].omitAncestry()
 	return groups
 }
 

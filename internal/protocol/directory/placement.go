@@ -20,7 +20,9 @@ type Assignment struct {
 // Placement is the owner, the active targets and the thresholds of a shard. It is immutable.
 type Placement struct {
 	register.Thresholds
-	Owner Assignment
+	// Cluster is not part of the fingerprints, because every request names it (R14).
+	Cluster ClusterID
+	Owner   Assignment
 	// Targets are in ascending order of tag.
 	Targets []Assignment
 	// Groups are the distinct groups that each phase needs a quorum of (R10), the owner first.
@@ -33,9 +35,9 @@ type Placement struct {
 	AssignmentFingerprint uint64
 }
 
-func newPlacement(owner Assignment, targets []Assignment, highestTag register.Tag) *Placement {
+func newPlacement(cluster ClusterID, owner Assignment, targets []Assignment, highestTag register.Tag) *Placement {
 	slices.SortStableFunc(targets, func(a, b Assignment) int { return a.Tag.Compare(b.Tag) })
-	placement := &Placement{Owner: owner, Targets: targets, HighestTag: highestTag}
+	placement := &Placement{Cluster: cluster, Owner: owner, Targets: targets, HighestTag: highestTag}
 	var encoded []byte
 	for _, assignment := range append([]Assignment{owner}, targets...) {
 		encoded = register.AppendTag(binary.LittleEndian.AppendUint64(encoded, uint64(assignment.Group)),
@@ -61,6 +63,17 @@ func (p *Placement) withThresholds(thresholds register.Thresholds) *Placement {
 	changed := *p
 	changed.Thresholds, changed.Fingerprint = thresholds, xxhash.Sum64(encoded)
 	return &changed
+}
+
+// moveSequence is the sequence of the tag of every move. Release 0.4.0 reads it as a time, after which it expects no
+// forced recovery.
+const moveSequence = 9e18
+
+// NewMoveTarget returns the target of a move of the shards with placement p to destination. Concurrent moves have equal
+// tags only if they have the same destination.
+func (p *Placement) NewMoveTarget(counter uint64, destination GroupID) Assignment {
+	writerID := (bits.RotateLeft64(uint64(p.Owner.Group), 1) ^ uint64(destination)) << 1
+	return Assignment{destination, register.Tag{Counter: counter, Sequence: moveSequence, WriterID: writerID}}
 }
 
 // Contains reports whether group is the owner or an active target.
@@ -135,7 +148,8 @@ func (d *Directory) computePlacement(shard int) *Placement {
 			targets = append(targets, Assignment{Group: target.Key.Group, Tag: target.Tag})
 		}
 	}
-	placement := newPlacement(Assignment{Group: owner.GetOwner(), Tag: owner.Tag}, targets, highestTag)
+	placement := newPlacement(d.Manifest.ClusterID, Assignment{Group: owner.GetOwner(), Tag: owner.Tag}, targets,
+		highestTag)
 	return placement.withThresholds(d.placements[shard].Thresholds)
 }
 

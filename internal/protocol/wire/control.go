@@ -16,7 +16,8 @@ const maxMessageBytes = 128 << 10
 // Message is the JSON part of a control request or reply. Unknown fields are ignored, so releases can add fields.
 type Message interface {
 	Empty | NodeStatus | ExchangeReply | JoinRequest | ProbeRequest | ProbeReply |
-		TransferRequest | TransferReply | MoveRequest | HotNames | Announcements | ForwardRequest | ForwardReply
+		TransferRequest | TransferReply | MoveRequest | HotNames | Announcements | ForwardRequest | ForwardReply |
+		RebuildRequest
 }
 
 // Method describes one control request. Its body and the body of its reply are:
@@ -37,7 +38,7 @@ var (
 	// payloads are encoded by EncodeExchange.
 	ExchangeDirectory = Method[Empty, ExchangeReply]{Kind: 5, Role: platform.RoleClient}
 	// Join makes a node a member (R19, R20). The request payload is encoded by EncodeDirectory. Every mode but the
-	// invitation, which has neither Replace nor Force, needs platform.RoleAdmin.
+	// invitation, which has neither Replace nor Ballot, needs platform.RoleAdmin.
 	Join = Method[JoinRequest, Empty]{Kind: 6, Role: platform.RoleNode}
 	// Probe exchanges the state that R17 and R18 need.
 	Probe = Method[ProbeRequest, ProbeReply]{Kind: 7, Role: platform.RoleNode}
@@ -53,6 +54,8 @@ var (
 	// Forward passes a request to another member of the node's group, and returns its reply. Release 0.3.0 refuses it.
 	// StatusOverloaded reports that the member may still run, and that the caller should ask again.
 	Forward = Method[ForwardRequest, ForwardReply]{Kind: 12, Role: platform.RoleNode}
+	// Rebuild performs one RebuildStep (R19). Release 0.4.0 refuses it.
+	Rebuild = Method[RebuildRequest, Empty]{Kind: 32, Role: platform.RoleAdmin}
 )
 
 // EncodeControl returns the body of a control request or reply.

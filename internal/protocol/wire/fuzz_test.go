@@ -21,7 +21,7 @@ func FuzzParseFrame(f *testing.F) {
 	f.Add(AppendQuery(nil, "driver/1", 7, 1, true))
 	f.Add(AppendAnswer(nil, register.Version{Tag: tag, Mark: tag.Counter + 1}, AnswerExists|AnswerHasValue, []byte("value")))
 	f.Add(register.AppendRecord(AppendStorePrefix(nil, 1, func(int) uint64 { return 7 }), "driver/1", tag, 0, []byte("value")))
-	f.Add(EncodeControl(JoinRequest{Force: []string{"a"}}, nil))
+	f.Add(EncodeControl(JoinRequest{Ballot: 1, IsLost: true}, nil))
 	f.Add(EncodeDirectory(changed))
 	f.Add(EncodeExchange(changed, directory.Digests{}, 0))
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -20,6 +20,7 @@ const (
 	StateUninitialized State = "uninitialized"
 	StateRecovering    State = "recovering"
 	StateServing       State = "serving"
+	StateSealed        State = "sealed"
 	StateRetired       State = "retired"
 	StateFailed        State = "failed"
 	StateUnreachable   State = "unreachable"
@@ -46,6 +47,13 @@ type NodeStatus struct {
 	ReplacedAddress string `json:"replaced_address,omitempty"`
 	// ReplacedHost is the host name that belongs to ReplacedAddress.
 	ReplacedHost string `json:"replaced_host,omitempty"`
+	// Origin and Ballot are those of the directory.Ancestry of the node's cluster. Release 0.4.0 omits them.
+	Origin directory.ClusterID `json:"origin,omitzero"`
+	Ballot uint64              `json:"ballot,omitzero"`
+	// Seal is zero unless the node is in StateSealed, or about to be.
+	Seal Seal `json:"seal,omitzero"`
+	// SupportsRebuild is false up to release 0.4.0.
+	SupportsRebuild bool `json:"supports_rebuild,omitempty"`
 	// HasData reports that the disk has belonged to a group, even if the node has lost its identity.
 	HasData       bool                    `json:"has_data"`
 	GroupManifest directory.GroupManifest `json:"group_manifest,omitzero"`
@@ -130,9 +138,13 @@ type JoinRequest struct {
 	// ReplacedIncarnation is the highest incarnation that Replace covers. Zero means the one in the request's directory
 	// and its restarts, which a directory omits unless it was exchanged for this group.
 	ReplacedIncarnation register.Tag `json:"replaced_incarnation,omitzero"`
-	// Force makes a node that does not serve merge the disks at these addresses and then trust its own (R19). The first
-	// five are the nodes of the members by index. Any others are retired nodes of the group. It implies Replace.
-	Force []string `json:"force,omitempty"`
+	// Ballot, unless zero, makes a node with that Seal.Ballot adopt the request's cluster (R19).
+	Ballot uint64 `json:"ballot,omitempty"`
+	// IsLost makes the node the untrusted member of a lost group, with the incarnation in the request's directory. It
+	// needs Ballot, and also applies to an uninitialized node.
+	IsLost bool `json:"is_lost,omitempty"`
+	// HasQuorum reports that three members of the inviting group serve, so that the invited disk is not needed.
+	HasQuorum bool `json:"has_quorum,omitempty"`
 }
 
 // Progress is the pair that R18 compares to detect a disk that was rolled back.

@@ -19,12 +19,14 @@ const (
 	StatusNoSpace
 	// StatusNoRoute is the answer of a relay that has no connection to the target.
 	StatusNoRoute
+	// StatusRebuilt is the answer of a serving node to a request for a predecessor of its cluster (R19).
+	StatusRebuilt
 )
 
 var statusNames = [...]string{
 	"ok", "refused", "node is uninitialized", "wrong cluster or member", "node is not serving", "permission denied",
 	"placement mismatch", "group is draining", "node is overloaded", "node has no space",
-	"relay cannot reach the node",
+	"relay cannot reach the node", "cluster has been rebuilt",
 }
 
 // Error implements error.

@@ -80,9 +80,19 @@ func (c *cluster) addReplacement(old *machine) *machine {
 }
 
 func newGroupRecover(group directory.GroupID, emptyMachines ...*machine) procedure {
-	options := admin.RecoverOptions{Group: group, EmptyAddresses: listAddresses(emptyMachines)}
-	return procedure{fmt.Sprintf("group recover %v", group), func(client *admin.Client) error {
-		return discardResult(client.RecoverGroup(context.Background(), options))
+	return newRebuild([]directory.GroupID{group}, emptyMachines...)
+}
+
+func newRebuild(groups []directory.GroupID, emptyMachines ...*machine) procedure {
+	options := admin.RecoverOptions{Groups: groups, EmptyAddresses: listAddresses(emptyMachines)}
+	return procedure{fmt.Sprintf("group recover %v", groups), func(client *admin.Client) error {
+		return discardResult(client.RecoverGroups(context.Background(), options))
+	}}
+}
+
+func newRebuildAbort() procedure {
+	return procedure{"group recover --abort", func(client *admin.Client) error {
+		return discardResult(client.AbortRebuild(context.Background(), admin.RecoverOptions{}))
 	}}
 }
 

@@ -8,10 +8,13 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/directory"
 )
 
-// acceptDataLoss follows the forced recovery of groups. It checks the history, and restarts that of each name that they
+// acceptDataLoss follows the rebuild of groups. It checks the history, and restarts that of each name that they
 // have owned from the state that a new client reads. The earlier clients then continue with their cached directories.
 func (r *run) acceptDataLoss(groups []directory.GroupID) {
-	r.Fail(r.checkHistory())
+	r.awaitProgress("the calls from before the rebuild", func() bool {
+		return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
+	})
+	r.Fail(r.checkRetainedHistory(groups))
 	r.countOutcomes()
 	reader := r.startClient(livenessTimeout / 2)
 	if !r.awaitProgress("a new client to connect", reader.isReady) {
@@ -39,6 +42,16 @@ func (r *run) acceptDataLoss(groups []directory.GroupID) {
 		}
 	}
 	r.recorder.operations = slices.Concat(initialWrites, retained, reads)
+}
+
+// checkRetainedHistory is checkHistory without the names that lostGroups have owned.
+func (r *run) checkRetainedHistory(lostGroups []directory.GroupID) error {
+	all := r.recorder.operations
+	defer func() { r.recorder.operations = all }()
+	r.recorder.operations = slices.DeleteFunc(slices.Clone(all), func(recorded *operation) bool {
+		return r.versions.hasHadOwner(r.getShard(recorded.name), lostGroups)
+	})
+	return r.checkHistory()
 }
 
 // hasHadOwner reports whether any version of the owner register of shard names one of groups.

@@ -63,7 +63,7 @@ func (r *run) mayDamage(victim *machine) bool {
 	members, damaged := r.listMembers(r.versions.merged, group), quorum.SetOf(victim.target.MemberIndex)
 	for _, m := range r.machines {
 		// A node that has never served may be about to replace its member.
-		if m.target.Group == group && (m.isDamaged || m.isDecommissioned) &&
+		if m.target.Group == group && (m.isDamaged || m.isDecommissioned || m.isInPredecessor()) &&
 			(!m.hasServed || slices.Contains(members, m)) {
 			damaged |= quorum.SetOf(m.target.MemberIndex)
 		}

@@ -48,7 +48,7 @@ func (c *cluster) mergeRunningDirectories() (merged *directory.Directory) {
 		case merged == nil:
 			merged = current.snapshot.Directory
 		default:
-			merged = merged.Merge(current.snapshot.Directory.Registers())
+			merged = mergeLatest(merged, current.snapshot.Directory)
 		}
 	}
 	return merged
@@ -66,12 +66,13 @@ func (c *cluster) hasRecovered() bool {
 		members = append(members, c.listMembers(merged, group)...)
 	}
 	return !slices.ContainsFunc(c.machines, func(m *machine) bool {
-		isSpare := (m.getState() == wire.StateRetired || m.getState() == wire.StateUninitialized) &&
+		isLeftBehind := m.snapshot != nil && m.isInPredecessor()
+		isSpare := (m.getState() == wire.StateRetired || m.getState() == wire.StateUninitialized || isLeftBehind) &&
 			!slices.Contains(members, m)
 		isUnrecoverable := m.getState() == wire.StateRecovering &&
 			merged.GetGroupState(m.target.Group) == directory.GroupRemoved &&
 			findUntrustedMembers(c.listMembers(merged, m.target.Group)).IsQuorum()
-		return !m.isDecommissioned && !areServing(m) && !isSpare && !isUnrecoverable
+		return !m.isDecommissioned && (!areServing(m) || isLeftBehind) && !isSpare && !isUnrecoverable
 	})
 }
 
@@ -105,12 +106,7 @@ func (r *run) restoreGroups() {
 		r.isOver = true
 		return
 	}
-	var forced []directory.GroupID
-	for _, group := range current.ListLiveGroups() {
-		if r.restoreQuorum(group, r.listMembers(current, group)) {
-			forced = append(forced, group)
-		}
-	}
+	r.finishRebuild(current)
 	current = r.mergeRunningDirectories()
 	for _, group := range current.ListLiveGroups() {
 		for memberIndex, member := range r.listMembers(current, group) {
@@ -119,8 +115,8 @@ func (r *run) restoreGroups() {
 			}
 		}
 	}
-	if r.awaitProgress("every member to serve", r.hasRecovered) && len(forced) > 0 {
-		r.acceptDataLoss(forced)
+	if r.awaitProgress("every member to serve", r.hasRecovered) && len(r.operator.lostGroups) > 0 {
+		r.acceptDataLoss(r.operator.lostGroups)
 	}
 }
 
@@ -139,34 +135,4 @@ func (r *run) requireReplacement(group directory.GroupID, memberIndex int, old *
 	if !isEarlierReplacement || !isRefused {
 		r.awaitSuccess(started)
 	}
-}
-
-// restoreQuorum runs group recover if group has no quorum, which only three untrusted disks may cause (R19).
-func (r *run) restoreQuorum(group directory.GroupID, members []*machine) (isForced bool) {
-	var serving quorum.Set
-	for memberIndex, member := range members {
-		if areServing(member) {
-			serving |= quorum.SetOf(memberIndex)
-		}
-	}
-	if serving.IsQuorum() {
-		return false
-	}
-	if !findUntrustedMembers(members).IsQuorum() {
-		r.Fail(fmt.Errorf("%w: group %v has three trusted disks and no quorum; nodes:%s",
-			errNoProgress, group, r.describeMachines()))
-		return false
-	}
-	var emptyMachines []*machine
-	for _, member := range members {
-		if member.isDecommissioned {
-			emptyMachines = append(emptyMachines, r.addReplacement(member))
-		}
-	}
-	r.counts["outcome: group recover"]++
-	r.awaitProgress("the calls from before the loss", func() bool {
-		return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
-	})
-	r.requireCommand(newGroupRecover(group, emptyMachines...))
-	return true
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 
 // directoryVersions records every version of an owner or member register that any node has made durable.
 type directoryVersions struct {
-	// merged holds the highest version of each register. It is nil before the first node joins.
+	// merged holds the highest version of each register in the latest cluster. It is nil before the first node joins.
 	merged *directory.Directory
 	// byKey omits the versions that the manifest implies. Each list is in ascending order of tag.
 	byKey map[directory.Key][]directoryVersion
@@ -39,7 +40,7 @@ func (v *directoryVersions) record(source *directory.Directory, now int64) {
 		v.merged, v.byKey = source, make(map[directory.Key][]directoryVersion)
 	}
 	registers := source.Registers()
-	v.merged = v.merged.Merge(registers)
+	v.merged = mergeLatest(v.merged, source)
 	for _, entry := range registers {
 		if entry.Key.Kind != directory.KindOwner && entry.Key.Kind != directory.KindMember {
 			continue
@@ -51,6 +52,17 @@ func (v *directoryVersions) record(source *directory.Directory, now int64) {
 			v.byKey[entry.Key] = slices.Insert(versions, index, readVersion(source, entry.Key, now))
 		}
 	}
+}
+
+// mergeLatest merges two directories of one cluster, and otherwise returns that of the successor.
+func mergeLatest(a, b *directory.Directory) *directory.Directory {
+	switch cmp.Compare(a.Manifest.Ancestry.Ballot, b.Manifest.Ancestry.Ballot) {
+	case -1:
+		return b
+	case 1:
+		return a
+	}
+	return a.Merge(b.Registers())
 }
 
 // locationRead is the part of one Lookup that reports one directory register.

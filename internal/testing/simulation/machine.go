@@ -10,6 +10,7 @@ import (
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
@@ -26,7 +27,7 @@ type machine struct {
 
 	// host is nil while no process runs. node and snapshot are nil until the process has opened its data directory.
 	host     *network.Host
-	node     *node.Node
+	node     *node.Process
 	snapshot *replica.Snapshot
 	// target is the member that the node last was.
 	target wire.Target
@@ -37,6 +38,8 @@ type machine struct {
 	isDamaged  bool
 	wasDamaged bool
 	hasServed  bool
+	// servedCluster is the latest cluster in which the node has served.
+	servedCluster directory.ClusterID
 }
 
 // start starts the node, unless it runs or the machine is decommissioned.
@@ -63,7 +66,7 @@ func (m *machine) start() {
 	}
 	host.Go(func() {
 		var err error
-		m.node, err = node.Open(config)
+		m.node, err = node.Start(config)
 		switch {
 		case err == nil:
 			host.Listen(m.node)
@@ -129,6 +132,9 @@ func (m *machine) observeSnapshot() {
 	c, previous, current := m.cluster, m.snapshot, m.node.Snapshot()
 	m.snapshot = current
 	if current.State == wire.StateUninitialized {
+		if previous != nil && previous.State != wire.StateUninitialized { // The node has erased its disk (R19, R20).
+			m.markDamaged()
+		}
 		return
 	}
 	m.target = current.Target
@@ -138,8 +144,10 @@ func (m *machine) observeSnapshot() {
 	own, highest := current.Metadata.Incarnation, c.versions.merged.GetGroup(m.target.Group).View[m.target.MemberIndex]
 	switch {
 	case current.State == wire.StateServing:
-		m.isDamaged, m.hasServed = false, true
+		m.isDamaged, m.hasServed, m.servedCluster = false, true, current.Target.Cluster
 	case current.IsTrusted || m.isDamaged:
+	case own.Sequence != 0 && own.Sequence == current.Metadata.Manifest.Ancestry.Ballot && m.servedCluster != current.Target.Cluster:
+		m.markDamaged() // It is a member of a lost group.
 	case own.Counter < highest.Counter || (own.Less(highest) && m.wasDamaged):
 		// The node has been replaced, or a peer has revealed an incarnation that earlier damage erased from this disk.
 		m.markDamaged()

@@ -19,6 +19,8 @@ type operator struct {
 	commands         []*command
 	addedFounders    []*machine
 	replacementCount int
+	// lostGroups may have lost acknowledged writes in a rebuild.
+	lostGroups []directory.GroupID
 }
 
 var moveAction = fault{"move", injectCommand(func(r *run) procedure {

@@ -109,6 +109,10 @@ func (r *run) drawFaults() {
 	} else {
 		candidates = append(candidates, lastingClockFaults...)
 	}
+	if r.DrawBool(1.0 / 3) {
+		r.faults = append(r.faults, rebuildActions...)
+		candidates = append(candidates, rebuildActions...)
+	}
 	if len(r.relays) > 0 {
 		candidates = slices.Concat(candidates, relayFaults, relayFaults)
 	}

@@ -1,0 +1,281 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// disk is an answering node of the cluster or of one of its predecessors.
+type disk struct {
+	wire.NodeStatus
+	// mayAdopt reports that its directory can be brought into the successor (R19).
+	mayAdopt bool
+}
+
+// namedGroup is a group of RecoverOptions.Groups that stays in the cluster.
+type namedGroup struct {
+	id     directory.GroupID
+	isLost bool
+	// members has a node for each member index. Only a group that is not lost may lack one.
+	members [quorum.MemberCount]wire.NodeStatus
+}
+
+// rebuildPlan is what RecoverGroups has to do, given one probeRound.
+type rebuildPlan struct {
+	*probeRound
+	disks  []disk
+	groups []*namedGroup
+	// intactGroups have three trusted disks. removedGroups are lost, and have no node at all.
+	intactGroups, removedGroups []directory.GroupID
+	needsRebuild                bool
+}
+
+func (p *rebuildPlan) getClusterID() directory.ClusterID {
+	return p.connection.Directory().Manifest.ClusterID
+}
+
+func (p *rebuildPlan) hasIntactGroup() bool { return len(p.intactGroups) > 0 }
+
+func (p *rebuildPlan) listLostGroups() []*namedGroup {
+	return slices.DeleteFunc(slices.Clone(p.groups), func(group *namedGroup) bool { return !group.isLost })
+}
+
+func (r *rebuild) probeAndPlan(ctx context.Context) (*rebuildPlan, error) {
+	// This waits for the listed nodes, and validates their addresses.
+	listed, err := r.fetchCandidates(ctx, slices.Concat(r.EmptyAddresses, r.RetiredAddresses))
+	if err != nil {
+		return nil, err
+	}
+	s, err := r.probeCluster(ctx, r.getCallTimeout())
+	if err != nil {
+		return nil, err
+	}
+	if len(s.getSecret()) == 0 {
+		return nil, errNotAdmin
+	}
+	for _, node := range listed {
+		if s.byAddress[node.Address] == nil { // It was listed under another address than it advertises.
+			s.byAddress[node.Address] = &probe{address: node.Address, node: node}
+		}
+	}
+	r.readDirectories(ctx, s)
+	return r.planRebuild(ctx, s)
+}
+
+// listDisks returns each node of the cluster and of its predecessors once.
+func (s *probeRound) listDisks() (disks []disk) {
+	manifest, isListed := s.connection.Directory().Manifest, make(map[uint64]bool)
+	for _, answer := range s.probes {
+		node := answer.node
+		if answer.err == nil && node.State != wire.StateFailed && !isListed[node.StartID] &&
+			(node.Cluster == manifest.ClusterID || manifest.Ancestry.Succeeds(node.Cluster)) {
+			disks, isListed[node.StartID] = append(disks, disk{node, node.Cluster == manifest.ClusterID}), true
+		}
+	}
+	return disks
+}
+
+// readDirectories merges the whole directory of each node of the cluster. A node for which that fails counts as silent.
+func (c *Client) readDirectories(ctx context.Context, s *probeRound) {
+	clusterID := s.connection.Directory().Manifest.ClusterID
+	_ = c.runConcurrently(len(s.probes), func(index int) error {
+		if answer := s.probes[index]; answer.err == nil && answer.node.Cluster == clusterID &&
+			answer.node.State != wire.StateFailed {
+			endpoint := c.getEndpoint(answer.address)
+			endpoint.Target = answer.node.Target
+			answer.err = c.retryCall(ctx, func() error {
+				_, err := rpc.SyncDirectory(endpoint, s.connection)
+				return err
+			})
+		}
+		return nil
+	})
+}
+
+// checkPredecessors sets mayAdopt for the disks of predecessors, which an interrupted rebuild has left or missed.
+func (r *rebuild) checkPredecessors(ctx context.Context, p *rebuildPlan) {
+	current := p.connection.Directory()
+	_ = r.runConcurrently(len(p.disks), func(index int) error {
+		checked := &p.disks[index]
+		intactGroup, isNamed := checked.Group, slices.Contains(r.Groups, checked.Group)
+		if checked.mayAdopt || (!isNamed && !current.Manifest.Ancestry.ContinuesGroup(checked.Cluster, checked.Group)) {
+			return nil
+		} else if isNamed {
+			intactGroup = 0
+		}
+		earlier, err := cluster.Connect(ctx, r.pool, []string{checked.Address})
+		checked.mayAdopt = err == nil && earlier.Directory().Manifest.ClusterID == checked.Cluster &&
+			current.Covers(earlier.Directory(), intactGroup)
+		return nil
+	})
+}
+
+// isTrusted reports whether d counts toward R17 under current, or would after it has adopted that.
+func (d *disk) isTrusted(current *directory.Directory) bool {
+	isContinued := d.Cluster == current.Manifest.ClusterID || current.Manifest.Ancestry.ContinuesGroup(d.Cluster, d.Group)
+	return d.mayAdopt && isContinued && d.IsTrusted && !d.Incarnation.Less(current.GetGroup(d.Group).View[d.MemberIndex])
+}
+
+// groupDisks classifies the member indexes of one group.
+type groupDisks struct {
+	// trusted is the union of current and those that are still in a predecessor.
+	trusted, current quorum.Set
+	// answering also has the members that are untrusted or empty.
+	answering quorum.Set
+	hasDisk   bool
+}
+
+// classifyDisks returns the groupDisks of each live group.
+func classifyDisks(s *probeRound, disks []disk) map[directory.GroupID]*groupDisks {
+	current, byGroup := s.connection.Directory(), make(map[directory.GroupID]*groupDisks)
+	for _, id := range current.ListLiveGroups() {
+		byGroup[id] = new(groupDisks)
+		for memberIndex, address := range current.GetGroup(id).Addresses() {
+			if answer := s.byAddress[address]; answer != nil && answer.node.State == wire.StateUninitialized {
+				byGroup[id].answering |= quorum.SetOf(memberIndex)
+			}
+		}
+	}
+	for _, classified := range disks {
+		sets, member := byGroup[classified.Group], quorum.SetOf(classified.MemberIndex)
+		if sets == nil {
+			continue
+		}
+		sets.hasDisk = true
+		group := current.GetGroup(classified.Group)
+		if classified.mayAdopt && (classified.Address == group.Members[classified.MemberIndex].Address ||
+			!classified.Incarnation.Less(group.View[classified.MemberIndex])) {
+			sets.answering |= member
+		}
+		if classified.isTrusted(current) {
+			sets.trusted |= member
+			if classified.Cluster == current.Manifest.ClusterID {
+				sets.current |= member
+			}
+		}
+	}
+	return byGroup
+}
+
+// planRebuild validates the options against s.
+func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan, error) {
+	p, current := &rebuildPlan{probeRound: s, disks: s.listDisks()}, s.connection.Directory()
+	r.checkPredecessors(ctx, p)
+	byGroup := classifyDisks(s, p.disks)
+	for index, id := range r.Groups {
+		switch state := current.GetGroupState(id); {
+		case state == directory.GroupUnknown || (state == directory.GroupRemoved && len(r.Groups) == 1):
+			return nil, newUnknownGroupError(id)
+		case state != directory.GroupRemoved && !slices.Contains(r.Groups[:index], id):
+			p.groups = append(p.groups, &namedGroup{id: id, isLost: !byGroup[id].trusted.IsQuorum()})
+		}
+	}
+	p.needsRebuild = len(p.listLostGroups()) > 0 || slices.ContainsFunc(p.disks, func(d disk) bool {
+		return d.Cluster == current.Manifest.ClusterID && d.Seal != wire.Seal{}
+	})
+	var refusals []error
+	for _, id := range current.ListLiveGroups() {
+		switch sets := byGroup[id]; {
+		case sets.trusted.IsQuorum():
+			p.intactGroups = append(p.intactGroups, id)
+			p.needsRebuild = p.needsRebuild || !sets.current.IsQuorum()
+		// A group that is not named stays unavailable. The rebuild must not leave a disk behind that could restore it.
+		case sets.answering != quorum.AllMembers && !slices.Contains(r.Groups, id):
+			refusals = append(refusals, fmt.Errorf("%w: group %v has %d trusted disks that answer, and needs %d; "+
+				"start its members %v, or name it too if it has lost its disks or was removed",
+				register.ErrUnavailable, id, bits.OnesCount8(uint8(sets.trusted)), quorum.Size,
+				current.GetGroup(id).Addresses()))
+		}
+	}
+	if index := slices.IndexFunc(p.disks, func(d disk) bool { return !d.mayAdopt }); index >= 0 && len(refusals) > 0 {
+		refusals = slices.Insert(refusals, 0, fmt.Errorf("%s has changes that cluster %v lacks; if the rebuild that "+
+			"formed that cluster was aborted, delete the data directories of the nodes that joined it",
+			p.disks[index].Address, current.Manifest.ClusterID))
+	}
+	if p.needsRebuild && len(refusals) > 0 {
+		return nil, joinFirstErrors(refusals)
+	}
+	if err := r.assignMembers(p, byGroup); err != nil || !p.needsRebuild {
+		return p, err
+	}
+	return p, p.checkNodes()
+}
+
+// checkNodes fails if a node of the rebuild runs an older release, or a new member is too small.
+func (p *rebuildPlan) checkNodes() error {
+	var nodes []wire.NodeStatus
+	for _, listed := range p.disks {
+		nodes = append(nodes, listed.NodeStatus)
+	}
+	var failures []error
+	for _, group := range p.listLostGroups() {
+		sources := slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeStatus) bool { return node.Group != group.id })
+		for _, member := range group.members {
+			if isInitialized(member) {
+				continue
+			}
+			nodes = append(nodes, member)
+			if err := checkCapacity(member, sources); err != nil {
+				failures = append(failures, err)
+			}
+		}
+	}
+	for _, node := range nodes {
+		if !node.SupportsRebuild {
+			failures = append(failures,
+				fmt.Errorf("%s runs the older version %q, which cannot take part in a rebuild; upgrade it",
+					node.Address, node.Version))
+		}
+	}
+	return joinFirstErrors(failures)
+}
+
+// newJoinRequest returns the request that makes an empty node a member of group.
+func (p *rebuildPlan) newJoinRequest(group *namedGroup, memberIndex int) wire.JoinRequest {
+	manifest := findGroupManifest(p.connection.Directory(), group.id, group.members[:])
+	return wire.JoinRequest{Group: manifest, MemberIndex: memberIndex, Secret: p.getSecret()}
+}
+
+// findGroupManifest returns the manifest of group, or a substitute without node IDs if no member holds it any more.
+func findGroupManifest(
+	current *directory.Directory, group directory.GroupID, members []wire.NodeStatus,
+) directory.GroupManifest {
+	if index := slices.IndexFunc(members, isInitialized); index >= 0 {
+		return members[index].GroupManifest
+	}
+	manifest := directory.GroupManifest{ExplicitID: uint64(group)}
+	for memberIndex, member := range current.GetGroup(group).Members {
+		manifest.Founders[memberIndex].Member = member
+	}
+	return manifest
+}
+
+func (p *rebuildPlan) describe(current *directory.Directory) RecoverResult {
+	result := RecoverResult{IsForced: p.needsRebuild, Cluster: current.Manifest.ClusterID, RemovedGroups: p.removedGroups}
+	if p.needsRebuild {
+		result.PausedNodeCount = len(p.disks)
+	}
+	for _, group := range p.groups {
+		described := GroupMembers{Group: group.id, Members: current.GetGroup(group.id).Members}
+		for memberIndex, node := range group.members {
+			if node.Address != "" {
+				described.Members[memberIndex] = node.Member
+			}
+		}
+		result.Groups = append(result.Groups, described)
+		result.GroupMembers = result.Groups[0]
+		if group.isLost {
+			result.LostGroups = append(result.LostGroups, group.id)
+		}
+	}
+	return result
+}

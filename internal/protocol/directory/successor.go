@@ -1,0 +1,94 @@
+package directory
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// maxPredecessorCount keeps an Ancestry within the 64 KiB of a founder's value, unless thousands of groups were lost.
+const maxPredecessorCount = 64
+
+// Ancestry is the part of a manifest that names the clusters from which it was rebuilt (R19).
+type Ancestry struct {
+	// Origin is the cluster that init formed.
+	Origin ClusterID `json:"origin,omitzero"`
+	// Ballot identifies the command that formed the cluster, and exceeds those of its predecessors. It is 0 after init.
+	Ballot uint64 `json:"ballot,omitzero"`
+	// Predecessors is in the order of the rebuilds.
+	Predecessors []Predecessor `json:"predecessors,omitempty"`
+}
+
+// Predecessor is a cluster that has been rebuilt.
+type Predecessor struct {
+	Cluster    ClusterID `json:"cluster"`
+	LostGroups []GroupID `json:"lost_groups,omitempty"`
+}
+
+// Succeeds reports whether the cluster was rebuilt from cluster, directly or not.
+func (a Ancestry) Succeeds(cluster ClusterID) bool { return a.findPredecessor(cluster) >= 0 }
+
+// ContinuesGroup reports whether the cluster was rebuilt from cluster, and group was intact at each rebuild since.
+func (a Ancestry) ContinuesGroup(cluster ClusterID, group GroupID) bool {
+	index := a.findPredecessor(cluster)
+	return index >= 0 && !slices.ContainsFunc(a.Predecessors[index:], func(predecessor Predecessor) bool {
+		return slices.Contains(predecessor.LostGroups, group)
+	})
+}
+
+func (a Ancestry) findPredecessor(cluster ClusterID) int {
+	return slices.IndexFunc(a.Predecessors, func(predecessor Predecessor) bool { return predecessor.Cluster == cluster })
+}
+
+// NewSuccessor returns a manifest that implies the same registers as m, and has another cluster ID.
+//
+// The ancestry is a fourth field in the value of the first founder. Release 0.4.0 takes it for a part of the host name,
+// and so derives the same cluster ID and can join or use the successor.
+func (m *Manifest) NewSuccessor(ballot uint64, lostGroups []GroupID) (*Manifest, error) {
+	predecessors := append(slices.Clone(m.Ancestry.Predecessors), Predecessor{m.ClusterID, lostGroups})
+	ancestry, err := json.Marshal(Ancestry{
+		Origin: m.Ancestry.Origin, Ballot: ballot,
+		Predecessors: predecessors[max(len(predecessors)-maxPredecessorCount, 0):],
+	})
+	if err != nil {
+		return nil, err
+	}
+	const lengthOffset, valueOffset = 4 + 8, 4 + founderHeaderBytes
+	value := m.Groups()[0].Founders[0].encode() + "\x00" + string(ancestry)
+	if len(value) >= 1<<16 {
+		return nil, fmt.Errorf("the list of lost groups has %d bytes, and the limit is %d", len(value), 1<<16-1)
+	}
+	valueEnd := valueOffset + int(binary.LittleEndian.Uint16(m.Encoded[lengthOffset:]))
+	length := binary.LittleEndian.AppendUint16(nil, uint16(len(value)))
+	return ParseManifest(slices.Concat(m.Encoded[:lengthOffset], length, []byte(value), m.Encoded[valueEnd:]))
+}
+
+// parseAncestry sets m.Ancestry from the host name of the first founder.
+func (m *Manifest) parseAncestry(first Member) error {
+	m.Ancestry.Origin = m.ClusterID
+	if _, encoded, hasAncestry := strings.Cut(first.Host, "\x00"); hasAncestry {
+		if err := json.Unmarshal([]byte(encoded), &m.Ancestry); err != nil {
+			return fmt.Errorf("ancestry of manifest %v is malformed: %w", m.ClusterID, err)
+		}
+	}
+	return nil
+}
+
+func (m Member) omitAncestry() Member {
+	m.Host, _, _ = strings.Cut(m.Host, "\x00")
+	return m
+}
+
+// Covers reports whether a member of group may bring earlier, the directory of a predecessor, into the cluster of d
+// (R19). Any other register could be a sweep or an owner that depends on the records of lost disks. The members of the
+// intact group itself, and the restarts of other members, depend on none.
+func (d *Directory) Covers(earlier *Directory, group GroupID) bool {
+	return !slices.ContainsFunc(earlier.Registers(), func(entry Register) bool {
+		if entry.Key.Kind == KindMember {
+			entry.Tag.WriterID = 0
+		}
+		return !d.Supersedes(entry) && (entry.Key.Kind != KindMember || entry.Key.Group != group)
+	})
+}

@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/testing/simulation/network"
+)
+
+// maxInterruptionFrameCount is about the number of frames that a rebuild of 15 nodes sends.
+const maxInterruptionFrameCount = 200
+
+// rebuildActions run group recover while the other faults continue (R19).
+var rebuildActions = []fault{
+	{"rebuild", (*run).startRebuild},
+	{"aborted rebuild", (*run).startRebuildAbort},
+}
+
+// isInPredecessor reports whether the node has missed a rebuild.
+func (m *machine) isInPredecessor() bool {
+	latest := m.cluster.versions.merged.Manifest.ClusterID
+	isErased := m.snapshot != nil && m.snapshot.State == wire.StateUninitialized
+	return !isErased && m.target.Cluster != 0 && m.target.Cluster != latest
+}
+
+// startRebuild repeats an unfinished rebuild, or recovers the groups that have lost three disks. Without either, it
+// moves a group to complete copies of its disks, whose rebuild must lose nothing.
+func (r *run) startRebuild(count func()) {
+	if len(r.operator.listRunningCommands()) >= maxRunningCommandCount {
+		return
+	}
+	current := r.versions.merged
+	groups := r.listLostGroups(current)
+	if len(groups) == 0 && slices.ContainsFunc(r.machines, (*machine).isSealed) {
+		groups = []directory.GroupID{r.drawGroup()}
+	} else if len(groups) == 0 {
+		groups = []directory.GroupID{r.drawGroup()}
+		members := r.listMembers(current, groups[0])
+		if slices.ContainsFunc(r.listGroupOf(members[0]), func(m *machine) bool { return m.isDamaged }) ||
+			!areServing(members...) || slices.ContainsFunc(members, (*machine).isInPredecessor) {
+			return
+		}
+		for _, member := range members {
+			member.damageDisk((*disk).ReplaceWithCopy)
+			member.start()
+		}
+	}
+	r.markLost(groups)
+	r.startOperatorCommand(newRebuild(groups), count)
+	if r.DrawBool(0.5) {
+		r.interruptCommand(r.operator.commands[len(r.operator.commands)-1])
+	}
+}
+
+func (m *machine) isSealed() bool { return m.getState() == wire.StateSealed }
+
+// startRebuildAbort aborts a rebuild that has ended before any node has adopted its successor.
+func (r *run) startRebuildAbort(count func()) {
+	if len(r.operator.listRunningCommands()) == 0 && slices.ContainsFunc(r.machines, (*machine).isSealed) &&
+		!slices.ContainsFunc(r.machines, func(m *machine) bool { return m.snapshot == nil || m.isInPredecessor() }) {
+		r.startOperatorCommand(newRebuildAbort(), count)
+	}
+}
+
+// interruptCommand kills victim when it has sent a random number of frames.
+func (r *run) interruptCommand(victim *command) {
+	remainingCount := r.Random.IntN(maxInterruptionFrameCount)
+	r.network.Hold(func(packet *network.Packet) bool {
+		if packet.Source == victim.Address && packet.Frame != nil {
+			if remainingCount--; remainingCount == -1 {
+				r.counts["fault: interrupted rebuild"]++
+				r.Schedule(0, victim.Crash)
+			}
+		}
+		return packet.Source == victim.Address && remainingCount < 0
+	})
+}
+
+// listLostGroups returns the groups that have no quorum and three untrusted disks.
+func (c *cluster) listLostGroups(current *directory.Directory) []directory.GroupID {
+	return slices.DeleteFunc(current.ListLiveGroups(), func(group directory.GroupID) bool {
+		return !findUntrustedMembers(c.listMembers(current, group)).IsQuorum()
+	})
+}
+
+// markLost exempts the names of groups from the checks until acceptDataLoss, if the run may damage three disks of a
+// group. In any other run, a group is lost only through complete copies.
+func (r *run) markLost(groups []directory.GroupID) {
+	if r.maxDamagedCount < quorum.Size {
+		return
+	}
+	r.Fail(r.checkRetainedHistory(r.operator.lostGroups))
+	r.operator.lostGroups = append(r.operator.lostGroups, groups...)
+}
+
+// finishRebuild runs group recover if a rebuild was interrupted, or if a group has three untrusted disks. Nothing else
+// may leave a group without a quorum (R19).
+func (r *run) finishRebuild(current *directory.Directory) {
+	groups := r.listLostGroups(current)
+	isInterrupted := slices.ContainsFunc(r.machines, func(m *machine) bool {
+		return m.isSealed() && (!m.isInPredecessor() || current.GetGroupState(m.target.Group) != directory.GroupUnknown)
+	})
+	var emptyMachines []*machine
+	for _, group := range current.ListLiveGroups() {
+		var serving quorum.Set
+		for memberIndex, member := range r.listMembers(current, group) {
+			if areServing(member) {
+				serving |= quorum.SetOf(memberIndex)
+			} else if member.isDecommissioned && slices.Contains(groups, group) {
+				emptyMachines = append(emptyMachines, r.addReplacement(member))
+			}
+		}
+		if !serving.IsQuorum() && !slices.Contains(groups, group) && !isInterrupted {
+			r.Fail(fmt.Errorf("%w: group %v has three trusted disks and no quorum; nodes:%s",
+				errNoProgress, group, r.describeMachines()))
+			return
+		}
+	}
+	if len(groups) > 0 || isInterrupted {
+		r.counts["outcome: group recover"]++
+		r.awaitProgress("the calls from before the loss", func() bool {
+			return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
+		})
+		r.eraseLeftBehindMembers(func(m *machine) bool { return !current.Covers(m.snapshot.Directory, 0) })
+		if len(groups) > 0 {
+			r.markLost(groups)
+		} else {
+			groups = current.ListLiveGroups()[:1]
+		}
+		r.requireCommand(newRebuild(groups, emptyMachines...))
+	}
+	r.eraseLeftBehindMembers(func(*machine) bool { return true })
+}
+
+// eraseLeftBehindMembers deletes the selected data directories that are at a member's address, and from before the
+// rebuild of their own group. No node does that by itself.
+func (c *cluster) eraseLeftBehindMembers(isSelected func(*machine) bool) {
+	current := c.mergeRunningDirectories()
+	for _, group := range current.ListLiveGroups() {
+		for _, member := range c.listMembers(current, group) {
+			if member.snapshot == nil {
+				continue
+			}
+			isUnknown := member.snapshot.State == wire.StateUninitialized && member.node.Status().HasData
+			isLeftBehind := member.isInPredecessor() && !current.Manifest.Ancestry.ContinuesGroup(member.target.Cluster, group)
+			if (isUnknown && len(current.Manifest.Ancestry.Predecessors) > 0) || (isLeftBehind && isSelected(member)) {
+				member.damageDisk((*disk).Wipe)
+				member.start()
+			}
+		}
+	}
+}
