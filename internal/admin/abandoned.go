@@ -17,6 +17,8 @@ type groupRepair int
 
 const (
 	repairNothing groupRepair = iota
+	// repairByJoin keeps a group whose five founders are intact, although none has joined it.
+	repairByJoin
 	// repairByErasure removes a group that has fewer than 3 trusted disks, and empties its nodes for a new one.
 	repairByErasure
 	// repairByRemoval removes a group that has no quorum, because 3 of its nodes have joined other groups.
@@ -46,7 +48,10 @@ func (c *Client) repairAbandonedGroups(
 			return err
 		}
 		repair, members := chooseRepair(s.connection.Directory(), id, nodes)
-		if repair == repairNothing || isDryRun { // Any later request can send the directory of the connection to a node.
+		if repair == repairByJoin {
+			markJoined(nodes, s.connection.Directory(), deriveManifest(members))
+		}
+		if repair <= repairByJoin || isDryRun { // Any later request can send the directory of the connection to a node.
 			continue
 		}
 		if err := removeUnusedGroup(s.connection, id, syncPlacements); err != nil {
@@ -85,9 +90,10 @@ func (c *Client) eraseNode(
 func previewRemovals(current *directory.Directory, nodes []wire.NodeStatus) *directory.Directory {
 	for _, id := range current.ListLiveGroups() {
 		repair, members := chooseRepair(current, id, nodes)
-		if repair != repairNothing {
-			current = current.Merge([]directory.Register{directory.NewGroupRegister(id, directory.GroupRemoved)})
+		if repair <= repairByJoin {
+			continue
 		}
+		current = current.Merge([]directory.Register{directory.NewGroupRegister(id, directory.GroupRemoved)})
 		for _, member := range members {
 			node := &nodes[findNodeIndex(nodes, member.Address)]
 			node.Target, node.HasData = wire.Target{}, false
@@ -149,7 +155,7 @@ func removeUnusedGroup(connection *cluster.Client, id directory.GroupID, syncPla
 	return storeState(directory.GroupRemoved)
 }
 
-// chooseRepair returns the action for the group with id. For repairByErasure, it also returns its nodes by member
+// chooseRepair returns the action for the group with id. For repairByJoin and repairByErasure, it also returns its nodes by member
 // index.
 func chooseRepair(
 	current *directory.Directory, id directory.GroupID, nodes []wire.NodeStatus,
@@ -172,7 +178,10 @@ func chooseRepair(
 	case slices.Contains(listPlacementGroups(current), id):
 	case foreignCount >= quorum.Size:
 		return repairByRemoval, nil
-	case len(members) == quorum.MemberCount && !canFormQuorum(findGroupManifest(current, id, members), members):
+	case len(members) < quorum.MemberCount:
+	case !slices.ContainsFunc(members, isInitialized) && deriveManifest(members).ID() == id:
+		return repairByJoin, members
+	case !canFormQuorum(findGroupManifest(current, id, members), members):
 		return repairByErasure, members
 	}
 	return repairNothing, nil
@@ -187,6 +196,22 @@ func canFormQuorum(manifest directory.GroupManifest, members []wire.NodeStatus) 
 		}
 	}
 	return trustedCount >= quorum.Size
+}
+
+// deriveManifest returns the group whose founders are members.
+func deriveManifest(members []wire.NodeStatus) (group directory.GroupManifest) {
+	for memberIndex, node := range members {
+		group.Founders[memberIndex] = directory.Founder{ID: node.NodeID, Member: node.Member}
+	}
+	return group
+}
+
+// markJoined changes the status of the members of group among nodes to that after their join.
+func markJoined(nodes []wire.NodeStatus, current *directory.Directory, group directory.GroupManifest) {
+	for memberIndex, address := range current.GetGroup(group.ID()).Addresses() {
+		node := &nodes[findNodeIndex(nodes, address)]
+		node.Target, node.GroupManifest = getMemberTarget(current, group.ID(), memberIndex), group
+	}
 }
 
 func findNodeIndex(nodes []wire.NodeStatus, address string) int {

@@ -99,13 +99,23 @@ func checkMoveToDrainingGroup(t *testing.T, stoppedCount int) {
 	}
 }
 
-func TestF43DelayedRepairForcesNoGroupThatHasLostData(t *testing.T) {
+// The command has seen the group unused. It has since received shards, and lost the disks of three members.
+func TestF43DelayedRepairErasesNoGroupThatHasLostData(t *testing.T) {
 	c, _ := startTestCluster(t, 1)
-	added, members := c.addProbedGroup()
+	added, _ := c.addProbedGroup()
 	delayed := c.newClient()
 	round, err := delayed.probeCluster(t.Context(), testTimeout)
 	c.requireSuccess(err)
 	c.requireSuccess(getError(c.newClient().Rebalance(t.Context(), MoveOptions{})))
-	c.wipeNodes(round.connection.Directory().GetGroup(added).Addresses()...)
-	c.requireError(delayed.restartMembers(t.Context(), round, added, members, true), "node has restarted")
+	addresses := round.connection.Directory().GetGroup(added).Addresses()
+	c.stopNodes(addresses[3:]...) // They invite no empty node meanwhile.
+	c.wipeNodes(addresses[:3]...)
+	c.startNodes(addresses[3:]...)
+	members, err := delayed.fetchCandidates(t.Context(), addresses)
+	c.requireSuccess(err)
+	_ = delayed.repairAbandonedGroups(t.Context(), round, members, false)
+	c.requireError(delayed.sendRebuildStep(t.Context(), members[4], wire.StepErase, nil), "expected removed")
+	if node, err := delayed.fetchStatus(t.Context(), addresses[4]); err != nil || node.RecordCount == 0 {
+		t.Errorf("status = %+v, %v, expected a node that has kept its records", node, err)
+	}
 }

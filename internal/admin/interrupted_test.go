@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -32,7 +33,7 @@ func TestF86FailedAddGroupSaysThatTheNewGroupHoldsData(t *testing.T) {
 	c.requireError(getError(c.newClient().AddGroup(t.Context(), options)), expected)
 
 	// No move had finished, so the wipe has lost nothing.
-	c.requireSuccess(getError(c.newClient().RecoverGroup(t.Context(), RecoverOptions{Group: group})))
+	c.requireSuccess(getError(c.newClient().RecoverGroups(t.Context(), RecoverOptions{Groups: []directory.GroupID{group}})))
 	c.requireSuccess(getError(c.newClient().AddGroup(t.Context(), options)))
 	c.checkBalanced(2)
 	c.stopNodes(options.Addresses[0])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/node"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -85,15 +86,15 @@ func TestRecoverGroupMergesRetiredDisks(t *testing.T) {
 	c.stopNodes(members[1:]...)
 	c.wipeNodes(spares[0], members[1], members[2])
 
-	options := RecoverOptions{Group: groups[0].Group, EmptyAddresses: spares[1:2], RetiredAddresses: members[:1]}
-	if _, err := c.newClient().RecoverGroup(t.Context(), options); !errors.Is(err, register.ErrUnavailable) {
+	options := RecoverOptions{Groups: []directory.GroupID{groups[0].Group}, EmptyAddresses: spares[1:2], RetiredAddresses: members[:1]}
+	if _, err := c.newClient().RecoverGroups(t.Context(), options); !errors.Is(err, register.ErrUnavailable) {
 		t.Fatalf("RecoverGroup with 1 empty node for 2 stopped members = %v, expected ErrUnavailable", err)
 	}
 	options.EmptyAddresses = spares[1:]
 	c.requireSuccess(errors.Join(c.runAtOnce(2, func(_ int, client *Client) error {
-		return getError(client.RecoverGroup(t.Context(), options))
+		return getError(client.RecoverGroups(t.Context(), options))
 	})...))
-	result, err := c.newClient().RecoverGroup(t.Context(), options)
+	result, err := c.newClient().RecoverGroups(t.Context(), options)
 	c.requireSuccess(err)
 	if result.IsForced {
 		t.Error("a repeated RecoverGroup forced a group that has a quorum")
@@ -108,7 +109,7 @@ func TestRecoverAddedGroupThatLostEveryDisk(t *testing.T) {
 	c.requireSuccess(getError(c.newClient().Rebalance(t.Context(), MoveOptions{})))
 	c.wipeNodes(getAddresses(added)...)
 	recoverGroup := func(ctx context.Context, client *Client) error {
-		return getError(client.RecoverGroup(ctx, RecoverOptions{Group: added.Group}))
+		return getError(client.RecoverGroups(ctx, RecoverOptions{Groups: []directory.GroupID{added.Group}}))
 	}
 	for frameLimit := 15; !c.runUntilKilled(func(frameIndex int, _ []byte) bool {
 		return frameIndex == frameLimit

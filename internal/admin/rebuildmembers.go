@@ -114,7 +114,8 @@ func (p *rebuildPlan) completeGroup(group *namedGroup, empty []wire.NodeStatus) 
 		case group.members[memberIndex].Address != "":
 		case len(empty) > 0:
 			index := selectSubstitute(empty, member, group.members)
-			group.members[memberIndex], empty = empty[index], slices.Delete(empty, index, index+1)
+			group.members[memberIndex] = empty[index]
+			empty = slices.Delete(empty, index, index+1)
 		case !group.isLost:
 		case answer != nil && answer.err == nil:
 			return nil, fmt.Errorf("%w; name a substitute for that member with --empty-nodes", newNotEmptyError(answer.node))

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -13,6 +14,17 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
+
+const maxProbeCount = 5
+
+var errNodeChanged = fmt.Errorf("%w: a node has joined another cluster or lost its disk during the command",
+	register.ErrUnavailable)
+
+// hasChangedIdentity reports whether err shows that a node is no longer what its probe found.
+func hasChangedIdentity(err error) bool {
+	return errors.Is(err, wire.StatusWrongTarget) || errors.Is(err, wire.StatusRebuilt) ||
+		errors.Is(err, wire.StatusUninitialized)
+}
 
 // disk is an answering node of the cluster or of one of its predecessors.
 type disk struct {
@@ -49,7 +61,17 @@ func (p *rebuildPlan) listLostGroups() []*namedGroup {
 	return slices.DeleteFunc(slices.Clone(p.groups), func(group *namedGroup) bool { return !group.isLost })
 }
 
-func (r *rebuild) probeAndPlan(ctx context.Context) (*rebuildPlan, error) {
+// probeAndPlan starts again if a node adopts a successor meanwhile, as by the last requests of an interrupted run.
+func (r *rebuild) probeAndPlan(ctx context.Context) (plan *rebuildPlan, err error) {
+	for range maxProbeCount {
+		if plan, err = r.probeAndPlanOnce(ctx); !errors.Is(err, errNodeChanged) {
+			break
+		}
+	}
+	return plan, err
+}
+
+func (r *rebuild) probeAndPlanOnce(ctx context.Context) (*rebuildPlan, error) {
 	// This waits for the listed nodes, and validates their addresses.
 	listed, err := r.fetchCandidates(ctx, slices.Concat(r.EmptyAddresses, r.RetiredAddresses))
 	if err != nil {
@@ -102,9 +124,9 @@ func (c *Client) readDirectories(ctx context.Context, s *probeRound) {
 }
 
 // checkPredecessors sets mayAdopt for the disks of predecessors, which an interrupted rebuild has left or missed.
-func (r *rebuild) checkPredecessors(ctx context.Context, p *rebuildPlan) {
+func (r *rebuild) checkPredecessors(ctx context.Context, p *rebuildPlan) error {
 	current := p.connection.Directory()
-	_ = r.runConcurrently(len(p.disks), func(index int) error {
+	return r.runConcurrently(len(p.disks), func(index int) error {
 		checked := &p.disks[index]
 		intactGroup, isNamed := checked.Group, slices.Contains(r.Groups, checked.Group)
 		if checked.mayAdopt || (!isNamed && !current.Manifest.Ancestry.ContinuesGroup(checked.Cluster, checked.Group)) {
@@ -113,8 +135,10 @@ func (r *rebuild) checkPredecessors(ctx context.Context, p *rebuildPlan) {
 			intactGroup = 0
 		}
 		earlier, err := cluster.Connect(ctx, r.pool, []string{checked.Address})
-		checked.mayAdopt = err == nil && earlier.Directory().Manifest.ClusterID == checked.Cluster &&
-			current.Covers(earlier.Directory(), intactGroup)
+		if hasChangedIdentity(err) || (err == nil && earlier.Directory().Manifest.ClusterID != checked.Cluster) {
+			return errNodeChanged
+		}
+		checked.mayAdopt = err == nil && current.Covers(earlier.Directory(), intactGroup)
 		return nil
 	})
 }
@@ -169,7 +193,12 @@ func classifyDisks(s *probeRound, disks []disk) map[directory.GroupID]*groupDisk
 // planRebuild validates the options against s.
 func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan, error) {
 	p, current := &rebuildPlan{probeRound: s, disks: s.listDisks()}, s.connection.Directory()
-	r.checkPredecessors(ctx, p)
+	if slices.ContainsFunc(s.probes, func(answer *probe) bool { return hasChangedIdentity(answer.err) }) {
+		return nil, errNodeChanged
+	}
+	if err := r.checkPredecessors(ctx, p); err != nil {
+		return nil, err
+	}
 	byGroup := classifyDisks(s, p.disks)
 	for index, id := range r.Groups {
 		switch state := current.GetGroupState(id); {
@@ -210,7 +239,7 @@ func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan,
 	return p, p.checkNodes()
 }
 
-// checkNodes fails if a node of the rebuild runs an older release, or a new member is too small.
+// checkNodes fails if a node of the rebuild runs an older release, or a substitute is too small.
 func (p *rebuildPlan) checkNodes() error {
 	var nodes []wire.NodeStatus
 	for _, listed := range p.disks {
@@ -219,12 +248,14 @@ func (p *rebuildPlan) checkNodes() error {
 	var failures []error
 	for _, group := range p.listLostGroups() {
 		sources := slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeStatus) bool { return node.Group != group.id })
+		addresses := p.connection.Directory().GetGroup(group.id).Addresses()
 		for _, member := range group.members {
 			if isInitialized(member) {
 				continue
 			}
 			nodes = append(nodes, member)
-			if err := checkCapacity(member, sources); err != nil {
+			// As in a recovery, a member that has only lost its disk may exceed its limits.
+			if err := checkCapacity(member, sources); err != nil && !slices.Contains(addresses, member.Address) {
 				failures = append(failures, err)
 			}
 		}

@@ -72,6 +72,16 @@ func (c *Client) RecoverGroups(ctx context.Context, options RecoverOptions) (Rec
 	if options.DryRun {
 		return plan.describe(plan.connection.Directory()), nil
 	}
+	result, err := r.executePlan(ctx, plan)
+	if err != nil && r.ballot != 0 {
+		if plan := r.waitForLaterRun(ctx); plan != nil {
+			return r.executePlan(ctx, plan)
+		}
+	}
+	return result, err
+}
+
+func (r *rebuild) executePlan(ctx context.Context, plan *rebuildPlan) (_ RecoverResult, err error) {
 	connection := plan.connection
 	if plan.needsRebuild {
 		if plan, connection, err = r.rebuildCluster(ctx, plan); err != nil {
@@ -81,8 +91,27 @@ func (c *Client) RecoverGroups(ctx context.Context, options RecoverOptions) (Rec
 	if err := r.waitForMembers(ctx, plan, connection); err != nil {
 		return RecoverResult{}, err
 	}
-	err = c.announceDirectory(ctx, connection)
+	err = r.announceDirectory(ctx, connection)
 	return plan.describe(connection.Directory()), err
+}
+
+// waitForLaterRun returns a plan without a rebuild if a run with a higher ballot finishes within Config.Timeout, or nil.
+func (r *rebuild) waitForLaterRun(ctx context.Context) *rebuildPlan {
+	s, err := r.probeCluster(ctx, r.getCallTimeout())
+	if err != nil || !slices.ContainsFunc(s.listDisks(), func(d disk) bool {
+		return max(d.Ballot, d.Seal.Ballot) > r.ballot
+	}) {
+		return nil
+	}
+	r.reportStep("Another run of group recover has taken over. Waiting for it.")
+	runtime := r.config.Runtime
+	for startTime := runtime.Now(); runtime.Now()-startTime < r.config.Timeout && ctx.Err() == nil; {
+		if plan, err := r.probeAndPlan(ctx); err == nil && !plan.needsRebuild {
+			return plan
+		}
+		r.sleepBeforeRetry(startTime)
+	}
+	return nil
 }
 
 // withSeeds returns a Client that shares the connections of c, and has further seeds.

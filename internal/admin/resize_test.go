@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -223,10 +222,9 @@ func TestMoveCopiesLargestValuesWithinTheRateLimit(t *testing.T) {
 }
 
 func TestSplitIntoFrames(t *testing.T) {
-	largest := transfer.Entry{Record: register.AppendRecord(nil, "name", register.Tag{}, 0,
-		make([]byte, register.MaxValueBytes))}
+	largest := register.AppendRecord(nil, "name", register.Tag{}, 0, make([]byte, register.MaxValueBytes))
 	for entryCount, expectedFrameCount := range map[int]int{0: 1, 1: 1, 7: 7} {
-		entries := make([]transfer.Entry, entryCount)
+		entries := make([]register.Record, entryCount)
 		for index := range entries {
 			entries[index] = largest
 		}

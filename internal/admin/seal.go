@@ -29,14 +29,15 @@ func (r *rebuild) sealCluster(ctx context.Context, plan *rebuildPlan) (*rebuildP
 		if plan.connection.Directory().Manifest.Ancestry.Ballot >= r.ballot {
 			return nil, errOutranked
 		}
-		hasChanged, err := r.sealNodes(ctx, plan)
-		if err != nil {
+		if err := r.sealNodes(ctx, plan); err != nil {
 			return nil, err
 		}
 		r.readDirectories(ctx, plan.probeRound)
-		if !hasChanged && plan.hasProbedAllMembers() {
-			plan, err = r.planRebuild(ctx, plan.probeRound)
-			return plan, cmp.Or(ctx.Err(), err)
+		var err error
+		if plan.hasProbedAllMembers() {
+			if plan, err = r.planRebuild(ctx, plan.probeRound); !errors.Is(err, errNodeChanged) {
+				return plan, cmp.Or(ctx.Err(), err)
+			}
 		}
 		if plan, err = r.probeAndPlan(ctx); err != nil {
 			return nil, err
@@ -50,9 +51,8 @@ func (s *probeRound) hasProbedAllMembers() bool {
 	})
 }
 
-// sealNodes seals the disks of plan, and updates their probes. A node for which that fails counts as silent from then
-// on. hasChanged reports that a node has adopted another cluster or lost its disk since its probe.
-func (r *rebuild) sealNodes(ctx context.Context, plan *rebuildPlan) (hasChanged bool, err error) {
+// sealNodes seals the disks of plan, and updates their probes. A node for which that fails counts as silent.
+func (r *rebuild) sealNodes(ctx context.Context, plan *rebuildPlan) (err error) {
 	results := make([]probe, len(plan.disks))
 	_ = r.runConcurrently(len(results), func(index int) error {
 		results[index].node, results[index].err = r.sealNode(ctx, plan.disks[index].NodeStatus)
@@ -61,8 +61,6 @@ func (r *rebuild) sealNodes(ctx context.Context, plan *rebuildPlan) (hasChanged 
 	byStartID := make(map[uint64]probe)
 	for index, result := range results {
 		byStartID[plan.disks[index].StartID] = result
-		hasChanged = hasChanged || errors.Is(result.err, wire.StatusWrongTarget) ||
-			errors.Is(result.err, wire.StatusRebuilt) || errors.Is(result.err, wire.StatusUninitialized)
 		if errors.Is(result.err, errOutranked) {
 			err = errOutranked
 		}
@@ -72,7 +70,7 @@ func (r *rebuild) sealNodes(ctx context.Context, plan *rebuildPlan) (hasChanged 
 			answer.node, answer.err = result.node, result.err
 		}
 	}
-	return hasChanged, cmp.Or(ctx.Err(), err)
+	return cmp.Or(ctx.Err(), err)
 }
 
 // sealNode returns the status of node once its records and its directory no longer change, or else a zero status.

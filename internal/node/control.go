@@ -81,6 +81,9 @@ func (n *Node) handleExchange(call controlCall[wire.Empty, wire.ExchangeReply]) 
 	if err != nil {
 		return err
 	}
+	if len(call.snapshot.Metadata.AdoptedRegisters) > 0 {
+		return wire.StatusOverloaded.Refuse("it is storing the directory of a successor")
+	}
 	if call.snapshot.State == wire.StateSealed {
 		registers = nil // The successor is based on the directory at the seal (R19).
 	}

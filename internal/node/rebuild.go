@@ -15,7 +15,7 @@ import (
 var (
 	errRestarting = wire.StatusOverloaded.Refuse("it is reopening its data directory")
 	errRestarted  = errors.New("node has restarted since the command read its status; repeat the command")
-	errOutranked  = errors.New("another run of group recover has sealed the node since")
+	errOutranked  = errors.New("node is not sealed by this run of group recover; repeat the command")
 )
 
 // sealedKinds are the control requests that a sealed node answers.

@@ -7,7 +7,6 @@ import (
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/replication"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )

@@ -232,7 +232,7 @@ func TestGroupRecoverMergesEveryDisk(t *testing.T) {
 	})
 }
 
-func TestForcedRecoveryEndsWithThreeServingPeers(t *testing.T) {
+func TestMemberOfALostGroupNeedsNoPeerThatStopsAfterTheLoad(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		a, b, c, d, e := s.getMembers()
 		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
@@ -240,7 +240,7 @@ func TestForcedRecoveryEndsWithThreeServingPeers(t *testing.T) {
 		applyToAll((*machine).start, a, b, c)
 		s.RunFor(settleDuration)
 
-		// E stops permanently after every member but A has merged its disk.
+		// E stops permanently before A has ever reached it.
 		s.holdPackets(isFrom(a.address), isTo(e))
 		s.startCommand(newGroupRecover(a.target.Group))
 		s.waitUntilServing(b, c, d)

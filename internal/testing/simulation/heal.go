@@ -79,8 +79,8 @@ func (c *cluster) hasRecovered() bool {
 // findUntrustedMembers returns the members that neither serve nor have a trusted disk.
 func findUntrustedMembers(members []*machine) (untrusted quorum.Set) {
 	for memberIndex, member := range members {
-		if !areServing(member) &&
-			(member.isDamaged || member.isDecommissioned || member.getState() == wire.StateUninitialized) {
+		if !areServing(member) && (member.isDamaged || member.isDecommissioned ||
+			member.getState() == wire.StateUninitialized || member.isOfLostGroup()) {
 			untrusted |= quorum.SetOf(memberIndex)
 		}
 	}

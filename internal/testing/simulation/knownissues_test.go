@@ -65,17 +65,6 @@ func TestF81ClonesOfUnreachableMembersReceiveNoWrite(t *testing.T) {
 	})
 }
 
-// The added group holds the value, and cannot tell the reclaimed name from one that the recovered group never had.
-func TestF80NameThatOneOwnerHasReclaimedStaysDeleted(t *testing.T) {
-	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
-		s.runOperation(s.connectClient(), coordinator.KindPut, s.names[0])
-		s.reclaimInIsolation(s.recovered, s.names[0])
-		s.reconnect(s.added[0])
-		s.RunFor(10 * time.Second)
-		s.readAllNames()
-	})
-}
-
 // E has missed one version of every record, so each range of its table differs.
 func TestF157ComparisonWithSlowMemberEndsWithinTwoGracePeriods(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
@@ -88,22 +77,5 @@ func TestF157ComparisonWithSlowMemberEndsWithinTwoGracePeriods(t *testing.T) {
 		s.limitBandwidth(30_000, isTo(e))
 		applyToAll((*machine).restart, a, b, d)
 		s.expectRestartWithin(c, 2*recovery.DefaultGracePeriod)
-	})
-}
-
-// The last move has not inherited the fork, so a member of the added group takes it for moves that it has missed.
-func TestF80ThirtyThreeMovesAndACycleEraseNoWriteOfTheOwner(t *testing.T) {
-	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
-		s.reclaimInIsolation(s.moveThirtyThreeTimes(), s.names[2])
-		s.partition.Discard()
-		s.RunFor(gossipDuration)
-		s.readAllNames()
-	})
-}
-
-// Both branches begin with a fork at one counter, and a later fork explains their different logical times.
-func TestF80ThreeRecoveriesAndThreeMovesEraseNoWriteOfTheOwner(t *testing.T) {
-	runTwoBranches(t, branchSteps{
-		earlier: []branchStep{stepRecovery}, recovered: []branchStep{1, 0, stepRecovery, 1, stepCycle},
 	})
 }

@@ -3,6 +3,8 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -10,13 +12,12 @@ import (
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
-// maxInterruptionFrameCount is about the number of frames that a rebuild of 15 nodes sends.
-const maxInterruptionFrameCount = 200
+// rebuildFramesPerNode is about the number of frames that a rebuild sends to one node.
+const rebuildFramesPerNode = 16
 
-// rebuildActions run group recover while the other faults continue (R19).
-var rebuildActions = []fault{
-	{"rebuild", (*run).startRebuild},
-	{"aborted rebuild", (*run).startRebuildAbort},
+// getRebuildActions returns the actions that run group recover while the other faults continue (R19).
+func getRebuildActions() []fault {
+	return []fault{{"rebuild", (*run).startRebuild}, {"aborted rebuild", (*run).startRebuildAbort}}
 }
 
 // isInPredecessor reports whether the node has missed a rebuild.
@@ -29,7 +30,7 @@ func (m *machine) isInPredecessor() bool {
 // startRebuild repeats an unfinished rebuild, or recovers the groups that have lost three disks. Without either, it
 // moves a group to complete copies of its disks, whose rebuild must lose nothing.
 func (r *run) startRebuild(count func()) {
-	if len(r.operator.listRunningCommands()) >= maxRunningCommandCount {
+	if len(r.operator.listRunningCommands()) > maxRunningCommandCount {
 		return
 	}
 	current := r.versions.merged
@@ -40,13 +41,17 @@ func (r *run) startRebuild(count func()) {
 		groups = []directory.GroupID{r.drawGroup()}
 		members := r.listMembers(current, groups[0])
 		if slices.ContainsFunc(r.listGroupOf(members[0]), func(m *machine) bool { return m.isDamaged }) ||
-			!areServing(members...) || slices.ContainsFunc(members, (*machine).isInPredecessor) {
+			slices.ContainsFunc(members, func(m *machine) bool {
+				return m.isDecommissioned || m.servedCluster != current.Manifest.ClusterID
+			}) {
 			return
 		}
 		for _, member := range members {
 			member.damageDisk((*disk).ReplaceWithCopy)
 			member.start()
 		}
+		r.scheduleOperatorAction(fault{"rebuild", (*run).startRebuild})
+		return
 	}
 	r.markLost(groups)
 	r.startOperatorCommand(newRebuild(groups), count)
@@ -55,24 +60,46 @@ func (r *run) startRebuild(count func()) {
 	}
 }
 
+// scheduleOperatorAction injects action after a random delay, unless the faults have been healed by then.
+func (r *run) scheduleOperatorAction(action fault) {
+	r.Schedule(r.DrawDuration(10*time.Millisecond, time.Second), func() {
+		if !r.isHealed {
+			r.injectFault(action)
+		}
+	})
+}
+
+// isOfLostGroup reports whether the node has missed a rebuild that took its group for lost.
+func (m *machine) isOfLostGroup() bool {
+	ancestry := m.cluster.versions.merged.Manifest.Ancestry
+	return m.isInPredecessor() && !ancestry.ContinuesGroup(m.target.Cluster, m.target.Group)
+}
+
 func (m *machine) isSealed() bool { return m.getState() == wire.StateSealed }
 
 // startRebuildAbort aborts a rebuild that has ended before any node has adopted its successor.
 func (r *run) startRebuildAbort(count func()) {
-	if len(r.operator.listRunningCommands()) == 0 && slices.ContainsFunc(r.machines, (*machine).isSealed) &&
-		!slices.ContainsFunc(r.machines, func(m *machine) bool { return m.snapshot == nil || m.isInPredecessor() }) {
+	isRebuild := func(running *command) bool { return strings.HasPrefix(running.procedure.description, "group recover") }
+	mayHaveAdopted := func(m *machine) bool { return !m.isDecommissioned && (m.snapshot == nil || m.isInPredecessor()) }
+	if !slices.ContainsFunc(r.operator.listRunningCommands(), isRebuild) &&
+		slices.ContainsFunc(r.machines, (*machine).isSealed) && !slices.ContainsFunc(r.machines, mayHaveAdopted) {
 		r.startOperatorCommand(newRebuildAbort(), count)
 	}
 }
 
-// interruptCommand kills victim when it has sent a random number of frames.
+// interruptCommand kills victim when it has sent a random number of frames. The operator later repeats or aborts it.
 func (r *run) interruptCommand(victim *command) {
-	remainingCount := r.Random.IntN(maxInterruptionFrameCount)
+	// Most frames precede the seal, so two of three interruptions count only those of the seal or the adoption.
+	kind, remainingCount := drawElement(r.Scheduler, 0, wire.Rebuild.Kind, wire.Join.Kind), r.Random.IntN(len(r.machines))
+	if kind == 0 {
+		remainingCount = r.Random.IntN(rebuildFramesPerNode * len(r.machines))
+	}
 	r.network.Hold(func(packet *network.Packet) bool {
-		if packet.Source == victim.Address && packet.Frame != nil {
+		if packet.Source == victim.Address && packet.Frame != nil && (kind == 0 || getFrameKind(packet) == kind) {
 			if remainingCount--; remainingCount == -1 {
 				r.counts["fault: interrupted rebuild"]++
 				r.Schedule(0, victim.Crash)
+				r.scheduleOperatorAction(drawElement(r.Scheduler, getRebuildActions()...))
 			}
 		}
 		return packet.Source == victim.Address && remainingCount < 0
@@ -145,8 +172,7 @@ func (c *cluster) eraseLeftBehindMembers(isSelected func(*machine) bool) {
 				continue
 			}
 			isUnknown := member.snapshot.State == wire.StateUninitialized && member.node.Status().HasData
-			isLeftBehind := member.isInPredecessor() && !current.Manifest.Ancestry.ContinuesGroup(member.target.Cluster, group)
-			if (isUnknown && len(current.Manifest.Ancestry.Predecessors) > 0) || (isLeftBehind && isSelected(member)) {
+			if (isUnknown && len(current.Manifest.Ancestry.Predecessors) > 0) || (member.isOfLostGroup() && isSelected(member)) {
 				member.damageDisk((*disk).Wipe)
 				member.start()
 			}

@@ -110,8 +110,8 @@ func (r *run) drawFaults() {
 		candidates = append(candidates, lastingClockFaults...)
 	}
 	if r.DrawBool(1.0 / 3) {
-		r.faults = append(r.faults, rebuildActions...)
-		candidates = append(candidates, rebuildActions...)
+		r.faults = slices.Concat(r.faults, getRebuildActions(), getRebuildActions())
+		candidates = append(candidates, getRebuildActions()...)
 	}
 	if len(r.relays) > 0 {
 		candidates = slices.Concat(candidates, relayFaults, relayFaults)

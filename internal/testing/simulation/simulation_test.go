@@ -51,7 +51,7 @@ func TestSeedSample(t *testing.T) {
 		}
 	}
 	allFaults := slices.Concat(crashFaults, relayFaults, evidentDamageFaults, silentDamageFaults, operatorActions,
-		lastingClockFaults, rebuildActions, []fault{shortClockStep, {name: "interrupted rebuild"}})
+		lastingClockFaults, getRebuildActions(), []fault{shortClockStep, {name: "interrupted rebuild"}})
 	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {
 			t.Errorf("no seed injected the fault %q", expected.name)

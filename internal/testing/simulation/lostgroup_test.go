@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
@@ -177,140 +175,6 @@ func TestF142InterruptedMoveToLostDisksDropsNoRecord(t *testing.T) {
 	})
 }
 
-// loseDisksThatKnowOfAddedGroup leaves the first group with two disks from before a group add, and returns the added
-// members. Clients and commands know only the first group.
-func (s *schedule) loseDisksThatKnowOfAddedGroup(beforeRestart func(added []*machine)) []*machine {
-	a, b, c, d, e := s.getMembers()
-	applyToAll((*machine).crash, d, e)
-	added := s.addMachines(len(s.groups[0]))
-	s.runCommand(newGroupAdd(added))
-	s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamesOfGroup(added)))
-	s.RunFor(gossipDuration)
-	s.seeds = listAddresses(s.groups[0])
-	beforeRestart(added)
-	restartWithDamage((*disk).Wipe, a, b, c)
-	applyToAll((*machine).start, d, e)
-	s.RunFor(10 * settleDuration)
-	return added
-}
-
-// listNamesOfGroup returns one name of each shard that the group of members owns.
-func (s *schedule) listNamesOfGroup(members []*machine) []string {
-	return slices.DeleteFunc(s.listNamePerShard(), func(name string) bool {
-		return s.versions.merged.GetPlacement(s.getShard(name)).Owner.Group != getGroupID(members)
-	})
-}
-
-func TestF80RecoveryLearnsOfUnknownGroup(t *testing.T) {
-	runSchedule(t, 1, func(s *schedule) {
-		s.loseDisksThatKnowOfAddedGroup(func([]*machine) {})
-		s.runCommand(newGroupRecover(getGroupID(s.groups[0])))
-		s.readAllNames()
-	})
-}
-
-func TestF80WritesSurviveTheReturnOfUnknownGroup(t *testing.T) {
-	runSchedule(t, 1, func(s *schedule) {
-		var partition *network.Rule
-		added := s.loseDisksThatKnowOfAddedGroup(func(added []*machine) {
-			partition = s.holdPackets(isFrom(listAddresses(added)...), isTo(s.groups[0]...))
-		})
-		s.runCommand(newGroupRecover(getGroupID(s.groups[0])))
-		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamesOfGroup(added)[:1]))
-		partition.Discard()
-		s.RunFor(gossipDuration)
-		s.readAllNames()
-		s.runCommand(newRebalance())
-		s.readAllNames()
-	})
-}
-
-func TestF80RecoveryNeedsOneMemberOfEveryGroup(t *testing.T) {
-	runSchedule(t, 2, func(s *schedule) {
-		a, b, c, d, e := s.getMembers()
-		applyToAll((*machine).crash, d, e)
-		s.runCommand(newMove(0, getGroupID(s.groups[1])))
-		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])
-		applyToAll((*machine).crash, s.groups[1]...)
-		restartWithDamage((*disk).Wipe, a, b, c)
-		applyToAll((*machine).start, d, e)
-		s.RunFor(time.Second)
-		recoverGroup := newGroupRecover(a.target.Group)
-		if err := s.runFailingCommand(recoverGroup); !errors.Is(err, register.ErrUnavailable) {
-			s.t.Fatalf("group recover without the other group = %v, expected %v", err, register.ErrUnavailable)
-		}
-		s.groups[1][0].start()
-		s.RunFor(10 * settleDuration)
-		s.runCommand(recoverGroup)
-		applyToAll((*machine).start, s.groups[1]...)
-		s.waitUntilServing(s.machines...)
-		s.readAllNames()
-	})
-}
-
-func TestF154RefusalAfterMissedRemovalNamesWorkingProcedure(t *testing.T) {
-	runSchedule(t, 2, func(s *schedule) {
-		a, b, c, d, e := s.getMembers()
-		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])
-		s.RunFor(settleDuration)
-		applyToAll((*machine).crash, d, e)
-		removed := getGroupID(s.groups[1])
-		s.runCommand(s.newGroupRemove(removed))
-		restartWithDamage((*disk).Wipe, a, b, c)
-		applyToAll((*machine).start, d, e)
-		s.RunFor(time.Second)
-		if err := s.runFailingCommand(newGroupRecover(a.target.Group)); !strings.Contains(err.Error(), "was removed") {
-			s.t.Fatalf("group recover = %v, expected the procedure for a removed group", err)
-		}
-		s.runCommand(newGroupRecover(removed, s.addMachines(len(s.groups[1]))...))
-		s.runCommand(newGroupRecover(a.target.Group))
-		s.runCommand(s.newGroupRemove(removed))
-		s.readAllNames()
-		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamePerShard()))
-	})
-}
-
-// Each group runs a cycle on the shards that both serve, which does not mark the values of the other.
-func TestF80CycleOfOneGroupErasesNoValueOfTheOther(t *testing.T) {
-	for name, testCase := range map[string]struct{ isOwnerReclaiming, isOwnerStopped bool }{
-		"cycle of the owner":                     {isOwnerReclaiming: true},
-		"cycle of the recovered group":           {},
-		"cycle while the owner has been stopped": {isOwnerStopped: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOneSeed(t, 1, func(s *schedule) {
-				founders := s.groups[0]
-				var partition *network.Rule
-				added := s.loseDisksThatKnowOfAddedGroup(func(added []*machine) {
-					partition = s.holdPackets(isFrom(listAddresses(added)...), isTo(founders...))
-				})
-				s.runCommand(newGroupRecover(getGroupID(founders)))
-				names := s.listNamesOfShard(s.getShard(s.listNamesOfGroup(added)[0]), 3)
-				s.runOperation(s.connectClient(), coordinator.KindPut, names[1])
-				reclaiming := founders
-				if testCase.isOwnerStopped {
-					applyToAll((*machine).crash, added...)
-				} else if testCase.isOwnerReclaiming {
-					reclaiming = added
-				}
-				s.reclaimInIsolation(reclaiming, names[2])
-				partition.Discard()
-				if testCase.isOwnerStopped { // One member learns of the sweep before any can serve.
-					added[0].start()
-					s.waitUntil("the sweep to arrive", func() bool {
-						return added[0].snapshot != nil && added[0].snapshot.Directory.GetHighestSweep() > 0
-					})
-					applyToAll((*machine).start, added...)
-				}
-				s.RunFor(10 * time.Second)
-				s.readAllNames()
-				s.runCommand(newRebalance())
-				s.readAllNames()
-			})
-		})
-	}
-}
-
 // reclaimInIsolation deletes name, and sweeps its shard with processes that reach only members.
 func (s *schedule) reclaimInIsolation(members []*machine, name string) {
 	s.t.Helper()
@@ -319,6 +183,25 @@ func (s *schedule) reclaimInIsolation(members []*machine, name string) {
 
 // scanInIsolation is reclaimInIsolation up to step 4 of R29.
 func (s *schedule) scanInIsolation(members []*machine, name string) (finishCycle func()) {
+	s.t.Helper()
+	cycle := s.startCycleInIsolation(members, name)
+	return func() {
+		cycle.maySweep = true
+		s.waitUntil("the last cycle to end", cycle.host.IsTerminated)
+		s.Fail(cycle.err)
+		s.RunFor(settleDuration)
+	}
+}
+
+// pausedCycle waits after step 4 of R29 until maySweep is set.
+type pausedCycle struct {
+	host     *network.Host
+	client   *coordinator.Coordinator
+	maySweep bool
+	err      error
+}
+
+func (s *schedule) startCycleInIsolation(members []*machine, name string) *pausedCycle {
 	s.t.Helper()
 	s.seeds = listAddresses(members)
 	isFromMachine := func(packet *network.Packet) bool { return s.byAddress[packet.Source] != nil }
@@ -331,27 +214,22 @@ func (s *schedule) scanInIsolation(members []*machine, name string) (finishCycle
 	}
 	host := s.newHost(platform.RoleAdmin)
 	s.holdPackets(isFrom(host.Address), negate(isTo(members...)))
-	scanCount, maySweep := 0, false
+	scanCount, cycle := 0, &pausedCycle{host: host}
 	options.OnScan = func(int) {
-		for scanCount++; scanCount == 2 && !maySweep; {
+		for scanCount++; scanCount == 2 && !cycle.maySweep; {
 			platform.Sleep(host, settleDuration)
 		}
 	}
 	host.Go(func() {
-		client, err := coordinator.Connect(context.Background(), coordinator.Config{Runtime: host, Network: host, Seeds: s.seeds})
-		if err == nil {
-			_, err = reclaimer.Run(context.Background(), client, options)
+		config := coordinator.Config{Runtime: host, Network: host, Seeds: s.seeds}
+		if cycle.client, cycle.err = coordinator.Connect(context.Background(), config); cycle.err == nil {
+			_, cycle.err = reclaimer.Run(context.Background(), cycle.client, options)
 		}
-		s.Fail(err)
 		host.Crash()
 	})
 	s.waitUntil("the second scan", func() bool { return scanCount == 2 })
 	isolation.Discard()
-	return func() {
-		maySweep = true
-		s.waitUntil("the last cycle to end", host.IsTerminated)
-		s.RunFor(settleDuration)
-	}
+	return cycle
 }
 
 // D and E hold a copy of the value, and miss its deletion and the cycle.
@@ -403,11 +281,9 @@ func TestF79CachedSweepVoidsNothingAfterAMove(t *testing.T) {
 		restartWithDamage((*disk).restoreCopy, founders...)
 		s.RunFor(time.Second)
 		s.runCommand(newGroupRecover(getGroupID(founders)))
-		added := s.addMachines(len(founders))
-		s.runCommand(newGroupAdd(added))
+		s.runCommand(newGroupAdd(s.addMachines(len(founders))))
 		silence.Discard()
 		s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
-		s.waitUntil("the sweep to arrive", func() bool { return added[0].snapshot.Directory.GetHighestSweep() > 0 })
 		s.RunFor(10 * time.Second)
 		s.readAllNames()
 	})
@@ -462,51 +338,6 @@ func TestF192RecoveryOfTheFormerOwnerKeepsNoReclaimedValue(t *testing.T) {
 	})
 }
 
-func TestF198SweepThatArrivesDuringRecoveryVoidsNothing(t *testing.T) {
-	for name, isDelayed := range map[string]func(*wire.TransferRequest) bool{
-		"during the transfer": func(*wire.TransferRequest) bool { return true },
-		"during the marking":  func(request *wire.TransferRequest) bool { return request.IncludesVoid },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOneSeed(t, 1, func(s *schedule) {
-				stale := s.connectClient()
-				s.requireSuccess(stale, newOperations(coordinator.KindPut, s.listNamePerShard()))
-				s.RunFor(settleDuration)
-				saveImages(s.machines...)
-				s.deleteAndReclaim(stale)
-				s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
-				swept := wire.EncodeExchange(s.machines[0].snapshot.Directory, directory.Digests{}, 0)
-				stale.Crash()
-				restartWithDamage((*disk).restoreCopy, s.machines...)
-				s.RunFor(time.Second)
-				transfers := s.holdPackets(hasKind(wire.Transfer.Kind), negate(isReply), func(packet *network.Packet) bool {
-					request, _, err := wire.ParseControl[wire.TransferRequest](packet.Frame[wire.RequestHeaderBytes:])
-					return err == nil && isDelayed(&request)
-				})
-				recovery := s.startCommand(newGroupRecover(getGroupID(s.machines)))
-				s.waitForPacket(transfers)
-				s.RunFor(settleDuration)
-				s.sendExchange(swept, s.machines)
-				transfers.Release()
-				s.finishCommand(recovery)
-				s.readAllNames()
-			})
-		})
-	}
-}
-
-// sendExchange passes directory registers to members, as a client that has cached them does.
-func (s *schedule) sendExchange(payload []byte, members []*machine) {
-	host := s.newHost(platform.RoleAdmin)
-	for _, member := range members {
-		host.Go(func() {
-			endpoint := rpc.Endpoint{Peer: rpc.NewPeer(host, host, member.address, nil), Target: member.target}
-			s.Fail(discardResult(rpc.Call(endpoint, wire.ExchangeDirectory, wire.Empty{}, payload)))
-		})
-	}
-	s.RunFor(settleDuration)
-}
-
 // One member misses two moves of a shard that its group has owned, and returns during a cycle of the last owner.
 func TestF192MemberThatMissedTwoMovesBringsNoDeletedNameBack(t *testing.T) {
 	runOneSeed(t, 3, func(s *schedule) {
@@ -528,4 +359,97 @@ func TestF192MemberThatMissedTwoMovesBringsNoDeletedNameBack(t *testing.T) {
 		s.RunFor(10 * time.Second)
 		s.readAndRebalance()
 	})
+}
+
+// The disks of A, B and C roll back to a state after the cycle, which D and E have missed.
+func TestF196RolledBackDisksThatRestartBringNoDeletedNameBack(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		caller := s.connectClient()
+		s.runOperation(caller, coordinator.KindPut, deletedName)
+		s.RunFor(settleDuration)
+		applyToAll((*machine).crash, d, e)
+		s.runOperation(caller, coordinator.KindDelete, deletedName)
+		s.reclaimTombstones()
+		s.RunFor(heartbeatDuration)
+		saveImages(a, b, c)
+		s.runOperation(caller, coordinator.KindDelete, testName)
+		s.RunFor(heartbeatDuration)
+		restartWithDamage((*disk).restoreImage, a, b)
+		s.waitUntil("A and B to detect the rollback", func() bool {
+			return a.snapshot != nil && !a.snapshot.IsTrusted && b.snapshot != nil && !b.snapshot.IsTrusted
+		})
+		restartWithDamage((*disk).restoreCopy, c)
+		applyToAll((*machine).restart, a, b)
+		applyToAll((*machine).start, d, e)
+		s.RunFor(time.Second)
+		s.runCommand(newGroupRecover(a.target.Group))
+		s.readAllNames()
+	})
+}
+
+func TestF154RecoveryAfterMissedRemovalNeedsNoNodeOfTheRemovedGroup(t *testing.T) {
+	runSchedule(t, 2, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])
+		s.RunFor(settleDuration)
+		applyToAll((*machine).crash, d, e)
+		removed := getGroupID(s.groups[1])
+		s.runCommand(s.newGroupRemove(removed))
+		restartWithDamage((*disk).Wipe, a, b, c)
+		applyToAll((*machine).start, d, e)
+		s.RunFor(time.Second)
+		if err := s.runFailingCommand(newGroupRecover(a.target.Group)); !strings.Contains(err.Error(), "name it too") {
+			s.t.Fatalf("group recover = %v, expected the procedure for a removed group", err)
+		}
+		for range 2 {
+			s.runCommand(newRebuild([]directory.GroupID{removed, a.target.Group}))
+		}
+		s.readAllNames()
+		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamePerShard()))
+	})
+}
+
+func TestF198SweepThatArrivesDuringRecoveryVoidsNothing(t *testing.T) {
+	for name, isDelayed := range map[string]packetFilter{
+		"before the seal":     isRebuildStep(wire.StepSeal),
+		"before the adoption": hasKind(wire.Join.Kind),
+		"before the merge":    isDiskRead,
+		"before the trust":    isRebuildStep(wire.StepTrust),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOneSeed(t, 1, func(s *schedule) {
+				stale := s.connectClient()
+				s.requireSuccess(stale, newOperations(coordinator.KindPut, s.listNamePerShard()))
+				s.RunFor(settleDuration)
+				saveImages(s.machines...)
+				s.deleteAndReclaim(stale)
+				s.requireSuccess(stale, newOperations(coordinator.KindGet, s.recorder.names))
+				swept := s.machines[0].snapshot.Directory
+				stale.Crash()
+				restartWithDamage((*disk).restoreCopy, s.machines...)
+				s.RunFor(time.Second)
+				recovery := s.startCommand(newGroupRecover(getGroupID(s.machines)))
+				held := s.holdPackets(isFrom(recovery.Address), isDelayed)
+				s.waitForPacket(held)
+				s.sendDirectory(swept, s.machines)
+				held.Release()
+				s.finishCommand(recovery)
+				s.readAllNames()
+			})
+		})
+	}
+}
+
+// sendDirectory passes the registers of cached to receivers, as a client of its cluster does. They may refuse.
+func (s *schedule) sendDirectory(cached *directory.Directory, receivers []*machine) {
+	host, payload := s.newHost(platform.RoleClient), wire.EncodeExchange(cached, directory.Digests{}, 0)
+	for _, receiver := range receivers {
+		host.Go(func() {
+			endpoint := rpc.Endpoint{Peer: rpc.NewPeer(host, host, receiver.address, nil)}
+			endpoint.Target.Cluster = cached.Manifest.ClusterID
+			_, _ = rpc.Call(endpoint, wire.ExchangeDirectory, wire.Empty{}, payload)
+		})
+	}
+	s.RunFor(settleDuration)
 }

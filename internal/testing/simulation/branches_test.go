@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
@@ -52,12 +50,6 @@ func (b *branch) runSteps(steps ...branchStep) {
 	}
 }
 
-// sendDirectory passes the directory of b to receiver, which thus gets a sweep before any retaining target.
-func (b *branch) sendDirectory(receiver *branch) {
-	payload := wire.EncodeExchange(b.owner[0].snapshot.Directory, directory.Digests{}, 0)
-	b.sendExchange(payload, slices.Concat(receiver.groups...))
-}
-
 // branchSteps are the steps before a group add, between it and the loss of the disks, and of each branch afterwards.
 type branchSteps struct{ earlier, beforeLoss, added, recovered []branchStep }
 
@@ -88,23 +80,20 @@ func runTwoBranches(t *testing.T, steps branchSteps) {
 		recovered.runSteps(steps.recovered...)
 		added.runSteps(steps.added...)
 
-		if steps.added != nil {
-			added.sendDirectory(recovered)
-		} else {
-			recovered.sendDirectory(added)
-		}
+		s.sendDirectory(added.owner[0].snapshot.Directory, slices.Concat(recovered.groups...))
+		s.sendDirectory(recovered.owner[0].snapshot.Directory, slices.Concat(added.groups...))
 		partition.Discard()
-		s.RunFor(10 * time.Second)
+		s.restoreFromSalvage(added.owner, s.groups[0])
 		s.readAndRebalance()
 	})
 }
 
 func TestF80CycleOfOneBranchErasesNoValueOfTheOther(t *testing.T) {
 	for name, steps := range map[string]branchSteps{
-		"the missed move is a fork too": {
+		"the missed move follows a recovery too": {
 			earlier: []branchStep{stepRecovery}, recovered: []branchStep{1, 0, 1, stepCycle},
 		},
-		"only the logical times of the forks differ": {
+		"both branches move after a recovery": {
 			earlier: []branchStep{stepRecovery}, beforeLoss: []branchStep{1},
 			recovered: []branchStep{1, stepCycle, stepRecovery},
 		},
@@ -117,6 +106,9 @@ func TestF80CycleOfOneBranchErasesNoValueOfTheOther(t *testing.T) {
 		"a second recovery follows the moves": {
 			beforeLoss: []branchStep{1}, recovered: []branchStep{1, stepCycle, stepRecovery},
 		},
+		"three recoveries and three moves": {
+			earlier: []branchStep{stepRecovery}, recovered: []branchStep{1, 0, stepRecovery, 1, stepCycle},
+		},
 		"a second recovery is between the moves": {
 			recovered: []branchStep{1, 0, stepRecovery, 1, stepCycle},
 		},
@@ -126,13 +118,13 @@ func TestF80CycleOfOneBranchErasesNoValueOfTheOther(t *testing.T) {
 }
 
 // One member misses some steps, and returns during a cycle of the last owner. No disk is lost, so there is one branch.
-func TestF80ForkOfASingleBranchBringsNoDeletedNameBack(t *testing.T) {
+func TestF80MemberThatMissedMovesAndRebuildsBringsNoDeletedNameBack(t *testing.T) {
 	for name, steps := range map[string]struct{ seen, missed []branchStep }{
-		"the member has seen the fork": {seen: []branchStep{stepRecovery, 1}, missed: []branchStep{0, 2}},
-		"a recovery follows the fork": {
+		"the member has seen the rebuild": {seen: []branchStep{stepRecovery, 1}, missed: []branchStep{0, 2}},
+		"a second rebuild follows": {
 			seen: []branchStep{stepRecovery, 1}, missed: []branchStep{2, stepRecovery, 0, 2},
 		},
-		"the member has missed the fork": {seen: []branchStep{1}, missed: []branchStep{0, stepRecovery, 2}},
+		"the member has missed the rebuild": {seen: []branchStep{1}, missed: []branchStep{0, stepRecovery, 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOneSeed(t, 3, func(s *schedule) {
@@ -143,7 +135,6 @@ func TestF80ForkOfASingleBranchBringsNoDeletedNameBack(t *testing.T) {
 				s.RunFor(settleDuration)
 				late.crash()
 				only.runSteps(steps.missed...)
-				s.reclaimTombstones() // The fence of the recovery would divide the next cycle into two.
 				finishCycle := s.scanInIsolation(only.owner, name)
 				late.start()
 				s.waitUntilServing(late)
@@ -155,93 +146,37 @@ func TestF80ForkOfASingleBranchBringsNoDeletedNameBack(t *testing.T) {
 	}
 }
 
-// One member misses two moves. Its whole group misses a cycle of the last owner, which then moves to new volumes.
-func TestF192TargetOfAStaleMemberBringsNoDeletedNameBack(t *testing.T) {
-	runOneSeed(t, 3, func(s *schedule) {
-		name, former := s.listNamesOfShard(0, 1)[0], s.groups[1]
-		only := &branch{schedule: s, groups: s.groups, owner: s.groups[0]}
-		only.runSteps(1)
-		s.runOperation(s.connectClient(), coordinator.KindPut, name)
-		(&branch{schedule: s, groups: s.groups[2:]}).runSteps(stepRecovery)
-		former[0].crash()
-		only.runSteps(2, 0)
-		applyToAll((*machine).crash, former[1:]...)
-		s.reclaimInIsolation(only.owner, name)
-		former[0].start()
-		only.runSteps(stepRecovery)
-		applyToAll((*machine).start, former...)
-		s.waitUntilServing(former...)
-		if placement := former[0].snapshot.Directory.GetPlacement(0); !placement.Contains(getGroupID(former)) {
-			s.t.Fatalf("placement = %+v, expected the former owner as a target", placement)
-		}
-		s.readAllNames()
-		only.runSteps(1)
-		s.readAllNames()
-	})
-}
-
-// The last move has not inherited the fork, so the added group becomes a speculative target.
-func TestF80ThirtyThreeMovesDropNoWriteOfTheOwner(t *testing.T) {
-	runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
-		s.moveThirtyThreeTimes()
-		s.partition.Discard()
-		s.RunFor(10 * time.Second)
-		s.readAndRebalance()
-	})
-}
-
-func (s *twoOwners) moveThirtyThreeTimes() (third []*machine) {
-	third = s.moveThreeTimes()
-	for _, destination := range slices.Repeat([][]*machine{s.recovered, third}, 15) {
-		s.runCommand(newMove(s.getShard(s.names[0]), getGroupID(destination)))
-	}
-	return third
-}
-
-func TestF80OwnerThatReturnsOnCopiesDropsNoWrite(t *testing.T) {
-	for name, steps := range map[string][]branchStep{"no cycle": {1}, "cycle": {1, stepCycle}} {
+// One member misses two moves, and its whole group a cycle of the last owner. That owner then moves to new volumes, and
+// the shard at once moves back. The member may first learn only of an owner in between.
+func TestF216MoveAfterRecoveryBringsNoDeletedNameBack(t *testing.T) {
+	for name, learnsOutdatedOwner := range map[string]bool{"latest owner": false, "outdated owner": true} {
 		t.Run(name, func(t *testing.T) {
-			runWithTwoOwners(t, func(*schedule) {}, func(s *twoOwners) {
-				applyToAll((*machine).crash, s.added...)
-				saveImages(s.added...)
-				shard := s.getShard(s.names[0])
-				recovered := &branch{schedule: s.schedule, shard: shard, groups: s.groups[:1:1], owner: s.recovered}
-				recovered.runSteps(steps...)
-				s.partition.Discard()
-				restartWithDamage((*disk).restoreCopy, s.added...)
-				s.RunFor(time.Second)
-				s.seeds = listAddresses(slices.Concat(s.recovered, s.added))
-				s.runCommand(newGroupRecover(getGroupID(s.added)))
-				s.RunFor(10 * time.Second)
+			runOneSeed(t, 4, func(s *schedule) {
+				names, former := s.listNamesOfShard(0, 2), s.groups[1]
+				only := &branch{schedule: s, groups: s.groups, owner: s.groups[0]}
+				only.runSteps(1)
+				s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, names))
+				(&branch{schedule: s, groups: s.groups[1:]}).runSteps(stepRecovery)
+				former[0].crash()
+				only.runSteps(2, 3)
+				outdated := only.owner[0].snapshot.Directory
+				only.runSteps(0)
+				applyToAll((*machine).crash, former[1:]...)
+				s.runOperation(s.connectClient(), coordinator.KindDelete, names[1])
+				s.reclaimInIsolation(only.owner, names[0])
+				s.runOperation(s.connectClient(), coordinator.KindCreate, names[1])
+				if learnsOutdatedOwner {
+					isFromMachine := func(packet *network.Packet) bool { return s.byAddress[packet.Source] != nil }
+					isolation := s.holdPackets(isFromMachine, isTo(former[0]))
+					former[0].start()
+					s.RunFor(10 * settleDuration)
+					s.sendDirectory(outdated, former[:1])
+					isolation.Release()
+				}
+				applyToAll((*machine).start, former...)
+				only.runSteps(stepRecovery, 1)
 				s.readAndRebalance()
 			})
 		})
 	}
-}
-
-// A member that knows of an outdated owner adds its target, which outranks the next owner of the shard.
-func TestF192SpeculativeTargetOfAnOutdatedOwnerBringsNoDeletedNameBack(t *testing.T) {
-	runOneSeed(t, 4, func(s *schedule) {
-		name, former := s.listNamesOfShard(0, 1)[0], s.groups[1]
-		only := &branch{schedule: s, groups: s.groups, owner: s.groups[0]}
-		only.runSteps(1)
-		s.runOperation(s.connectClient(), coordinator.KindPut, name)
-		(&branch{schedule: s, groups: s.groups[2:]}).runSteps(stepRecovery)
-		former[0].crash()
-		only.runSteps(2, 3)
-		outdated := wire.EncodeExchange(only.owner[0].snapshot.Directory, directory.Digests{}, 0)
-		only.runSteps(0)
-		applyToAll((*machine).crash, former[1:]...)
-		s.reclaimInIsolation(only.owner, name)
-		isFromMachine := func(packet *network.Packet) bool { return s.byAddress[packet.Source] != nil }
-		isolation := s.holdPackets(isFromMachine, isTo(former[0]))
-		former[0].start()
-		s.RunFor(10 * settleDuration)
-		s.sendExchange(outdated, former[:1])
-		isolation.Release()
-		only.runSteps(stepRecovery)
-		applyToAll((*machine).start, former...)
-		s.waitUntilServing(former...)
-		s.readAllNames()
-	})
 }
