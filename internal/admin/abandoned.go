@@ -210,7 +210,7 @@ func deriveManifest(members []wire.NodeStatus) (group directory.GroupManifest) {
 func markJoined(nodes []wire.NodeStatus, current *directory.Directory, group directory.GroupManifest) {
 	for memberIndex, address := range current.GetGroup(group.ID()).Addresses() {
 		node := &nodes[findNodeIndex(nodes, address)]
-		node.Target, node.GroupManifest = getMemberTarget(current, group.ID(), memberIndex), group
+		node.Target, node.GroupManifest, node.IsTrusted = getMemberTarget(current, group.ID(), memberIndex), group, true
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
@@ -103,7 +104,7 @@ func checkMoveToDrainingGroup(t *testing.T, stoppedCount int) {
 func TestF43DelayedRepairErasesNoGroupThatHasLostData(t *testing.T) {
 	c, _ := startTestCluster(t, 1)
 	added, _ := c.addProbedGroup()
-	delayed := c.newClient()
+	delayed := c.newClientWithTimeout(2 * time.Second)
 	round, err := delayed.probeCluster(t.Context(), testTimeout)
 	c.requireSuccess(err)
 	c.requireSuccess(getError(c.newClient().Rebalance(t.Context(), MoveOptions{})))

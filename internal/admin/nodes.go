@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -110,12 +111,13 @@ func (c *Client) sendJoin(
 	})
 }
 
+// minLoadBytesPerSecond lengthens the timeout of a call with records. A member receives several of them at a time.
+const minLoadBytesPerSecond = 100 << 10
+
 // sendRebuildStep waits for node to accept or refuse step, which it does only in the process that reported that status.
 func (c *Client) sendRebuildStep(ctx context.Context, node wire.NodeStatus, step wire.RebuildStep, records []byte) error {
 	endpoint := c.getEndpoint(node.Address)
-	if step == wire.StepLoad || step == wire.StepTrust { // They can write many records.
-		endpoint.Timeout = c.config.Timeout
-	}
+	endpoint.Timeout += time.Duration(len(records)) * time.Second / minLoadBytesPerSecond
 	return c.retryCall(ctx, func() error {
 		_, err := rpc.Call(endpoint, wire.Rebuild, wire.RebuildRequest{Step: step, StartID: node.StartID}, records)
 		return err

@@ -38,6 +38,12 @@ func (n *Node) handleRebuild(call controlCall[wire.RebuildRequest, wire.Empty]) 
 		}
 		return n.replica.Store.CommitBulk(call.payload, done)
 	}
+	if request.Step == wire.StepTrust { // It can copy every record, so the caller follows it in the status instead.
+		if err := n.startChange(n.logTrustFailure, n.trustLoadedRecords); err != nil {
+			return err
+		}
+		return call.respond(wire.Empty{}, nil)
+	}
 	return n.startChange(done, func() error {
 		if n.Snapshot().Target != call.snapshot.Target {
 			return wire.StatusWrongTarget.Refuse("node has adopted a successor")
@@ -47,8 +53,6 @@ func (n *Node) handleRebuild(call controlCall[wire.RebuildRequest, wire.Empty]) 
 			return n.seal(wire.Seal{Ballot: request.Ballot})
 		case wire.StepUnseal:
 			return n.unseal()
-		case wire.StepTrust:
-			return n.trustLoadedRecords()
 		case wire.StepErase:
 			return n.eraseIfRemoved()
 		default:
@@ -176,6 +180,12 @@ func (n *Node) trustLoadedRecords() error {
 		return err
 	}
 	return n.replica.UpdateMetadata(func(next *replica.Metadata) { next.IsTrusted, next.IsIntactCopy = true, false })
+}
+
+func (n *Node) logTrustFailure(err error) {
+	if err != nil {
+		n.config.Logger.Error("cannot finish the rebuild of the group", "error", err)
+	}
 }
 
 func (n *Node) eraseIfRemoved() error {

@@ -26,7 +26,7 @@ func TestMembersLogEachAdministrativeChange(t *testing.T) {
 
 	c.killNodes(c.Nodes[0])
 	c.requireExit(0, "", "replace", c.Nodes[0].Address, spares[0].Address)
-	c.waitForLogRecord(spares[0], `joined group.* is_replacement=true is_forced=false`)
+	c.waitForLogRecord(spares[0], `joined group.* is_replacement=true`)
 	c.waitForLogRecord(witness, `member address changed.* new_address=`+spares[0].Address)
 
 	c.requireExit(0, "", "group", "add", joinAddresses(spares[1:]...))

@@ -39,6 +39,7 @@ func fetchDirectory(t *testing.T, endpoint rpc.Endpoint) *directory.Directory {
 	manifest, err := directory.ParseManifest(reply.Payload)
 	testkit.RequireNoError(t, err)
 	local := &directoryCopy{directory.New(manifest)}
+	endpoint.Target.Cluster = manifest.ClusterID
 	_, err = rpc.SyncDirectory(endpoint, local)
 	testkit.RequireNoError(t, err)
 	return local.current
@@ -102,6 +103,11 @@ func TestClientCannotChangeMembership(t *testing.T) {
 	join.Replace = true
 	nodeTLS := loadCredentials(t, cluster.GetTLSFiles("node")).ClientConfig()
 	expectForbidden(t, openEndpoint(t, spares[0], nodeTLS), wire.Join, join, wire.EncodeDirectory(original))
+	join.Replace, join.Ballot = false, 1
+	expectForbidden(t, openEndpoint(t, spares[0], nodeTLS), wire.Join, join, wire.EncodeDirectory(original))
+	seal := wire.RebuildRequest{Step: wire.StepSeal, Ballot: 1}
+	expectForbidden(t, member, wire.Rebuild, seal, nil)
+	expectForbidden(t, openEndpoint(t, cluster.Nodes[0], nodeTLS), wire.Rebuild, seal, nil)
 	expectForbidden(t, member, wire.Move, wire.MoveRequest{}, nil)
 	expectForbidden(t, member, wire.Probe, wire.ProbeRequest{}, nil)
 	expectForbidden(t, member, wire.Transfer, wire.TransferRequest{IsReplication: true}, nil)
@@ -110,6 +116,8 @@ func TestClientCannotChangeMembership(t *testing.T) {
 	replaceArguments := []string{"replace", cluster.Nodes[4].Address, spares[0].Address}
 	for _, arguments := range [][]string{
 		replaceArguments,
+		{"group", "recover", group.ID().String(), "--accept-data-loss"},
+		{"salvage", filepath.Join(t.TempDir(), "backup")},
 		append([]string{"init"}, localcluster.GetAddresses(spares)...),
 		append([]string{"group", "add"}, localcluster.GetAddresses(spares)...),
 	} {

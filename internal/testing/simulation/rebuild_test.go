@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -448,12 +451,14 @@ func TestSalvageOfARunningClusterHasEveryValueAndNoDeletedName(t *testing.T) {
 		s.runOperation(s.caller, coordinator.KindDelete, s.intactNames[0])
 		s.reclaimTombstones()
 		s.holdTransferRequests(stale)
+		applyToAll((*machine).crash, s.intact[1:3]...)
 		stale.start()
 		s.loseDisks()
 		actual := slices.Sorted(maps.Keys(s.salvageRecords(s.machines)))
 		if expected := slices.Sorted(slices.Values(slices.Concat(s.lostNames, s.intactNames[1:]))); !slices.Equal(actual, expected) {
 			s.t.Errorf("salvaged names = %v, expected %v", actual, expected)
 		}
+		applyToAll((*machine).start, s.intact...)
 		s.requireSuccess(s.caller, newOperations(coordinator.KindPut, s.intactNames))
 	})
 }
@@ -466,5 +471,28 @@ func TestRebuildRefusesBeforeItSealsAnything(t *testing.T) {
 			s.t.Errorf("group recover = %v, expected it to ask for a substitute", err)
 		}
 		s.requireSuccess(s.caller, newOperations(coordinator.KindPut, s.intactNames))
+	})
+}
+
+// D and E have recorded incarnations of the lost disks that no directory has, from a clock that was years ahead.
+func TestProgressOfLostDisksDistrustsNoMemberOfTheSuccessor(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+		s.RunFor(settleDuration)
+		host := s.newHost(platform.RoleNode)
+		for _, witness := range []*machine{d, e} {
+			for _, lost := range []*machine{a, b, c} {
+				heartbeat := wire.ProbeRequest{MemberIndex: lost.target.MemberIndex}
+				heartbeat.Progress.Incarnation.Counter = math.MaxInt64
+				endpoint := rpc.Endpoint{Peer: rpc.NewPeer(host, host, witness.address, nil), Target: witness.target}
+				host.Go(func() { s.Fail(discardResult(rpc.Call(endpoint, wire.Probe, heartbeat, nil))) })
+			}
+		}
+		s.RunFor(settleDuration)
+		restartWithDamage((*disk).Wipe, a, b, c)
+		s.RunFor(settleDuration)
+		s.runCommand(newGroupRecover(a.target.Group))
+		s.readAllNames()
 	})
 }
