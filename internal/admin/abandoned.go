@@ -82,7 +82,7 @@ func (c *Client) eraseNode(
 	if err := c.sendRebuildStep(ctx, node, wire.StepErase, nil); err != nil {
 		return node, err
 	}
-	return c.waitForStatus(ctx, node.Address, func(current wire.NodeStatus) bool { return current.NodeID != node.NodeID })
+	return c.waitForStatus(ctx, node, func(current wire.NodeStatus) bool { return current.NodeID != node.NodeID })
 }
 
 // previewRemovals returns current with the removals that a dry run of repairAbandonedGroups has omitted, and updates

@@ -30,17 +30,23 @@ func (c *Client) fetchStatus(ctx context.Context, address string) (status wire.N
 	return status, err
 }
 
-// waitForStatus polls the node at address until isExpected accepts its status, for at most Config.Timeout.
+// minReplayBytesPerSecond is about a fifth of the rate at which a node replays records of 150 bytes.
+const minReplayBytesPerSecond = 25 << 20
+
+// waitForStatus polls node, which reopens its data directory, until isExpected accepts its status. It waits for
+// Config.Timeout, and for the time of a slow replay.
 func (c *Client) waitForStatus(
-	ctx context.Context, address string, isExpected func(wire.NodeStatus) bool,
+	ctx context.Context, node wire.NodeStatus, isExpected func(wire.NodeStatus) bool,
 ) (status wire.NodeStatus, err error) {
+	address := node.Address
+	timeout := c.config.Timeout + time.Duration(node.DiskBytes/minReplayBytesPerSecond)*time.Second
 	for startTime := c.config.Runtime.Now(); ; c.sleepBeforeRetry(startTime) {
 		if status, err = c.fetchStatus(ctx, address); err != nil || isExpected(status) {
 			return status, err
 		}
-		if c.config.Runtime.Now()-startTime >= c.config.Timeout {
+		if c.config.Runtime.Now()-startTime >= timeout {
 			return status, fmt.Errorf("%w: %s has not reopened its data directory within %v",
-				register.ErrUnavailable, address, c.config.Timeout)
+				register.ErrUnavailable, address, timeout)
 		}
 	}
 }

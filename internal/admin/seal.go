@@ -102,7 +102,7 @@ func (r *rebuild) sealNode(ctx context.Context, node wire.NodeStatus) (wire.Node
 
 // waitUntilSealed returns the status of node once it has finished its seal, or has none.
 func (c *Client) waitUntilSealed(ctx context.Context, node wire.NodeStatus) (wire.NodeStatus, error) {
-	return c.waitForStatus(ctx, node.Address, func(current wire.NodeStatus) bool {
+	return c.waitForStatus(ctx, node, func(current wire.NodeStatus) bool {
 		return current.State != wire.StateRecovering || current.Seal == wire.Seal{}
 	})
 }

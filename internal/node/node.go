@@ -37,6 +37,11 @@ type Config struct {
 	// RecoveryGracePeriod defaults to recovery.DefaultGracePeriod.
 	RecoveryGracePeriod time.Duration
 	Logger              *slog.Logger
+	// CollectGarbage, if set, lets a Process free the table of one Node before it replays that of the next.
+	CollectGarbage func()
+
+	// onRestart is set by Start, and reports a restartState.
+	onRestart func()
 }
 
 // Node is one member. It implements platform.Handler.
@@ -86,6 +91,9 @@ func Open(config Config) (*Node, error) {
 	}
 	config.RecoveryGracePeriod = cmp.Or(config.RecoveryGracePeriod, recovery.DefaultGracePeriod)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.onRestart == nil {
+		config.onRestart = func() {}
+	}
 	runtime := config.Runtime
 	n := &Node{
 		config: config, startID: max(runtime.Random(), 1), pool: rpc.NewPool(runtime, config.Network),
@@ -94,7 +102,6 @@ func Open(config Config) (*Node, error) {
 	}
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout, n.pool.OnRebuilt = peerIdleTimeout, n.handleSuccessor
-	n.restart.signal = runtime.NewSignal()
 	n.openMirror()
 	n.link = n.newRelayLink()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/node/replica"
@@ -12,7 +13,17 @@ import (
 // restartState is the request of a Node to be closed and opened again by its Process.
 type restartState struct {
 	isPending, needsErasure atomic.Bool
-	signal                  platform.Signal
+}
+
+// instance is the Node of a Process, or what remains of it until the next one has opened.
+type instance interface {
+	HandleFrame(conn platform.Conn, frame []byte) error
+	Snapshot() *replica.Snapshot
+	Status() wire.NodeStatus
+	CheckReady() error
+	CheckLive() error
+	Drain()
+	Close() error
 }
 
 // Process runs one Node at a time on a data directory. It implements platform.Handler.
@@ -20,98 +31,155 @@ type restartState struct {
 // A seal or an erasure replaces the Node (R19). That is the one way to end every commit, task and answer that began in
 // a cluster, and leaves the same state as a crash at that point would.
 type Process struct {
-	config  Config
-	current atomic.Pointer[Node]
-	// openFailure is the error of the latest attempt to open the next Node, or nil.
-	openFailure atomic.Pointer[error]
-	isStopping  atomic.Bool
-	ended       platform.Signal
+	config     Config
+	current    atomic.Pointer[instance]
+	isStopping atomic.Bool
+	// signal reports a restartState or isStopping.
+	signal, ended platform.Signal
 }
 
 // Start is Open for a node that can take part in a rebuild.
 func Start(config Config) (*Process, error) {
-	opened, err := Open(config)
-	if err != nil {
+	p := &Process{config: config, signal: config.Runtime.NewSignal(), ended: config.Runtime.NewSignal()}
+	p.config.onRestart = p.signal.Notify
+	if err := p.openNode(); err != nil {
 		return nil, err
 	}
-	p := &Process{config: opened.config, ended: config.Runtime.NewSignal()}
-	p.config.Storage = config.Storage
-	p.current.Store(opened)
 	config.Runtime.Go(p.run)
 	return p, nil
+}
+
+func (p *Process) getInstance() instance { return *p.current.Load() }
+
+func (p *Process) setInstance(next instance) { p.current.Store(&next) }
+
+func (p *Process) openNode() error {
+	opened, err := Open(p.config)
+	if err == nil {
+		p.setInstance(opened)
+	}
+	return err
 }
 
 func (p *Process) run() {
 	defer p.ended.Notify()
 	for !p.isStopping.Load() {
-		current := p.current.Load()
-		if current.restart.signal.Wait(platform.NoTimeout); !p.isStopping.Load() {
-			p.replaceNode(current)
+		p.signal.Wait(platform.NoTimeout)
+		if closed, needsErasure := p.closeNode(); closed != nil {
+			p.reopenNode(*closed, needsErasure)
 		}
 	}
 }
 
-// replaceNode opens the successor of previous, which refuses requests meanwhile.
-func (p *Process) replaceNode(previous *Node) {
+// closeNode closes the Node if it has asked for that. No reference to it remains, so the next one can use its memory.
+func (p *Process) closeNode() (_ *closedNode, needsErasure bool) {
+	previous, isOpen := p.getInstance().(*Node)
+	if !isOpen || !previous.restart.isPending.Load() {
+		return nil, false
+	}
 	previous.Drain()
 	_ = previous.Close() // As after a crash, the replay finds what a failure has left.
-	for needsErasure := previous.restart.needsErasure.Load(); !p.isStopping.Load(); {
+	closed := &closedNode{snapshot: previous.Snapshot(), status: previous.Status(), logger: previous.config.Logger}
+	p.setInstance(closed)
+	return closed, previous.restart.needsErasure.Load()
+}
+
+func (p *Process) reopenNode(closed closedNode, needsErasure bool) {
+	if p.config.CollectGarbage != nil {
+		p.config.CollectGarbage()
+	}
+	for !p.isStopping.Load() {
 		var err error
 		if needsErasure {
 			err = storage.Erase(p.config.Storage)
 			needsErasure = err != nil
 		}
-		var opened *Node
 		if err == nil {
-			opened, err = Open(p.config)
+			err = p.openNode()
 		}
 		if err == nil {
-			p.current.Store(opened)
-			p.openFailure.Store(nil)
 			return
 		}
-		p.openFailure.Store(&err)
-		p.config.Logger.Error("cannot open the data directory again", "error", err)
-		previous.restart.signal.Wait(reopenRetryDelay)
+		closed.failure, closed.status.Failure = err, err.Error()
+		p.setInstance(new(closed))
+		closed.logger.Error("cannot open the data directory again", "error", err)
+		p.signal.Wait(reopenRetryDelay)
 	}
 }
 
-// stopRestarts returns the last Node.
-func (p *Process) stopRestarts() *Node {
+// stopRestarts returns the last instance.
+func (p *Process) stopRestarts() instance {
 	if !p.isStopping.Swap(true) {
-		p.current.Load().restart.signal.Notify()
+		p.signal.Notify()
 		p.ended.Wait(platform.NoTimeout)
 	}
-	return p.current.Load()
+	return p.getInstance()
 }
 
 // HandleFrame implements platform.Handler.
 func (p *Process) HandleFrame(conn platform.Conn, frame []byte) error {
-	return p.current.Load().HandleFrame(conn, frame)
+	return p.getInstance().HandleFrame(conn, frame)
 }
 
-// HandleClose implements platform.Handler.
-func (p *Process) HandleClose(conn platform.Conn, err error) { p.current.Load().HandleClose(conn, err) }
+// HandleClose implements platform.Handler. A node keeps no state per connection.
+func (p *Process) HandleClose(platform.Conn, error) {}
 
 // Snapshot is Node.Snapshot.
-func (p *Process) Snapshot() *replica.Snapshot { return p.current.Load().Snapshot() }
+func (p *Process) Snapshot() *replica.Snapshot { return p.getInstance().Snapshot() }
 
 // Status is Node.Status.
-func (p *Process) Status() wire.NodeStatus { return p.current.Load().Status() }
+func (p *Process) Status() wire.NodeStatus { return p.getInstance().Status() }
 
 // CheckReady is Node.CheckReady.
-func (p *Process) CheckReady() error { return p.current.Load().CheckReady() }
+func (p *Process) CheckReady() error { return p.getInstance().CheckReady() }
 
 // CheckLive is Node.CheckLive, and also fails while the data directory cannot be opened again.
-func (p *Process) CheckLive() error {
-	if failure := p.openFailure.Load(); failure != nil {
-		return *failure
-	}
-	return p.current.Load().CheckLive()
-}
+func (p *Process) CheckLive() error { return p.getInstance().CheckLive() }
 
 // Drain is Node.Drain.
 func (p *Process) Drain() { p.stopRestarts().Drain() }
 
 // Close is Node.Close.
 func (p *Process) Close() error { return p.stopRestarts().Close() }
+
+// closedNode reports the last status of a Node, and refuses every other request.
+type closedNode struct {
+	snapshot *replica.Snapshot
+	status   wire.NodeStatus
+	logger   *slog.Logger
+	// failure is the error of the latest attempt to open the next Node, or nil.
+	failure error
+}
+
+func (c *closedNode) HandleFrame(conn platform.Conn, frame []byte) error {
+	request, _, err := wire.ParseRequest(frame)
+	if err != nil {
+		return err
+	}
+	header := wire.ReplyHeader{Kind: request.Kind, ID: request.ID, Status: wire.StatusOverloaded}
+	body := []byte(restartingMessage)
+	switch status := c.status; {
+	case request.Kind == wire.KindQuery || request.Kind == wire.KindStore:
+		header.Status = wire.StatusNotServing
+	case request.Kind == wire.GetStatus.Kind && request.Target.Matches(status.Target):
+		if conn.Role() == platform.RoleAdmin {
+			status.Secret = c.snapshot.Metadata.Secret
+		}
+		header.Status, body = wire.StatusOK, wire.EncodeControl(status, nil)
+	}
+	conn.Send(header.Append(nil), body)
+	conn.Flush()
+	return nil
+}
+
+func (c *closedNode) Snapshot() *replica.Snapshot { return c.snapshot }
+
+func (c *closedNode) Status() wire.NodeStatus { return c.status }
+
+func (c *closedNode) CheckReady() error { return errRestarting }
+
+func (c *closedNode) CheckLive() error { return c.failure }
+
+func (c *closedNode) Drain() {}
+
+func (c *closedNode) Close() error { return nil }

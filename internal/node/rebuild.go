@@ -12,8 +12,10 @@ import (
 
 // This file is the part of R19 that runs on a node. Every function but the handlers belongs to the lifecycle task.
 
+const restartingMessage = "it is reopening its data directory"
+
 var (
-	errRestarting = wire.StatusOverloaded.Refuse("it is reopening its data directory")
+	errRestarting = wire.StatusOverloaded.Refuse(restartingMessage)
 	errRestarted  = errors.New("node has restarted since the command read its status; repeat the command")
 	errOutranked  = errors.New("node is not sealed by this run of group recover; repeat the command")
 )
@@ -86,7 +88,7 @@ func (n *Node) seal(requested wire.Seal) error {
 		return nil
 	case current.State != wire.StateSealed:
 		n.restart.isPending.Store(true)
-		defer n.restart.signal.Notify()
+		defer n.config.onRestart()
 	}
 	if merged.HasSuccessor && !previous.HasSuccessor {
 		n.config.Logger.Warn("group recover has rebuilt the cluster without this node")
@@ -200,5 +202,5 @@ func (n *Node) requestErasure(reason string) {
 	n.config.Logger.Warn("erasing the data directory", "reason", reason)
 	n.restart.needsErasure.Store(true)
 	n.restart.isPending.Store(true)
-	n.restart.signal.Notify()
+	n.config.onRestart()
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"net"
+	"runtime"
 
 	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/network/transport"
@@ -24,7 +25,7 @@ type Server struct {
 func Start(listener net.Listener, credentials *security.Credentials, config node.Config) (*Server, error) {
 	config.Runtime = cmp.Or(config.Runtime, platform.Runtime(platform.System{}))
 	config.Network = transport.Dialer{TLS: credentials.ClientConfig()}
-	config.Storage.FileSystem = vfs.OS{}
+	config.Storage.FileSystem, config.CollectGarbage = vfs.OS{}, runtime.GC
 	opened, err := node.Start(config)
 	if err != nil {
 		_ = listener.Close()
