@@ -14,4 +14,4 @@ sweep of that shard. With 3 s between the two commands, no name returned in one 
 **Related leads, not reproduced.** `group remove` should have the same window. `selectForcedMark` does not exempt a speculative
 target once any retaining target exists.
 
-**Test.** `test/knownissues/scripts/admin/f216_rebalance_after_recover_restores_deleted_names.py` is the expected failure.
+**Test.** A script was the expected failure, until [the rebuild](rebuild.md) removed the cause.

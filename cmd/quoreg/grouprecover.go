@@ -17,6 +17,7 @@ type groupRecoverCommand struct {
 	EmptyNodes     addressList         `placeholder:"ADDR,..." help:"One empty node for each member that is permanently stopped."`
 	MovedNodes     addressList         `placeholder:"ADDR,..." help:"Present addresses of members that run on copies of their data directories."`
 	RetiredNodes   addressList         `placeholder:"ADDR,..." help:"Former members whose disks are merged too."`
+	RemovedGroups  []directory.GroupID `placeholder:"GROUP" help:"Groups that are gone although the remaining disks still list them. The recovered groups take their shards."`
 	DryRun         bool                `help:"Check the nodes and print the plan, without changing anything."`
 	Abort          bool                `env:"-" help:"Unseal the nodes of an interrupted run that has not formed the new cluster yet."`
 	colocationFlags
@@ -26,7 +27,7 @@ type groupRecoverCommand struct {
 func (c *groupRecoverCommand) Run(ctx context.Context) error {
 	options := admin.RecoverOptions{
 		Groups: c.Groups, EmptyAddresses: slices.Concat(c.EmptyNodes, c.MovedNodes), RetiredAddresses: c.RetiredNodes,
-		AllowColocation: c.AllowColocation, DryRun: c.DryRun,
+		RemovedGroups: c.RemovedGroups, AllowColocation: c.AllowColocation, DryRun: c.DryRun,
 		OnStep: func(description string) { fmt.Fprintln(os.Stderr, description) },
 	}
 	switch {
@@ -60,7 +61,7 @@ func (c *groupRecoverCommand) printRecovery(output io.Writer, result admin.Recov
 		}
 	}
 	for _, group := range result.RemovedGroups {
-		fmt.Fprintf(output, "Group %v has no node left, and %s.\n", group, isRemoved)
+		fmt.Fprintf(output, "Group %v %s.\n", group, isRemoved)
 	}
 	switch {
 	case result.IsForced && c.DryRun:

@@ -12,8 +12,8 @@ import (
 )
 
 // assignMembers chooses a running node for each member of the named groups: the listed one that has its data directory,
-// or else the node at its address, or else an empty one. A lost group without any node or substitute is removed.
-func (r *rebuild) assignMembers(p *rebuildPlan, byGroup map[directory.GroupID]*groupDisks) error {
+// or else the node at its address, or else an empty one.
+func (r *rebuild) assignMembers(p *rebuildPlan) error {
 	for _, address := range r.RetiredAddresses {
 		answer := p.byAddress[address]
 		if answer.err != nil {
@@ -26,19 +26,7 @@ func (r *rebuild) assignMembers(p *rebuildPlan, byGroup map[directory.GroupID]*g
 	if err != nil {
 		return err
 	}
-	// The groups that have a node come first, so that a lack of empty nodes is reported and removes no group.
-	hasNode := func(group *namedGroup) bool { return byGroup[group.id].hasDisk || byGroup[group.id].answering != 0 }
-	withNodes := slices.DeleteFunc(slices.Clone(p.groups), func(group *namedGroup) bool { return !hasNode(group) })
-	for _, group := range slices.Concat(withNodes, slices.DeleteFunc(slices.Clone(p.groups), hasNode)) {
-		hasReceiver := slices.ContainsFunc(p.listLostGroups(), func(other *namedGroup) bool {
-			return other.members[0].Address != ""
-		})
-		isUnused := !slices.Contains(listPlacementGroups(p.connection.Directory()), group.id)
-		if !hasNode(group) && len(empty) == 0 && (hasReceiver || isUnused) {
-			p.removedGroups = append(p.removedGroups, group.id)
-			p.groups = slices.DeleteFunc(p.groups, func(other *namedGroup) bool { return other == group })
-			continue
-		}
+	for _, group := range p.groups {
 		if empty, err = p.completeGroup(group, empty); err != nil {
 			return err
 		}

@@ -46,7 +46,7 @@ type rebuildPlan struct {
 	*probeRound
 	disks  []disk
 	groups []*namedGroup
-	// intactGroups have three trusted disks. removedGroups are lost, and have no node at all.
+	// intactGroups have three trusted disks. removedGroups are the live ones of RecoverOptions.RemovedGroups.
 	intactGroups, removedGroups []directory.GroupID
 	needsRebuild                bool
 }
@@ -200,17 +200,17 @@ func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan,
 		return nil, err
 	}
 	byGroup := classifyDisks(s, p.disks)
-	for index, id := range r.Groups {
-		switch state := current.GetGroupState(id); {
-		case state == directory.GroupUnknown || (state == directory.GroupRemoved && len(r.Groups) == 1):
-			return nil, newUnknownGroupError(id)
-		case state != directory.GroupRemoved && !slices.Contains(r.Groups[:index], id):
-			p.groups = append(p.groups, &namedGroup{id: id, isLost: !byGroup[id].trusted.IsQuorum()})
-		}
+	if err := r.selectGroups(p, byGroup); err != nil {
+		return nil, err
 	}
-	p.needsRebuild = len(p.listLostGroups()) > 0 || slices.ContainsFunc(p.disks, func(d disk) bool {
-		return d.Cluster == current.Manifest.ClusterID && d.Seal != wire.Seal{}
-	})
+	p.needsRebuild = len(p.listLostGroups())+len(p.removedGroups) > 0
+	for _, listed := range p.disks {
+		if listed.Cluster == current.Manifest.ClusterID && listed.Seal.HasSuccessor {
+			return nil, fmt.Errorf("%s has met a successor of cluster %v; give nodes of that successor as --seeds",
+				listed.Address, listed.Cluster)
+		}
+		p.needsRebuild = p.needsRebuild || (listed.Cluster == current.Manifest.ClusterID && listed.Seal.Ballot != 0)
+	}
 	var refusals []error
 	for _, id := range current.ListLiveGroups() {
 		switch sets := byGroup[id]; {
@@ -218,9 +218,9 @@ func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan,
 			p.intactGroups = append(p.intactGroups, id)
 			p.needsRebuild = p.needsRebuild || !sets.current.IsQuorum()
 		// A group that is not named stays unavailable. The rebuild must not leave a disk behind that could restore it.
-		case sets.answering != quorum.AllMembers && !slices.Contains(r.Groups, id):
+		case sets.answering != quorum.AllMembers && !slices.Contains(slices.Concat(r.Groups, p.removedGroups), id):
 			refusals = append(refusals, fmt.Errorf("%w: group %v has %d trusted disks that answer, and needs %d; "+
-				"start its members %v, or name it too if it has lost its disks or was removed",
+				"start its members %v, name it too if it has lost its disks, or list it in --removed-groups",
 				register.ErrUnavailable, id, bits.OnesCount8(uint8(sets.trusted)), quorum.Size,
 				current.GetGroup(id).Addresses()))
 		}
@@ -233,10 +233,37 @@ func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan,
 	if p.needsRebuild && len(refusals) > 0 {
 		return nil, joinFirstErrors(refusals)
 	}
-	if err := r.assignMembers(p, byGroup); err != nil || !p.needsRebuild {
+	if err := r.assignMembers(p); err != nil || !p.needsRebuild {
 		return p, err
 	}
 	return p, p.checkNodes()
+}
+
+// selectGroups sets p.groups and p.removedGroups.
+func (r *rebuild) selectGroups(p *rebuildPlan, byGroup map[directory.GroupID]*groupDisks) error {
+	current, named := p.connection.Directory(), slices.Concat(r.Groups, r.RemovedGroups)
+	for index, id := range named {
+		isRemoved := slices.Contains(r.RemovedGroups, id)
+		switch sets := byGroup[id]; {
+		case slices.Contains(named[:index], id) || (isRemoved && current.GetGroupState(id) == directory.GroupRemoved):
+		case sets == nil:
+			return newUnknownGroupError(id)
+		case !isRemoved:
+			p.groups = append(p.groups, &namedGroup{id: id, isLost: !sets.trusted.IsQuorum()})
+		case sets.hasDisk:
+			return fmt.Errorf("%w: a disk of group %v answers; recover that group instead of removing it",
+				register.ErrInvalidArgument, id)
+		default:
+			p.removedGroups = append(p.removedGroups, id)
+		}
+	}
+	for _, id := range p.removedGroups {
+		if len(p.listLostGroups()) == 0 && slices.Contains(listPlacementGroups(current), id) {
+			return fmt.Errorf("%w: group %v has shards, and no lost group can take them; "+
+				"recover it on 5 --empty-nodes instead", register.ErrInvalidArgument, id)
+		}
+	}
+	return nil
 }
 
 // checkNodes fails if a node of the rebuild runs an older release, or a substitute is too small.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -20,6 +20,8 @@ const unknownGroupTimeout = 5 * time.Second
 type RecoverOptions struct {
 	// Groups are those whose loss the caller accepts.
 	Groups []directory.GroupID
+	// RemovedGroups have no node left. Other groups take their shards, without their records.
+	RemovedGroups []directory.GroupID
 	// EmptyAddresses are empty nodes, one for each member that does not answer. A node that holds the data
 	// directory of a member takes that member's index.
 	EmptyAddresses []string
@@ -35,7 +37,6 @@ type RecoverOptions struct {
 type RecoverResult struct {
 	// GroupMembers is the first of Groups.
 	GroupMembers
-	// Groups omits RemovedGroups, of which no node was left.
 	Groups        []GroupMembers      `json:"groups"`
 	RemovedGroups []directory.GroupID `json:"removed_groups,omitempty"`
 	// LostGroups are those of Groups that had fewer than three trusted disks.
@@ -209,25 +210,30 @@ func (c *Client) AbortRebuild(ctx context.Context, options RecoverOptions) (resu
 		return result, err
 	}
 	current := s.connection.Directory()
-	var sealed []wire.NodeStatus
-	for _, answer := range s.probes {
-		_, isMember := findMember(current, answer.address)
-		switch node := answer.node; {
-		case answer.err != nil && isMember:
-			result.UnreachableNodes = append(result.UnreachableNodes, answer.address)
-		case isMember && current.Manifest.Ancestry.Succeeds(node.Cluster):
-			return result, fmt.Errorf("%w: nodes have joined the new cluster %v, so the rebuild cannot be aborted; "+
-				"repeat group recover", register.ErrInvalidArgument, current.Manifest.ClusterID)
-		case node.Cluster == current.Manifest.ClusterID && node.Seal != wire.Seal{} && findNodeIndex(sealed, node.Address) < 0:
-			sealed = append(sealed, node)
+	for _, id := range current.ListLiveGroups() {
+		var adoptedCount, predecessorCount int
+		for _, address := range current.GetGroup(id).Addresses() {
+			switch answer := s.byAddress[address]; {
+			case answer.err != nil:
+				result.UnreachableNodes = append(result.UnreachableNodes, address)
+			case answer.node.Cluster == current.Manifest.ClusterID:
+				adoptedCount++
+			case current.Manifest.Ancestry.Succeeds(answer.node.Cluster):
+				predecessorCount++
+			}
+		}
+		if predecessorCount > 0 && adoptedCount < quorum.Size {
+			return result, fmt.Errorf("nodes have joined the new cluster %v, so the rebuild cannot be aborted; "+
+				"repeat group recover", current.Manifest.ClusterID)
 		}
 	}
+	sealed := slices.DeleteFunc(s.listDisks(), func(d disk) bool { return !d.mayAdopt || d.Seal == wire.Seal{} })
 	result.UnsealedNodeCount = len(sealed)
 	if options.DryRun {
 		return result, nil
 	}
 	return result, c.runConcurrently(len(sealed), func(index int) error {
-		node, err := c.waitUntilSealed(ctx, sealed[index])
+		node, err := c.waitUntilSealed(ctx, sealed[index].NodeStatus)
 		if err != nil || node.State != wire.StateSealed {
 			return err
 		}

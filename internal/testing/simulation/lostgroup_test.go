@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/reclaimer"
 	"github.com/korimo/quoreg/internal/network/rpc"
@@ -399,11 +400,14 @@ func TestF154RecoveryAfterMissedRemovalNeedsNoNodeOfTheRemovedGroup(t *testing.T
 		restartWithDamage((*disk).Wipe, a, b, c)
 		applyToAll((*machine).start, d, e)
 		s.RunFor(time.Second)
-		if err := s.runFailingCommand(newGroupRecover(a.target.Group)); !strings.Contains(err.Error(), "name it too") {
+		if err := s.runFailingCommand(newGroupRecover(a.target.Group)); !strings.Contains(err.Error(), "--removed-groups") {
 			s.t.Fatalf("group recover = %v, expected the procedure for a removed group", err)
 		}
+		options := admin.RecoverOptions{Groups: []directory.GroupID{a.target.Group}, RemovedGroups: []directory.GroupID{removed}}
 		for range 2 {
-			s.runCommand(newRebuild([]directory.GroupID{removed, a.target.Group}))
+			s.runCommand(procedure{"group recover --removed-groups", func(client *admin.Client) error {
+				return discardResult(client.RecoverGroups(context.Background(), options))
+			}})
 		}
 		s.readAllNames()
 		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamePerShard()))

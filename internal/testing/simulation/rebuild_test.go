@@ -495,3 +495,16 @@ func TestProgressOfLostDisksDistrustsNoMemberOfTheSuccessor(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+func TestNodesThatHaveMetTheSuccessorAreNeitherUnsealedNorRebuilt(t *testing.T) {
+	runWithUnknownGroup(t, nil, func(s *unknownGroup) {
+		s.reconcile()
+		applyToAll((*machine).crash, s.recovered...)
+		s.seeds = listAddresses(s.added)
+		for _, refused := range []procedure{newRebuildAbort(), newGroupRecover(getGroupID(s.added))} {
+			if err := s.runFailingCommand(refused); !strings.Contains(err.Error(), "successor") {
+				s.t.Errorf("%s = %v, expected it to mention the successor", refused.description, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,70 @@
+# Rebuild: a lost group continues under a new cluster ID
+
+## Problem
+
+`group recover` revived a group under its old identity. Coordinators, paused commands, other groups and old disks still held registers
+that depended on the lost disks, above all sweeps whose marks were gone. The nodes then had to reconcile two histories from spare bits of
+tags: logical times, forks, retaining and speculative targets, and contested sweeps. Each fix (F79, F80, F142, F183, F192, F198) left
+another failing schedule. F216 brought deleted names back in a group that had lost nothing.
+
+Every request already names its cluster (R14). A new cluster ID fences all of those holders at once.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Another special case for F216 | Not tried. Five expected failures of F80 and F216 were open, each in the code of an earlier fix. |
+| Seal, merge all records into a file, set the directories aside, and load the file into an empty successor | The first design, not built. Every record would cross the administrator's machine ten times while all groups pause, each node would need twice its disk space, and for a time the records of healthy groups would be in no live directory. |
+| Seal, and let intact groups **adopt the successor in place** | Chosen. An intact group sees a power failure and nothing else, so R15 to R18 already prove that it loses nothing. Only lost groups are merged, after the others have resumed. |
+
+Measured on one shared 32-core virtual machine with other jobs running, one run each:
+
+| Cluster | Pause of intact groups | Command |
+|---|---|---|
+| 200 nodes, 2 million records, 1 of 40 groups lost | 1.9 s at a running client | 2.2 s |
+| 20 nodes, 200,000 records, 1 of 4 lost, 6 cores | 0.28 s at a running client | 0.73 s |
+| 10 nodes, 2 million records, 1 of 2 lost, 6 cores | 1.6 s until the adoption, of which 1.25 s are the replay | 6.3 s |
+
+The first row is `go test ./test/admin -run - -bench Rebuild -benchtime 1x -rebuild.groups 40 -rebuild.records 2000000`. The pause follows the
+records per node, at about 1.3 s per million. A member that is silent, and does not refuse connections, adds the grace period of R17.
+
+## Decisions
+
+**A seal closes and reopens the node.** Sealing a running node needs a check at each place where a store is acknowledged, a mirror answers or a
+background task merges a reply. One missed place is a wrong answer: without the restart, an exchange that began before the seal brought
+a sweep into the successor (the mutation `seal-keeps-tasks`). The restart costs the replay, which is most of the pause. The first
+version kept the closed node to answer status requests, and so held two tables. It now keeps only the status, and the peak of a node with a
+million records was 250 MB against 224 MB before the seal.
+
+**An interrupted run is never resumed.** A resumption needs agreement on one manifest and one set of merged disks, which is Paxos
+with irrevocable accepts. The next run instead forms another successor of the latest cluster, and carries along the nodes that are still in
+a predecessor. Only its author ever merges in a cluster. A ballot at each sealed node keeps two concurrent runs from dividing the groups.
+The cost is a second pause.
+
+**An absent member keeps its disk if the successor covers its directory.** Registers cannot be removed from segments, so the
+alternative is to erase it. The member does that only if it knows something more, and only once three others serve. A disk of a lost
+group is never erased, because it may hold the last copy of a write.
+
+**The ancestry is a field of the first founder's value.** A flag in the manifest's header would have made 0.4.0 refuse the successor, which ends
+rollbacks and its clients for good. It now reads the field as part of a host name, and a test runs its nodes and client in a successor.
+
+**Removing a group is explicit.** The first version removed any named group that had no answering node. With a list of all groups without a
+quorum, five stopped nodes would then have lost their shards, so it needs `--removed-groups`.
+
+## What failed
+
+- A repetition right after a kill read the directory of a node that had written the new manifest but not yet its registers. It took the
+  remaining nodes for uncovered, and refused. Such a node now refuses exchanges. The test that kills the command at every frame found it.
+- The first check of space applied the soft limits to wiped members too, which a recovery may exceed. 6 of 1,500 seeds refused, four of them
+  because an assignment read a slice element after deleting it.
+- Of two concurrent runs, the outranked one failed, where both used to succeed. It now waits for the other.
+- Removing an abandoned group and forming it again from the same five untouched nodes gave the removed ID. Such a group is now kept.
+
+## What remains
+
+- A group that no answering node knows keeps serving its old clients until it meets the successor (F80), and so do three old disks (F132).
+  The old code merged that group's writes by tag, mostly. Now the operator salvages and restores them, and `restore` only lists a name for which
+  the successor has another value. A disk from before the move can have supplied an older one.
+- If a node adopts the successor and is then unreachable during `--abort`, later commands follow it to that dead cluster when it returns.
+  `group recover` finishes if the directories are still covered. Otherwise it asks to delete that node's data directory.
+- An absent member that is not covered no longer counts as a trusted disk, so its group tolerates one lost disk fewer until it has rejoined.
