@@ -57,6 +57,8 @@ quorum, five stopped nodes would then have lost their shards, so it needs `--rem
   remaining nodes for uncovered, and refused. Such a node now refuses exchanges. The test that kills the command at every frame found it.
 - The first check of space applied the soft limits to wiped members too, which a recovery may exceed. 6 of 1,500 seeds refused, four of them
   because an assignment read a slice element after deleting it.
+- Seed 43001010 left a group with three trusted disks stuck: one had adopted, and another had since learned of an added group, and so was not
+  covered. A run now merges such a directory if the group needs that disk, all lost groups are merged again, and no shard has moved.
 - Of two concurrent runs, the outranked one failed, where both used to succeed. It now waits for the other.
 - Removing an abandoned group and forming it again from the same five untouched nodes gave the removed ID. Such a group is now kept.
 
@@ -66,5 +68,5 @@ quorum, five stopped nodes would then have lost their shards, so it needs `--rem
   The old code merged that group's writes by tag, mostly. Now the operator salvages and restores them, and `restore` only lists a name for which
   the successor has another value. A disk from before the move can have supplied an older one.
 - If a node adopts the successor and is then unreachable during `--abort`, later commands follow it to that dead cluster when it returns.
-  `group recover` finishes if the directories are still covered. Otherwise it asks to delete that node's data directory.
+  Another `group recover`, or deleting that node's data directory, ends that.
 - An absent member that is not covered no longer counts as a trusted disk, so its group tolerates one lost disk fewer until it has rejoined.

@@ -68,7 +68,8 @@ func (c *groupRecoverCommand) printRecovery(output io.Writer, result admin.Recov
 		fmt.Fprintf(output, "The rebuild would pause %s for about as long as a restart. Nothing was changed.\n",
 			formatCount(result.PausedNodeCount, "node"))
 	case result.IsForced:
-		fmt.Fprintf(output, "The cluster now has the ID %v. Restart any gateway or Go client of release 0.4.0 or earlier.\n",
+		fmt.Fprintf(output,
+			"The cluster now has the ID %v. Restart any gateway or Go client of release 0.4.0 or earlier.\n",
 			result.Cluster)
 	}
 }

@@ -60,7 +60,10 @@ func (c *Client) repairAbandonedGroups(
 		if s.connection.Directory().GetGroupState(id) != directory.GroupRemoved {
 			continue
 		}
-		for _, member := range slices.DeleteFunc(members, func(node wire.NodeStatus) bool { return !isInitialized(node) }) {
+		for _, member := range members {
+			if !isInitialized(member) {
+				continue
+			}
 			erased, err := c.eraseNode(ctx, s.connection, member)
 			if err != nil {
 				return fmt.Errorf("empty %s, a member of the abandoned group %v: %w", member.Address, id, err)
@@ -155,8 +158,8 @@ func removeUnusedGroup(connection *cluster.Client, id directory.GroupID, syncPla
 	return storeState(directory.GroupRemoved)
 }
 
-// chooseRepair returns the action for the group with id. For repairByJoin and repairByErasure, it also returns its nodes by member
-// index.
+// chooseRepair returns the action for the group with id. For repairByJoin and repairByErasure, it also returns its
+// nodes by member index.
 func chooseRepair(
 	current *directory.Directory, id directory.GroupID, nodes []wire.NodeStatus,
 ) (groupRepair, []wire.NodeStatus) {

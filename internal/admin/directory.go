@@ -65,20 +65,8 @@ func (c *Client) syncGroups(
 	}
 }
 
-// announceMembers sends the member registers of group to the other groups, through which a coordinator finds a group
-// whose addresses have all changed. A group without a quorum must not fail the repair of another one, and learns the
-// registers in the background.
-func (c *Client) announceMembers(
-	ctx context.Context, connection *cluster.Client, group directory.GroupID,
-) (GroupMembers, error) {
-	if err := c.syncGroup(ctx, connection, group); err != nil {
-		return GroupMembers{}, err
-	}
-	err := c.announceDirectory(ctx, connection)
-	return GroupMembers{Group: group, Members: connection.Directory().GetGroup(group).Members}, err
-}
-
-// announceDirectory exchanges the directory with every group that has a quorum.
+// announceDirectory exchanges the directory with every group that has a quorum, through which a coordinator finds a
+// group whose addresses have all changed. A group without a quorum learns the registers in the background.
 func (c *Client) announceDirectory(ctx context.Context, connection *cluster.Client) error {
 	groups := connection.Directory().ListLiveGroups()
 	return c.runConcurrently(len(groups), func(index int) error {

@@ -139,8 +139,9 @@ func mergeVersions(versions []register.Record, sweep uint64) register.Record {
 	return merged
 }
 
-// computeQuorumSweep returns the highest sweep, up to that of placement, that three members of its owner have freed. One
-// of them holds each mark of its cycle, so a name without such a mark was deleted, and does not return from a stale disk.
+// computeQuorumSweep returns the highest sweep, up to that of placement, that three members of its owner have freed.
+// One of them holds each mark of its cycle, so a name without such a mark was deleted, and does not return from a stale
+// disk.
 func computeQuorumSweep(chunks []diskChunk, placement *directory.Placement) uint64 {
 	var sweeps [quorum.MemberCount]uint64
 	for _, chunk := range chunks {

@@ -121,7 +121,9 @@ func (c *Client) sendJoin(
 const minLoadBytesPerSecond = 100 << 10
 
 // sendRebuildStep waits for node to accept or refuse step, which it does only in the process that reported that status.
-func (c *Client) sendRebuildStep(ctx context.Context, node wire.NodeStatus, step wire.RebuildStep, records []byte) error {
+func (c *Client) sendRebuildStep(
+	ctx context.Context, node wire.NodeStatus, step wire.RebuildStep, records []byte,
+) error {
 	endpoint := c.getEndpoint(node.Address)
 	endpoint.Timeout += time.Duration(len(records)) * time.Second / minLoadBytesPerSecond
 	return c.retryCall(ctx, func() error {

@@ -56,7 +56,7 @@ type prober struct {
 	hasSearched  bool // hasSearched is set by startSharedSeedSearch.
 }
 
-// probeNodes probes the seeds and the members of their cluster, or of its latest successor that a node has adopted (R19).
+// probeNodes probes the seeds and the members of their cluster, or of its latest successor (R19).
 func (c *Client) probeNodes(ctx context.Context, timeout time.Duration) (*probeRound, error) {
 	return c.probeLatestCluster(ctx, timeout, func(string) bool { return true })
 }

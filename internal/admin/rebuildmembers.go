@@ -19,7 +19,8 @@ func (r *rebuild) assignMembers(p *rebuildPlan) error {
 		if answer.err != nil {
 			return fmt.Errorf("%w: the retired node %s: %w", register.ErrUnavailable, address, answer.err)
 		} else if !slices.Contains(r.Groups, answer.node.Group) {
-			return fmt.Errorf("%w: %s is not a former member of group %v", register.ErrInvalidArgument, address, r.Groups)
+			return fmt.Errorf("%w: %s is not a former member of group %v",
+				register.ErrInvalidArgument, address, r.Groups)
 		}
 	}
 	empty, err := p.assignMovedNodes(r.EmptyAddresses)
@@ -106,7 +107,8 @@ func (p *rebuildPlan) completeGroup(group *namedGroup, empty []wire.NodeStatus) 
 			empty = slices.Delete(empty, index, index+1)
 		case !group.isLost:
 		case answer != nil && answer.err == nil:
-			return nil, fmt.Errorf("%w; name a substitute for that member with --empty-nodes", newNotEmptyError(answer.node))
+			return nil, fmt.Errorf("%w; name a substitute for that member with --empty-nodes",
+				newNotEmptyError(answer.node))
 		default:
 			return nil, fmt.Errorf("%w: member %s does not answer; start it, "+
 				"or name a substitute with --empty-nodes or its new address with --moved-nodes",

@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -31,6 +30,8 @@ type disk struct {
 	wire.NodeStatus
 	// mayAdopt reports that its directory can be brought into the successor (R19).
 	mayAdopt bool
+	// earlier is the directory of a node of a predecessor, if it was read.
+	earlier *directory.Directory
 }
 
 // namedGroup is a group of RecoverOptions.Groups that stays in the cluster.
@@ -100,7 +101,8 @@ func (s *probeRound) listDisks() (disks []disk) {
 		node := answer.node
 		if answer.err == nil && node.State != wire.StateFailed && !isListed[node.StartID] &&
 			(node.Cluster == manifest.ClusterID || manifest.Ancestry.Succeeds(node.Cluster)) {
-			disks, isListed[node.StartID] = append(disks, disk{node, node.Cluster == manifest.ClusterID}), true
+			disks = append(disks, disk{NodeStatus: node, mayAdopt: node.Cluster == manifest.ClusterID})
+			isListed[node.StartID] = true
 		}
 	}
 	return disks
@@ -123,30 +125,11 @@ func (c *Client) readDirectories(ctx context.Context, s *probeRound) {
 	})
 }
 
-// checkPredecessors sets mayAdopt for the disks of predecessors, which an interrupted rebuild has left or missed.
-func (r *rebuild) checkPredecessors(ctx context.Context, p *rebuildPlan) error {
-	current := p.connection.Directory()
-	return r.runConcurrently(len(p.disks), func(index int) error {
-		checked := &p.disks[index]
-		intactGroup, isNamed := checked.Group, slices.Contains(r.Groups, checked.Group)
-		if checked.mayAdopt || (!isNamed && !current.Manifest.Ancestry.ContinuesGroup(checked.Cluster, checked.Group)) {
-			return nil
-		} else if isNamed {
-			intactGroup = 0
-		}
-		earlier, err := cluster.Connect(ctx, r.pool, []string{checked.Address})
-		if hasChangedIdentity(err) || (err == nil && earlier.Directory().Manifest.ClusterID != checked.Cluster) {
-			return errNodeChanged
-		}
-		checked.mayAdopt = err == nil && current.Covers(earlier.Directory(), intactGroup)
-		return nil
-	})
-}
-
 // isTrusted reports whether d counts toward R17 under current, or would after it has adopted that.
 func (d *disk) isTrusted(current *directory.Directory) bool {
-	isContinued := d.Cluster == current.Manifest.ClusterID || current.Manifest.Ancestry.ContinuesGroup(d.Cluster, d.Group)
-	return d.mayAdopt && isContinued && d.IsTrusted && !d.Incarnation.Less(current.GetGroup(d.Group).View[d.MemberIndex])
+	manifest, incarnation := current.Manifest, current.GetGroup(d.Group).View[d.MemberIndex]
+	isContinued := d.Cluster == manifest.ClusterID || manifest.Ancestry.ContinuesGroup(d.Cluster, d.Group)
+	return d.mayAdopt && isContinued && d.IsTrusted && !d.Incarnation.Less(incarnation)
 }
 
 // groupDisks classifies the member indexes of one group.
@@ -192,18 +175,18 @@ func classifyDisks(s *probeRound, disks []disk) map[directory.GroupID]*groupDisk
 
 // planRebuild validates the options against s.
 func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan, error) {
-	p, current := &rebuildPlan{probeRound: s, disks: s.listDisks()}, s.connection.Directory()
+	p := &rebuildPlan{probeRound: s, disks: s.listDisks()}
 	if slices.ContainsFunc(s.probes, func(answer *probe) bool { return hasChangedIdentity(answer.err) }) {
 		return nil, errNodeChanged
 	}
 	if err := r.checkPredecessors(ctx, p); err != nil {
 		return nil, err
 	}
-	byGroup := classifyDisks(s, p.disks)
+	current, byGroup := s.connection.Directory(), classifyDisks(s, p.disks)
 	if err := r.selectGroups(p, byGroup); err != nil {
 		return nil, err
 	}
-	p.needsRebuild = len(p.listLostGroups())+len(p.removedGroups) > 0
+	p.needsRebuild = p.needsRebuild || len(p.listLostGroups())+len(p.removedGroups) > 0
 	for _, listed := range p.disks {
 		if listed.Cluster == current.Manifest.ClusterID && listed.Seal.HasSuccessor {
 			return nil, fmt.Errorf("%s has met a successor of cluster %v; give nodes of that successor as --seeds",
@@ -224,11 +207,6 @@ func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan,
 				register.ErrUnavailable, id, bits.OnesCount8(uint8(sets.trusted)), quorum.Size,
 				current.GetGroup(id).Addresses()))
 		}
-	}
-	if index := slices.IndexFunc(p.disks, func(d disk) bool { return !d.mayAdopt }); index >= 0 && len(refusals) > 0 {
-		refusals = slices.Insert(refusals, 0, fmt.Errorf("%s has changes that cluster %v lacks; if the rebuild that "+
-			"formed that cluster was aborted, delete the data directories of the nodes that joined it",
-			p.disks[index].Address, current.Manifest.ClusterID))
 	}
 	if p.needsRebuild && len(refusals) > 0 {
 		return nil, joinFirstErrors(refusals)
@@ -274,7 +252,7 @@ func (p *rebuildPlan) checkNodes() error {
 	}
 	var failures []error
 	for _, group := range p.listLostGroups() {
-		sources := slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeStatus) bool { return node.Group != group.id })
+		sources := slices.DeleteFunc(slices.Clone(nodes), func(n wire.NodeStatus) bool { return n.Group != group.id })
 		addresses := p.connection.Directory().GetGroup(group.id).Addresses()
 		for _, member := range group.members {
 			if isInitialized(member) {
@@ -318,7 +296,9 @@ func findGroupManifest(
 }
 
 func (p *rebuildPlan) describe(current *directory.Directory) RecoverResult {
-	result := RecoverResult{IsForced: p.needsRebuild, Cluster: current.Manifest.ClusterID, RemovedGroups: p.removedGroups}
+	result := RecoverResult{
+		IsForced: p.needsRebuild, Cluster: current.Manifest.ClusterID, RemovedGroups: p.removedGroups,
+	}
 	if p.needsRebuild {
 		result.PausedNodeCount = len(p.disks)
 	}

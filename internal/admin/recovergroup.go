@@ -96,7 +96,7 @@ func (r *rebuild) executePlan(ctx context.Context, plan *rebuildPlan) (_ Recover
 	return plan.describe(connection.Directory()), err
 }
 
-// waitForLaterRun returns a plan without a rebuild if a run with a higher ballot finishes within Config.Timeout, or nil.
+// waitForLaterRun returns a plan without a rebuild if a higher ballot finishes within Config.Timeout, or nil.
 func (r *rebuild) waitForLaterRun(ctx context.Context) *rebuildPlan {
 	s, err := r.probeCluster(ctx, r.getCallTimeout())
 	if err != nil || !slices.ContainsFunc(s.listDisks(), func(d disk) bool {
@@ -175,7 +175,7 @@ func (r *rebuild) waitForMembers(ctx context.Context, plan *rebuildPlan, connect
 			} else if !group.isLost && node.Cluster != plan.getClusterID() {
 				return nil // Its peers invite it.
 			}
-			// A replacement that was waiting for a quorum can now supersede a member. The group has recovered all the same.
+			// A replacement that was waiting for a quorum can now supersede a member. The group serves anyway.
 			if err := r.waitForRecovery(ctx, node.Address); !errors.Is(err, errRetired) {
 				return err
 			}

@@ -26,7 +26,7 @@ type Salvage struct {
 	round  *probeRound
 }
 
-// PrepareSalvage finds the disks from which step 4 of R19 would merge each shard. It needs no quorum, and seals nothing.
+// PrepareSalvage finds the disks from which step 4 of R19 would merge each shard. It seals nothing.
 func (c *Client) PrepareSalvage(ctx context.Context) (*Salvage, error) {
 	isSeed := func(address string) bool { return slices.Contains(c.config.Seeds, address) }
 	s, err := requireCluster(c.probeLatestCluster(ctx, c.getCallTimeout(), isSeed))
@@ -66,8 +66,8 @@ func (c *Client) PrepareSalvage(ctx context.Context) (*Salvage, error) {
 	return salvage, ctx.Err()
 }
 
-// ReadRecords is a bulk.Source like that of bulk.NewBackupSource. It fails if a shard moves meanwhile, because the former
-// owner then drops its records.
+// ReadRecords is a bulk.Source like that of bulk.NewBackupSource. It fails if a shard moves meanwhile, because the
+// former owner then drops its records.
 func (s *Salvage) ReadRecords(ctx context.Context, visit bulk.Visitor, onProgress func(float64)) error {
 	layout := s.merger.layout
 	for _, hashes := range listPlacementRanges(layout) {

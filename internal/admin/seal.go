@@ -23,8 +23,8 @@ func (r *rebuild) sealCluster(ctx context.Context, plan *rebuildPlan) (*rebuildP
 	for _, listed := range plan.disks {
 		highest = max(highest, listed.Seal.Ballot)
 	}
-	r.ballot = max(highest>>ballotRandomBits+1, platform.ReadUnixMicroseconds(r.config.Runtime)/1000)<<ballotRandomBits |
-		r.config.Runtime.Random()%(1<<ballotRandomBits)
+	milliseconds := max(highest>>ballotRandomBits+1, platform.ReadUnixMicroseconds(r.config.Runtime)/1000)
+	r.ballot = milliseconds<<ballotRandomBits | r.config.Runtime.Random()%(1<<ballotRandomBits)
 	for {
 		if plan.connection.Directory().Manifest.Ancestry.Ballot >= r.ballot {
 			return nil, errOutranked

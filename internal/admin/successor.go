@@ -133,7 +133,9 @@ func (r *rebuild) loadLostGroups(ctx context.Context, plan *rebuildPlan, connect
 	}
 	// A member that has lost only its metadata brings further registers, which all members need before the records.
 	for range 2 {
-		err := r.runConcurrently(len(members), func(index int) error { return r.syncNode(ctx, connection, members[index]) })
+		err := r.runConcurrently(len(members), func(index int) error {
+			return r.syncNode(ctx, connection, members[index])
+		})
 		if err != nil {
 			return err
 		}

@@ -105,7 +105,7 @@ func (n *Node) unseal() error {
 
 // joinSuccessor is applyJoin for a data directory of a predecessor.
 func (n *Node) joinSuccessor(join *pendingJoin) error {
-	current, target, ancestry := n.Snapshot(), join.getTarget(), join.directory.Manifest.Ancestry
+	current, target, predecessors := n.Snapshot(), join.getTarget(), join.directory.Manifest.Ancestry.Predecessors
 	own, isUninitialized := current.Target, current.State == wire.StateUninitialized
 	if isUninitialized {
 		own = n.replica.GetSegmentOwner()
@@ -119,7 +119,7 @@ func (n *Node) joinSuccessor(join *pendingJoin) error {
 		return n.acceptInvitation(join, own)
 	case !isUninitialized && join.Ballot != current.Metadata.Seal.Ballot:
 		return errOutranked
-	case isUninitialized && (!join.IsLost || own.Cluster != ancestry.Predecessors[len(ancestry.Predecessors)-1].Cluster):
+	case isUninitialized && (!join.IsLost || own.Cluster != predecessors[len(predecessors)-1].Cluster):
 		return newForeignRecordsError(own)
 	}
 	return n.adoptSuccessor(join)
@@ -166,7 +166,7 @@ func (n *Node) adoptSuccessor(join *pendingJoin) error {
 	return n.replica.ForgetObservedProgress()
 }
 
-// isLoading reports whether the node is a member of a lost group, and still has the incarnation that the rebuild gave it.
+// isLoading reports whether the node is a member of a lost group, with the incarnation that the rebuild gave it.
 func isLoading(current *replica.Snapshot) bool {
 	return current.State == wire.StateRecovering && !current.Metadata.IsTrusted &&
 		current.Metadata.Incarnation == current.Group.View[current.Target.MemberIndex] &&

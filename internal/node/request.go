@@ -57,8 +57,7 @@ func (n *Node) checkTarget(header wire.RequestHeader) error {
 		return wire.StatusUninitialized.Refuse("it joins a cluster through init, group add or replace")
 	case current.State == wire.StateServing && header.Target.Cluster != current.Target.Cluster &&
 		current.Metadata.Manifest.Ancestry.Succeeds(header.Target.Cluster):
-		return wire.StatusRebuilt.Refuse("group recover has replaced it with cluster " + current.Target.Cluster.String() +
-			"; connect again")
+		return wire.StatusRebuilt.Refuse(fmt.Sprintf("its successor is %v; connect again", current.Target.Cluster))
 	case !header.Target.Matches(current.Target):
 		return wire.StatusWrongTarget.Refuse(
 			fmt.Sprintf("request is for %+v, node is %+v", header.Target, current.Target),

@@ -68,7 +68,8 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 	}
 	if current.Directory != nil {
 		status.HighestFloor = current.Directory.GetHighestFloor()
-		status.Origin, status.Ballot = current.Metadata.Manifest.Ancestry.Origin, current.Metadata.Manifest.Ancestry.Ballot
+		ancestry := current.Metadata.Manifest.Ancestry
+		status.Origin, status.Ballot = ancestry.Origin, ancestry.Ballot
 	}
 	status.ServingMemberCount, status.UnusableMemberCount = n.countMembers(status.State, status.Failure)
 	return status

@@ -26,10 +26,11 @@ func (d *dataDirectory) removeAllFiles() error {
 	if err != nil {
 		return err
 	}
+	others := []string{manifestFileName, commitMarkerFileName, reserveFileName, metadataFileName}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		_, isSegment := parseSegmentName(name)
-		return !isSegment && name != metadataFileName+temporarySuffix && !slices.Contains(
-			[]string{manifestFileName, commitMarkerFileName, reserveFileName}, strings.TrimSuffix(name, temporarySuffix))
+		isOwn := isSegment || slices.Contains(others, strings.TrimSuffix(name, temporarySuffix))
+		return !isOwn || name == metadataFileName
 	})
 	for _, step := range [][]string{names, {metadataFileName}} {
 		for _, name := range step {

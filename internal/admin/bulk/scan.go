@@ -32,7 +32,8 @@ func NewBackupSource(cluster *coordinator.Coordinator) Source {
 // NewBackupRecord converts record. isSaved is false for a tombstone without a timestamp, which a backup omits.
 func NewBackupRecord(record register.Record) (converted Record, isSaved bool) {
 	converted = Record{
-		Name: record.Name(), Value: record.Value(), Timestamp: abd.GetTimestamp(record), IsTombstone: record.IsTombstone(),
+		Name: record.Name(), Value: record.Value(),
+		Timestamp: abd.GetTimestamp(record), IsTombstone: record.IsTombstone(),
 	}
 	return converted, !converted.IsTombstone || converted.Timestamp != 0
 }

@@ -215,8 +215,8 @@ func (r *Replica) StartDirectoryMerge(registers []directory.Register, done func(
 	}, done)
 }
 
-// MergeRemoteDirectory implements rpc.DirectoryStore. A Replica changes its cluster only while it is sealed, and then has
-// no exchange in progress.
+// MergeRemoteDirectory implements rpc.DirectoryStore. A Replica changes its cluster only while it is sealed, and then
+// has no exchange in progress.
 func (r *Replica) MergeRemoteDirectory(_ directory.ClusterID, registers []directory.Register) error {
 	return r.MergeDirectory(registers)
 }

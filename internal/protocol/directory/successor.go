@@ -32,14 +32,19 @@ func (a Ancestry) Succeeds(cluster ClusterID) bool { return a.findPredecessor(cl
 
 // ContinuesGroup reports whether the cluster was rebuilt from cluster, and group was intact at each rebuild since.
 func (a Ancestry) ContinuesGroup(cluster ClusterID, group GroupID) bool {
-	index := a.findPredecessor(cluster)
-	return index >= 0 && !slices.ContainsFunc(a.Predecessors[index:], func(predecessor Predecessor) bool {
-		return slices.Contains(predecessor.LostGroups, group)
-	})
+	return a.Succeeds(cluster) && !slices.Contains(a.ListLostGroups(cluster), group)
+}
+
+// ListLostGroups returns the groups that were lost at each rebuild from that of cluster on.
+func (a Ancestry) ListLostGroups(cluster ClusterID) (groups []GroupID) {
+	for _, predecessor := range a.Predecessors[max(a.findPredecessor(cluster), 0):] {
+		groups = append(groups, predecessor.LostGroups...)
+	}
+	return groups
 }
 
 func (a Ancestry) findPredecessor(cluster ClusterID) int {
-	return slices.IndexFunc(a.Predecessors, func(predecessor Predecessor) bool { return predecessor.Cluster == cluster })
+	return slices.IndexFunc(a.Predecessors, func(listed Predecessor) bool { return listed.Cluster == cluster })
 }
 
 // NewSuccessor returns a manifest that implies the same registers as m, and has another cluster ID.

@@ -146,7 +146,8 @@ func (m *machine) observeSnapshot() {
 	case current.State == wire.StateServing:
 		m.isDamaged, m.hasServed, m.servedCluster = false, true, current.Target.Cluster
 	case current.IsTrusted || m.isDamaged:
-	case own.Sequence != 0 && own.Sequence == current.Metadata.Manifest.Ancestry.Ballot && m.servedCluster != current.Target.Cluster:
+	case own.Sequence != 0 && own.Sequence == current.Metadata.Manifest.Ancestry.Ballot &&
+		m.servedCluster != current.Target.Cluster:
 		m.markDamaged() // It is a member of a lost group.
 	case own.Counter < highest.Counter || (own.Less(highest) && m.wasDamaged):
 		// The node has been replaced, or a peer has revealed an incarnation that earlier damage erased from this disk.

@@ -79,7 +79,7 @@ func (m *machine) isSealed() bool { return m.getState() == wire.StateSealed }
 
 // startRebuildAbort aborts a rebuild that has ended before any node has adopted its successor.
 func (r *run) startRebuildAbort(count func()) {
-	isRebuild := func(running *command) bool { return strings.HasPrefix(running.procedure.description, "group recover") }
+	isRebuild := func(c *command) bool { return strings.HasPrefix(c.procedure.description, "group recover") }
 	mayHaveAdopted := func(m *machine) bool { return !m.isDecommissioned && (m.snapshot == nil || m.isInPredecessor()) }
 	if !slices.ContainsFunc(r.operator.listRunningCommands(), isRebuild) &&
 		slices.ContainsFunc(r.machines, (*machine).isSealed) && !slices.ContainsFunc(r.machines, mayHaveAdopted) {
@@ -90,7 +90,8 @@ func (r *run) startRebuildAbort(count func()) {
 // interruptCommand kills victim when it has sent a random number of frames. The operator later repeats or aborts it.
 func (r *run) interruptCommand(victim *command) {
 	// Most frames precede the seal, so two of three interruptions count only those of the seal or the adoption.
-	kind, remainingCount := drawElement(r.Scheduler, 0, wire.Rebuild.Kind, wire.Join.Kind), r.Random.IntN(len(r.machines))
+	kind := drawElement(r.Scheduler, 0, wire.Rebuild.Kind, wire.Join.Kind)
+	remainingCount := r.Random.IntN(len(r.machines))
 	if kind == 0 {
 		remainingCount = r.Random.IntN(rebuildFramesPerNode * len(r.machines))
 	}
@@ -172,7 +173,8 @@ func (c *cluster) eraseLeftBehindMembers(isSelected func(*machine) bool) {
 				continue
 			}
 			isUnknown := member.snapshot.State == wire.StateUninitialized && member.node.Status().HasData
-			if (isUnknown && len(current.Manifest.Ancestry.Predecessors) > 0) || (member.isOfLostGroup() && isSelected(member)) {
+			if (isUnknown && len(current.Manifest.Ancestry.Predecessors) > 0) ||
+				(member.isOfLostGroup() && isSelected(member)) {
 				member.damageDisk((*disk).Wipe)
 				member.start()
 			}

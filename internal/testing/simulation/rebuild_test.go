@@ -508,3 +508,60 @@ func TestNodesThatHaveMetTheSuccessorAreNeitherUnsealedNorRebuilt(t *testing.T) 
 		}
 	})
 }
+
+// One node adopts the successor and stops. The abort succeeds without it, and the intact group sweeps meanwhile.
+func TestRebuildFinishesAfterAnAbortThatMissedAnAdoption(t *testing.T) {
+	runRebuildSchedule(t, func(s *rebuildSchedule) {
+		adopter := s.intact[0]
+		recovery, joins := s.holdCommandAt(s.loseDisks(), hasKind(wire.Join.Kind), negate(isTo(adopter)))
+		recovery.Crash()
+		joins.Discard()
+		adopter.crash()
+		s.runCommand(newRebuildAbort())
+		s.requireSuccess(s.caller, newOperations(coordinator.KindPut, s.intactNames))
+		s.reclaimInIsolation(s.intact, s.intactNames[0])
+		s.seeds = listAddresses(s.machines)
+		adopter.start()
+		s.RunFor(10 * settleDuration)
+		s.runCommand(recovery.procedure)
+		s.readAllNames()
+	})
+}
+
+// The witness is needed as a third disk, but its sweep would void the values of a group that is not merged again.
+func TestUnknownSweepIsNotMergedOnceTheLostGroupServes(t *testing.T) {
+	runRebuildSchedule(t, func(s *rebuildSchedule) {
+		witness := s.hideSweepAtWitness()
+		witness.crash()
+		s.isolation.Discard()
+		s.runCommand(newGroupRecover(getGroupID(s.lost)))
+		applyToAll((*machine).crash, s.intact[:2]...)
+		s.RunFor(10 * time.Second)
+		witness.start()
+		s.RunFor(10 * settleDuration)
+		s.waitUntil("the repetition", s.startCommand(newGroupRecover(getGroupID(s.lost))).IsTerminated)
+		applyToAll((*machine).start, s.intact...)
+		s.RunFor(gossipDuration)
+		s.readAllNames()
+	})
+}
+
+// The group is lost again, but the shard of the witness's sweep has since moved to the intact group.
+func TestUnknownSweepIsNotMergedOnceItsShardHasMoved(t *testing.T) {
+	runRebuildSchedule(t, func(s *rebuildSchedule) {
+		witness := s.hideSweepAtWitness()
+		witness.crash()
+		s.isolation.Discard()
+		s.runCommand(newGroupRecover(getGroupID(s.lost)))
+		s.runCommand(newMove(s.getShard(s.lostNames[0]), getGroupID(s.intact)))
+		applyToAll((*machine).crash, s.intact[:2]...)
+		s.RunFor(10 * time.Second)
+		witness.start()
+		requested := s.loseDisks()
+		s.waitUntil("the first run", s.startCommand(requested).IsTerminated)
+		applyToAll((*machine).start, s.intact...)
+		s.RunFor(gossipDuration)
+		s.runCommand(requested)
+		s.readAllNames()
+	})
+}

@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+)
+
+// checkPredecessors sets mayAdopt for the disks of predecessors, which an interrupted rebuild has left or missed (R19).
+func (r *rebuild) checkPredecessors(ctx context.Context, p *rebuildPlan) error {
+	err := r.runConcurrently(len(p.disks), func(index int) error {
+		checked := &p.disks[index]
+		if checked.mayAdopt {
+			return nil
+		}
+		earlier, err := cluster.Connect(ctx, r.pool, []string{checked.Address})
+		switch {
+		case hasChangedIdentity(err) || (err == nil && earlier.Directory().Manifest.ClusterID != checked.Cluster):
+			return errNodeChanged
+		case err == nil:
+			checked.earlier = earlier.Directory()
+		}
+		return nil
+	})
+	for err == nil {
+		r.markCoveredDisks(p)
+		needed := r.findNeededDisk(p)
+		if needed == nil {
+			return nil
+		}
+		// No node gets this directory before it is sealed.
+		merged := p.connection.Directory().Merge(needed.earlier.Registers())
+		p.connection, p.needsRebuild, needed.mayAdopt = cluster.NewClient(r.pool, r.config.Seeds, merged), true, true
+		if !p.hasProbedAllMembers() {
+			r.Client, err = r.withSeeds(getMemberAddresses(listMembers(merged))), errNodeChanged
+		}
+	}
+	return err
+}
+
+// markCoveredDisks sets mayAdopt for each disk whose directory has nothing that the cluster lacks.
+func (r *rebuild) markCoveredDisks(p *rebuildPlan) {
+	current := p.connection.Directory()
+	for index := range p.disks {
+		switch checked := &p.disks[index]; {
+		case checked.mayAdopt || checked.earlier == nil:
+		case slices.Contains(r.Groups, checked.Group):
+			checked.mayAdopt = current.Covers(checked.earlier, 0)
+		case current.Manifest.Ancestry.ContinuesGroup(checked.Cluster, checked.Group):
+			checked.mayAdopt = current.Covers(checked.earlier, checked.Group)
+		}
+	}
+}
+
+// findNeededDisk returns a member that is not covered, although its group has no quorum without it, or nil.
+//
+// Its further registers can harm only the shards of the groups that were lost since. They may therefore be merged if
+// all those groups are still lost, so that their disks are merged again, and no shard has moved away from them.
+func (r *rebuild) findNeededDisk(p *rebuildPlan) *disk {
+	current, byGroup := p.connection.Directory(), classifyDisks(p.probeRound, p.disks)
+	isStillLost := func(id directory.GroupID) bool {
+		return byGroup[id] != nil && !byGroup[id].trusted.IsQuorum() && slices.Contains(r.Groups, id)
+	}
+	for index := range p.disks {
+		candidate := &p.disks[index]
+		sets, lostSince := byGroup[candidate.Group], current.Manifest.Ancestry.ListLostGroups(candidate.Cluster)
+		if candidate.mayAdopt || candidate.earlier == nil || sets == nil || sets.trusted.IsQuorum() ||
+			current.GetGroup(candidate.Group).Members[candidate.MemberIndex].Address != candidate.Address {
+			continue
+		}
+		if len(slices.DeleteFunc(lostSince, isStillLost)) == 0 && !p.hasMoveSince(candidate) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// hasMoveSince reports whether the cluster has an owner or target that no disk of the cluster of old knows of.
+func (p *rebuildPlan) hasMoveSince(old *disk) bool {
+	known := old.earlier
+	for _, other := range p.disks {
+		if other.earlier != nil && other.Cluster == old.Cluster {
+			known = known.Merge(other.earlier.Registers())
+		}
+	}
+	return slices.ContainsFunc(p.connection.Directory().Registers(), func(entry directory.Register) bool {
+		isMove := entry.Key.Kind == directory.KindOwner || entry.Key.Kind == directory.KindTarget
+		return isMove && !known.Supersedes(entry)
+	})
+}
