@@ -59,6 +59,7 @@ quorum, five stopped nodes would then have lost their shards, so it needs `--rem
   because an assignment read a slice element after deleting it.
 - Seed 43001010 left a group with three trusted disks stuck: one had adopted, and another had since learned of an added group, and so was not
   covered. A run now merges such a directory if the group needs that disk, all lost groups are merged again, and no shard has moved.
+- In seed 43023667, a command read the directory from a sealed seed, and the five seeds that it compared were sealed too. It now asks all seeds then.
 - Of two concurrent runs, the outranked one failed, where both used to succeed. It now waits for the other.
 - Removing an abandoned group and forming it again from the same five untouched nodes gave the removed ID. Such a group is now kept.
 

@@ -120,7 +120,7 @@ func (n *Node) joinSuccessor(join *pendingJoin) error {
 	case !isUninitialized && join.Ballot != current.Metadata.Seal.Ballot:
 		return errOutranked
 	case isUninitialized && (!join.IsLost || own.Cluster != predecessors[len(predecessors)-1].Cluster):
-		return newForeignRecordsError(own)
+		return fmt.Errorf("%w, and no metadata; delete it", newForeignRecordsError(own))
 	}
 	return n.adoptSuccessor(join)
 }

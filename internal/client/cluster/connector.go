@@ -88,7 +88,8 @@ func (c *Connector) Connect(ctx context.Context) (*Client, error) {
 		for _, result := range c.results.Take(stepInterval) {
 			switch {
 			case result.err == nil:
-				successorAddress, err := result.client.checkSeeds(ctx, c.firstIndex, runtime.Now()-startTime)
+				readDuration := runtime.Now() - startTime
+				successorAddress, err := result.client.checkSeeds(ctx, c.firstIndex, readDuration, result.isSealed)
 				switch {
 				case err != nil:
 					return nil, err

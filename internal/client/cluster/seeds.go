@@ -32,7 +32,9 @@ const (
 
 type connectResult struct {
 	client *Client
-	err    error
+	// isSealed reports that the seed is sealed, so that its cluster may have a successor (R19).
+	isSealed bool
+	err      error
 }
 
 func (r connectResult) unpack() (*Client, error) {
@@ -89,8 +91,8 @@ func readDirectory(pool *rpc.Pool, seeds []string, endpoint rpc.Endpoint) connec
 	}
 	client := NewClient(pool, seeds, directory.New(manifest))
 	endpoint.Target.Cluster = manifest.ClusterID
-	_, err = rpc.SyncDirectory(endpoint, client)
-	return connectResult{client, err}
+	exchange, err := rpc.SyncDirectory(endpoint, client)
+	return connectResult{client: client, isSealed: exchange.Message.State == wire.StateSealed, err: err}
 }
 
 // CheckSameCluster fails if node, which answered at address, belongs to another cluster than current. A predecessor or
@@ -109,9 +111,9 @@ func CheckSameCluster(current *directory.Directory, address string, node wire.No
 // waits only as long as readDuration, in which a seed returned the directory, so that a paused member costs little.
 // The same holds for the further nodes that the host name of an unlisted seed may denote.
 //
-// If one of those seeds serves in a successor, it returns that seed.
+// If one of those seeds serves in a successor, it returns that seed. If the directory isSealed, it asks all seeds.
 func (c *Client) checkSeeds(
-	ctx context.Context, firstIndex int, readDuration time.Duration,
+	ctx context.Context, firstIndex int, readDuration time.Duration, isSealed bool,
 ) (successorAddress string, _ error) {
 	current, runtime := c.Directory(), c.Pool.Runtime
 	isMember := make(map[string]bool)
@@ -122,9 +124,9 @@ func (c *Client) checkSeeds(
 	}
 	var listed, unlisted []string
 	for _, address := range slices.Concat(c.seeds[firstIndex:], c.seeds[:firstIndex]) {
-		if isMember[address] && len(listed) < maxCheckedMembers {
+		if isMember[address] && (isSealed || len(listed) < maxCheckedMembers) {
 			listed = append(listed, address)
-		} else if !isMember[address] && len(unlisted) < maxCheckedSeeds {
+		} else if !isMember[address] && (isSealed || len(unlisted) < maxCheckedSeeds) {
 			unlisted = append(unlisted, address)
 		}
 	}

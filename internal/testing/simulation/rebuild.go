@@ -177,6 +177,7 @@ func (c *cluster) eraseLeftBehindMembers(isSelected func(*machine) bool) {
 				(member.isOfLostGroup() && isSelected(member)) {
 				member.damageDisk((*disk).Wipe)
 				member.start()
+				c.awaitProgress(member.address+" to start", func() bool { return member.snapshot != nil })
 			}
 		}
 	}

@@ -565,3 +565,14 @@ func TestUnknownSweepIsNotMergedOnceItsShardHasMoved(t *testing.T) {
 		s.readAllNames()
 	})
 }
+
+// Each command begins at a random seed, and five of six seeds have been left behind.
+func TestCommandFindsTheSuccessorAmongSealedSeeds(t *testing.T) {
+	runWithUnknownGroup(t, nil, func(s *unknownGroup) {
+		s.reconcile()
+		s.seeds = append(listAddresses(s.added), s.recovered[0].address)
+		for range 24 {
+			s.runCommand(newRebalance())
+		}
+	})
+}
