@@ -64,6 +64,7 @@ func TestGatewayAndClientFollowARebuildOfTwoGroups(t *testing.T) {
 	for _, node := range c.Nodes {
 		c.requireSuccess(node.Start())
 	}
+	c.requireSuccess(localcluster.WaitUntilReady(t.Context(), c.Nodes...))
 	c.checkRecords()
 }
 
