@@ -140,7 +140,8 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			CommitInterval:      c.CommitInterval,
 		},
 		Relay: node.RelayConfig{
-			Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort, Memory: platform.NewSharedMemory(),
+			Network: relay.Dialer{}, Address: c.RelaySocket, Port: c.RelayPort,
+			Memory: platform.NewSharedMemory(), Events: platform.NewEvents(),
 		},
 
 		Address:             address,
@@ -159,7 +160,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return server.Shutdown()
 	}
 	stopHTTP, err := c.startHTTP(metrics.Config{
-		Source:      metrics.NewNodeSource(server.Node.Status),
+		Source:      metrics.NewNodeSource(server.Node.Status, server.Node.GetStoreLatencies),
 		Credentials: credentials,
 		CheckReady:  func() error { return cmp.Or(server.Node.CheckReady(), context.Cause(ctx)) },
 		CheckLive:   server.Node.CheckLive,

@@ -21,6 +21,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
@@ -68,7 +69,7 @@ type nodesOutput struct {
 func (*nodesCommand) Help() string {
 	return "Node I uses the directory DIR/node-I, and adds I to the ports of --listen, --advertise and --http. " +
 		"--max-memory-bytes, --max-disk-bytes and GOMAXPROCS are totals, which are divided among the nodes. " +
-		"A relay process lets each coordinator reach all of them on one connection."
+		"A relay process lets each coordinator reach all of them on one connection. A single node has none."
 }
 
 func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *commandLine) error {
@@ -92,6 +93,12 @@ func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *com
 	nodes, err := c.planNodes()
 	if err != nil {
 		return err
+	}
+	if c.Count == 1 && !c.NoRelay { // A relay would only add a process to the path of each request.
+		c.NoRelay = true
+		if c.RelayPort != 0 || c.RelayHTTP != "" {
+			logger.Info("--count=1 needs no relay, so --relay-port and --relay-http are unused")
+		}
 	}
 	relay, releasePort, err := c.assignPorts(nodes, credentials != nil || c.Insecure)
 	if err != nil {
@@ -280,7 +287,9 @@ func (c *nodesCommand) describeRelay(relay localRelay, socketPath string, global
 	arguments := c.buildSharedArguments(relay.ListenAddress, relay.HTTPAddress, global)
 	return supervisor.Child{
 		Command: "relay", Address: relay.ListenAddress, PIDFile: relay.PIDFile,
-		Arguments:   append(arguments, "--socket="+socketPath),
-		Environment: c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
+		Arguments: append(arguments, "--socket="+socketPath),
+		Environment: append(c.buildEnvironment(runtime.GOMAXPROCS(0)), // It uses only as many as its load needs.
+			"QUOREG_COMMIT_INTERVAL="+c.CommitInterval.String(), "QUOREG_HOST_DIRECTORY="+c.DataDir,
+			fmt.Sprintf("QUOREG_HOST_LOG_MAX_BYTES=%d", hostlog.ComputeMaxBytes(int64(c.MaxDiskBytes)))),
 	}
 }

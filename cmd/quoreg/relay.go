@@ -9,11 +9,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/security"
+	"github.com/korimo/quoreg/internal/node"
+	"github.com/korimo/quoreg/internal/node/supervisor"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/process"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 )
 
 // relayCommand is the child process of the nodes command.
@@ -21,6 +26,10 @@ type relayCommand struct {
 	Listen   listenAddress `required:"" help:"Address to bind for coordinators."`
 	Socket   string        `required:"" help:"Path of the Unix socket for nodes, in a directory of its own."`
 	Insecure bool          `help:"Allow a non-loopback address without TLS."`
+	// The nodes command sets the environment variables of these three, which a binary of release 0.4.0 ignores.
+	CommitInterval  time.Duration `hidden:""`
+	HostDirectory   string        `hidden:""`
+	HostLogMaxBytes int64         `hidden:""`
 	tlsFlags
 	httpFlags
 }
@@ -30,18 +39,34 @@ func (c *relayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	runtime, err := platform.NewPreciseSystem()
+	if err != nil {
+		return err
+	}
 	listener, err := security.Listen(string(c.Listen), credentials != nil || c.Insecure)
 	if err != nil {
 		return err
 	}
 	logger = logger.With("relay", listener.Addr().String())
-	server, err := relay.Serve(listener, credentials.ServerConfig(tls.RequireAndVerifyClientCert), c.Socket, logger)
+	config := relay.Config{
+		Runtime: runtime, Memory: platform.NewSharedMemory(), Events: platform.NewEvents(),
+		CommitInterval: c.CommitInterval, Logger: logger,
+	}
+	getLogStats := func() hostlog.Stats { return hostlog.Stats{} }
+	if c.HostDirectory != "" && config.Memory != nil {
+		options := supervisor.NewLogOptions(platform.System{}, c.HostDirectory)
+		options.Memory, options.MaxBytes, options.Logger = config.Memory, c.HostLogMaxBytes, logger
+		writer := hostlog.NewWriter(options)
+		defer writer.Close()
+		config.Log, getLogStats = node.RelayLog{Writer: writer}, writer.Stats
+	}
+	server, err := relay.Serve(listener, credentials.ServerConfig(tls.RequireAndVerifyClientCert), c.Socket, config)
 	if err != nil {
 		return fmt.Errorf("open the relay's socket: %w", err)
 	}
 	defer server.Close()
 	stopHTTP, err := c.startHTTP(metrics.Config{
-		Source: metrics.NewRelaySource(server.Relay.Stats), Credentials: credentials, CheckReady: ctx.Err,
+		Source: metrics.NewRelaySource(server.Relay.Stats, getLogStats), Credentials: credentials, CheckReady: ctx.Err,
 	}, logger)
 	if err != nil {
 		return err

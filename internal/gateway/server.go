@@ -24,6 +24,7 @@ import (
 	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
+	"github.com/korimo/quoreg/internal/network/reactor"
 )
 
 // Defaults for the zero fields of Config.
@@ -37,6 +38,8 @@ const (
 // Config configures a Server. Only Backend is required.
 type Config struct {
 	Backend Backend
+	// Reactor, if not nil, has the sockets and the first loop of Backend. The dispatcher owns it unless it is saturated.
+	Reactor *reactor.Reactor
 	// ListenTime precedes the first connection of the listener (R24). The default is the time of Serve.
 	ListenTime time.Time
 	// TLS, if not nil, is required of every connection.
@@ -73,6 +76,7 @@ type Stats struct {
 	AuthenticationFailureCount uint64 // AuthenticationFailureCount counts wrong passwords and failed TLS handshakes.
 	PermissionRefusalCount     uint64 // PermissionRefusalCount counts the commands refused with NOPERM.
 	OutputLimitCount           uint64 // OutputLimitCount counts the connections closed at Config.MaxOutputBytes.
+	ReadStages, WriteStages    StageLatencies
 }
 
 // Server accepts RESP connections.
@@ -99,6 +103,7 @@ type Server struct {
 
 	acceptedConnectionCount, refusedConnectionCount, commandCount, errorReplyCount atomic.Uint64
 	protocolErrorCount, authenticationFailureCount, outputLimitCount               atomic.Uint64
+	readStages, writeStages                                                        stageHistograms
 	failedOperationCount                                                           atomic.Uint64
 }
 
@@ -111,7 +116,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("access the socket of %v: %w", listener.Addr(), err)
 	}
-	dispatcher, err := newDispatcher(acceptQueue)
+	dispatcher, err := newDispatcher(acceptQueue, config.Reactor)
 	if err != nil {
 		return nil, fmt.Errorf("create the poller for client connections: %w", err)
 	}
@@ -178,6 +183,8 @@ func (s *Server) Stats() Stats {
 		AuthenticationFailureCount: s.authenticationFailureCount.Load(),
 		PermissionRefusalCount:     s.permissionRefusalCount.Load(),
 		OutputLimitCount:           s.outputLimitCount.Load(),
+		ReadStages:                 s.readStages.takeSnapshot(),
+		WriteStages:                s.writeStages.takeSnapshot(),
 	}
 }
 

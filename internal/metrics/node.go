@@ -3,6 +3,7 @@ package metrics
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/korimo/quoreg/internal/platform/histogram"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -12,9 +13,11 @@ var nodeStates = []wire.State{
 	wire.StateFailed,
 }
 
-// NewNodeSource reports the result of getStatus.
-func NewNodeSource(getStatus func() wire.NodeStatus) Source {
+// NewNodeSource reports the result of getStatus and of getStoreLatencies.
+func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() histogram.Snapshot) Source {
 	return func(s scrape) {
+		s.addSnapshot("node_store_duration_seconds", "Time from the arrival of a client's store request to its reply.",
+			nil, new(getStoreLatencies()))
 		status := getStatus()
 		for _, state := range nodeStates {
 			s.addLabeledGauge("node_state", "1 for the current state of the node.",
@@ -36,6 +39,7 @@ func NewNodeSource(getStatus func() wire.NodeStatus) Source {
 		s.addCounter("node_recovery_received_bytes_total", "Bytes received in recovery.",
 			float64(status.RecoveryReceivedBytes))
 		s.addGauge("node_memory_bytes", "Size of the register table.", float64(status.MemoryBytes))
+		s.addGauge("node_mirror_bytes", "Size of the copy from which the relay answers.", float64(status.MirrorBytes))
 		s.addGauge("node_memory_free_bytes", "Remainder of --max-memory-bytes.", float64(status.FreeMemoryBytes))
 		s.addGauge("node_disk_bytes", "Size of the segment files.", float64(status.DiskBytes))
 		s.addGauge("node_disk_free_bytes", "Remainder of --max-disk-bytes or of the volume, whichever is lower.",
@@ -45,7 +49,7 @@ func NewNodeSource(getStatus func() wire.NodeStatus) Source {
 		s.addGauge("node_sync_p99_seconds", "99th percentile of the time to write and sync one of the recent commits.",
 			status.SyncP99.Seconds())
 		s.addCounter("node_sync_seconds_total", "Time spent writing and syncing commits.", status.SyncTotal.Seconds())
-		s.addCounter("node_commits_total", "Synced batches.", float64(status.CommitCount))
+		s.addCounter("node_commits_total", "Batches synced to the node's own segments.", float64(status.CommitCount))
 		s.addCounter("node_committed_records_total", "Records in synced batches.", float64(status.CommittedRecordCount))
 		s.addCounter("node_query_frames_total", "Query frames received.", float64(status.QueryFrameCount))
 		s.addCounter("node_queries_total", "Names in query frames.", float64(status.QueryCount))

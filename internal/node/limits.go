@@ -1,25 +1,15 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/mirror"
+)
 
 // The limits in this file affect cost and latency. Safety depends on none of them.
 
 // lookupBatchLength is the number of names looked up under one acquisition of the table's lock.
 const lookupBatchLength = 256
-
-// mirrorReservationBytes is the growth of the table that the relay may grant without the node. If the lengths of values
-// vary by 100 bytes, it lasts for hundreds of requests.
-const mirrorReservationBytes = 32 << 10
-
-// The copy of the table into the mirror.
-const (
-	// The copy starts after one forwarded query per recordsPerForwardedQuery records. The reference workload, with one
-	// operation per record and second, sends those in 16 ms.
-	recordsPerForwardedQuery = 64
-	// A step of 450 records of 144 bytes delays the node's requests by about 0.3 ms, and 50,000 records take 110 steps.
-	mirrorFillStepBytes = 64 << 10
-	mirrorFillPause     = time.Millisecond
-)
 
 // The latency of stores, by which transfers are paced.
 const (
@@ -35,8 +25,8 @@ const (
 
 // Sampling of the most requested names.
 const (
-	// meanSampleGap is the mean number of operations between two samples.
-	meanSampleGap = 512
+	// meanSampleGap is the mean number of operations between two samples, of the node and of its relay.
+	meanSampleGap = mirror.MeanSampleGap
 	hotNameWindow = 10 * time.Second
 	// maxSampledNames bounds a window, which keeps every name with more than 1/maxSampledNames of its samples.
 	maxSampledNames = 1024

@@ -52,8 +52,7 @@ type Node struct {
 	pool    *rpc.Pool
 	link    *relay.Link
 	// mirror is nil without a relay.
-	mirror     *mirror.Writer
-	mirrorFill mirrorFillState
+	mirror *mirror.Writer
 
 	// changes carries requests to the lifecycle task, and also wakes it when the state changes.
 	changes            *platform.Inbox[pendingChange]
@@ -106,6 +105,9 @@ func Open(config Config) (*Node, error) {
 	n.link = n.newRelayLink()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
 	config.Storage.CountHostNodes = n.countHostNodes
+	if config.Relay.Address != "" && config.Relay.Events != nil {
+		config.Storage.HostLog.Memory, config.Storage.HostLog.RequestCycle = config.Relay.Memory, n.link.RequestCycle
+	}
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Runtime: runtime, Storage: config.Storage, Logger: config.Logger, OnStateChange: n.handleStateChange,
@@ -120,6 +122,7 @@ func Open(config Config) (*Node, error) {
 		n.discovery.startDigest = stored.Digest()
 	}
 	n.hotNames.countdown.Store(meanSampleGap)
+	n.hotNames.collect = n.collectRelaySamples
 	n.hotNames.rotate(runtime.Now())
 	runtime.Go(n.runLifecycle)
 	runtime.Go(n.runMaintenance)

@@ -20,12 +20,11 @@ type queryScratch struct {
 	// replacedBytes is the size of the records of the entries that need no value, as those of writes do not.
 	// largestReplacedBytes is the size of the largest of them.
 	replacedBytes, largestReplacedBytes int
+	// absentCount is the number of those entries without a record.
+	absentCount uint64
 	// isOutputFull reports that a large value was omitted, because output, which may be nil, would refuse the reply.
 	isOutputFull bool
 	output       platform.BoundedConn
-	// mirror is nil unless it receives the answers. mirrorGeneration precedes the state under which they are given.
-	mirror           *mirror.Writer
-	mirrorGeneration uint64
 }
 
 var queryScratchPool = sync.Pool{New: func() any { return new(queryScratch) }}
@@ -33,12 +32,9 @@ var queryScratchPool = sync.Pool{New: func() any { return new(queryScratch) }}
 func (n *Node) handleQuery(r request, body []byte) error {
 	scratch, _ := queryScratchPool.Get().(*queryScratch)
 	defer queryScratchPool.Put(scratch)
-	scratch.answers, scratch.replacedBytes, scratch.mirror = scratch.answers[:0], 0, nil
-	scratch.largestReplacedBytes, scratch.isOutputFull = 0, false
+	scratch.answers, scratch.replacedBytes = scratch.answers[:0], 0
+	scratch.largestReplacedBytes, scratch.absentCount, scratch.isOutputFull = 0, 0, false
 	scratch.output, _ = r.conn.(platform.BoundedConn)
-	if n.mirror != nil && relay.IsRelayed(r.conn) {
-		scratch.mirror, scratch.mirrorGeneration = n.mirror, n.mirror.Generation()
-	}
 	snapshot := n.Snapshot()
 	if err := n.checkServing(snapshot); err != nil {
 		return err
@@ -60,12 +56,17 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		if scratch.isOutputFull {
 			return errOutputFull
 		}
-		n.hotNames.sample(scratch.queries[:count], 1, snapshot.Directory, n.config.Runtime)
+		n.hotNames.sample(scratch.queries[:count], snapshot.Directory, n.config.Runtime)
 	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))
-	if scratch.mirror != nil {
-		n.countForwardedQueries(entryCount)
+	isMirrored := n.mirror != nil && relay.IsRelayed(r.conn)
+	if isMirrored {
+		counts := mirror.QueryCounts{QueryCount: uint64(entryCount)}
+		if r.header.WriteBytes > 0 {
+			counts.NewNameCount = scratch.absentCount
+		}
+		n.mirror.CountForwardedQueries(counts)
 	}
 	if growthBytes := int(r.header.WriteBytes) - scratch.replacedBytes; growthBytes > 0 {
 		if r.header.Flags&wire.FlagOnlyDeletes != 0 {
@@ -73,9 +74,8 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		} else {
 			r.lacksSpace = !n.replica.Store.ReserveWrites(int64(growthBytes), int64(scratch.largestReplacedBytes))
 		}
-		if scratch.mirror != nil && !r.lacksSpace && scratch.mirror.NeedsReservation() &&
-			n.replica.Store.ReserveGrowth(mirrorReservationBytes) {
-			scratch.mirror.SetReservation(mirrorReservationBytes)
+		if isMirrored && !r.lacksSpace {
+			n.replica.RenewMirrorReservation()
 		}
 	}
 	r.reply(snapshot, wire.StatusOK, scratch.answers)
@@ -96,6 +96,9 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 		if !query.NeedsValue() {
 			scratch.replacedBytes += len(record)
 			scratch.largestReplacedBytes = max(scratch.largestReplacedBytes, len(record))
+			if record == nil {
+				scratch.absentCount++
+			}
 		}
 		// The record cannot change during this call, so the directory that is read here is of the same instant (R9).
 		switch {
@@ -111,9 +114,6 @@ func (n *Node) answerQueries(scratch *queryScratch, count int, flags wire.Flags)
 			valueFlag = wire.AnswerHasValue
 		}
 		answers = wire.AppendRecordAnswer(answers, record, valueFlag)
-		if scratch.mirror != nil {
-			scratch.mirror.Insert(scratch.mirrorGeneration, query, record)
-		}
 	})
 	scratch.answers = answers
 }

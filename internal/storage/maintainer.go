@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
+
+var errNoNextSegment = errors.New("prepare the next segment")
 
 // maintainer is the task that creates, recycles and removes segment files and writes the manifest. Other tasks use
 // only its signal.
@@ -38,7 +41,8 @@ func (m *maintainer) run() {
 	store := m.store
 	for store.Err() == nil {
 		store.mutex.Lock()
-		hasWork := len(store.compacted) > 0 || len(store.prepared) < preparedSegmentCount
+		hasWork := len(store.compacted) > 0 || len(store.prepared) < preparedSegmentCount ||
+			store.log.next != store.log.durable
 		needsSpareFile, needsEnlargement := store.usage.needsSpareFile(), store.enlargement != nil
 		isLastTask := store.runningTaskCount == 1
 		store.mutex.Unlock()
@@ -52,7 +56,12 @@ func (m *maintainer) run() {
 			}
 			return
 		case hasWork:
-			store.recordFailure(store.retryDuringShortage(m.updateSegments))
+			err := store.retryDuringShortage(m.updateSegments)
+			if errors.Is(err, errNoNextSegment) && !store.isAwaitingSegment.Load() {
+				m.signal.Wait(shortageRetryDelay) // The store is stopping, and may finish in the segments that it has.
+			} else {
+				store.recordFailure(err)
+			}
 		case needsEnlargement:
 			store.recordFailure(store.retryDuringShortage(m.cleanDirectory))
 		case now >= m.nextPollTime:
@@ -156,6 +165,7 @@ func (m *maintainer) updateSegments() error {
 	store.mutex.Lock()
 	compacted, segmentBytes := store.compacted, store.usage.computeNewFileBytes()
 	needsSegment := len(store.prepared) < preparedSegmentCount && store.runningTaskCount > 1 && m.added == nil
+	hasLogChange := store.log.next != store.log.durable
 	store.compacted = nil
 	store.mutex.Unlock()
 
@@ -165,9 +175,13 @@ func (m *maintainer) updateSegments() error {
 		m.compactedSequence = compacted[len(compacted)-1].lastSequence
 	}
 	if needsSegment {
-		// If the volume is full, releasing segments provides the next one.
-		if err := m.prepareSegment(segmentBytes); err != nil && (!isVolumeFull(err) || len(m.released) == 0) {
+		// If the volume is full, releasing segments provides the next one. A detachment must not wait for that.
+		switch err := m.prepareSegment(segmentBytes); {
+		case err == nil:
+		case !isVolumeFull(err):
 			return err
+		case len(m.released) == 0 && !hasLogChange:
+			return fmt.Errorf("%w: %w", errNoNextSegment, err)
 		}
 	}
 	if err := m.writeManifest(); err != nil {
@@ -235,7 +249,7 @@ func (m *maintainer) listSegment(descriptor segmentDescriptor) *segment {
 	m.lastOrdinal++
 	added := &segment{
 		segmentDescriptor: descriptor,
-		tableGeneration:   table.Generation(m.lastOrdinal),
+		tableGeneration:   table.SegmentGeneration(m.lastOrdinal),
 		ordinal:           m.lastOrdinal,
 		fileBytes:         descriptor.preparedBytes,
 		appendOffset:      segmentHeaderBytes,
@@ -336,7 +350,14 @@ func (m *maintainer) writeManifest() error {
 	for _, listed := range m.listed {
 		next.segments = append(next.segments, listed.segmentDescriptor)
 	}
-	return m.store.directory.replaceFile(manifestFileName, next.encode())
+	m.store.mutex.Lock()
+	next.log = m.store.log.next
+	m.store.mutex.Unlock()
+	if err := m.store.directory.replaceFile(manifestFileName, next.encode()); err != nil {
+		return err
+	}
+	m.publishLogReference(next.log)
+	return nil
 }
 
 func (m *maintainer) removeObsoleteFiles() error {

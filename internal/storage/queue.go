@@ -15,6 +15,7 @@ type priority int
 
 const (
 	priorityNormal priority = iota
+	priorityCycle
 	priorityDeferred
 	priorityBulk
 )
@@ -31,6 +32,12 @@ type commitBatch struct {
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
 	dueTime time.Duration
 	isBulk  bool
+	// needsCommitter keeps a batch from the host log, whatever its records are.
+	needsCommitter bool
+	// isWithdrawn is set if the host log may hold the batch as well, which a replay would then load.
+	isWithdrawn bool
+	// isTaken is set if the batch counts in batchQueue.takenBatchCount.
+	isTaken bool
 }
 
 func (b *commitBatch) records() []byte { return b.buffer[batchHeaderBytes:] }
@@ -52,12 +59,35 @@ type batchQueue struct {
 	// pauseEndTime is the earliest start of a batch that is smaller than efficientBatchBytes.
 	pauseEndTime       time.Duration
 	isCommitterWaiting bool
+
+	// takenBatchCount counts the batches that the committer has taken from the queue, until they have been applied.
+	takenBatchCount int
+	// cycleBatch, unless it is nil, is the batch that RunCycle has taken.
+	cycleBatch *commitBatch
+	cyclePhase cyclePhase
+	// awaitsCycle is set while the queue holds only requests of CommitInCycle that RunCycle may yet stage.
+	awaitsCycle bool
+}
+
+// hasCommitterWork reports whether the committer can take a batch, now or at its due time.
+func (q *batchQueue) hasCommitterWork() bool {
+	if q.cycleBatch != nil {
+		return q.cyclePhase == cycleWithdrawn
+	}
+	return len(q.bulkBatches) > 0 || (len(q.batches) > 0 && !q.awaitsCycle)
+}
+
+// takeBatch passes a batch that has left the queue to the committer.
+func (q *batchQueue) takeBatch(taken *commitBatch) *commitBatch {
+	taken.isTaken = true
+	q.takenBatchCount++
+	return taken
 }
 
 // getDueTime returns the time at which the committer takes batches[0].
 func (q *batchQueue) getDueTime() time.Duration {
 	switch {
-	case len(q.batches) == 0:
+	case len(q.batches) == 0 || q.awaitsCycle || q.cycleBatch != nil:
 		return platform.NoTimeout
 	case len(q.batches) > 1 || len(q.batches[0].buffer) >= efficientBatchBytes:
 		return 0
@@ -124,8 +154,9 @@ func popBatch(batches *[]*commitBatch) *commitBatch {
 }
 
 // Commit queues a copy of records, which register.ValidateRecords accepts, and never blocks. The records become durable
-// atomically. They are then merged into the table, and done is called on the commit task, in the order of the calls of
-// Commit and with no lock held. Callbacks and merges never overlap. done may call Commit and Table.DropRange.
+// atomically. They are then merged into the table, and done is called on the commit task or by RunCycle,
+// in the order of the calls of Commit and with no lock held. Callbacks and merges never overlap. done may call Commit
+// and Table.DropRange.
 //
 // Commit returns ErrOverloaded if the queue is full, ErrNoSpace if user records add more data than the volume or the
 // physical memory can hold, ErrClosed or the sticky failure. After an error it does not call done.
@@ -148,15 +179,48 @@ func (s *Store) CommitBulk(records []byte, done func(error)) error {
 	return s.enqueueRequest(records, priorityBulk, done)
 }
 
+// CommitInBackground is Commit for system records that need no order with other requests. While the store is attached
+// to the host log, they wait for up to logMarkDelay, because they would otherwise cause most of the syncs of its host.
+func (s *Store) CommitInBackground(records []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, err := s.admitRequest(records, priorityNormal); err != nil {
+		return err
+	}
+	s.log.backgroundRecords = append(s.log.backgroundRecords, records...)
+	if s.log.phase != logAttached || len(s.log.backgroundRecords) > efficientBatchBytes {
+		s.queueBackgroundRecords()
+	}
+	return nil
+}
+
+// queueBackgroundRecords reports whether there were any. The caller holds mutex.
+func (s *Store) queueBackgroundRecords() (isQueued bool) {
+	records := s.log.backgroundRecords
+	s.log.backgroundRecords = nil
+	if len(records) > 0 {
+		s.appendRequest(records, priorityNormal, 0, func(error) {})
+	}
+	return len(records) > 0
+}
+
 func (s *Store) enqueueRequest(records []byte, class priority, done func(error)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
-	growthBytes, err := s.admitRequest(records, class, chargedBytes)
-	if err != nil {
-		return err
+	growthBytes, err := s.admitRequest(records, class)
+	if err == nil {
+		s.appendRequest(records, class, growthBytes, done)
 	}
+	return err
+}
+
+// appendRequest queues a request that has been admitted. The caller holds mutex.
+func (s *Store) appendRequest(records []byte, class priority, growthBytes int64, done func(error)) {
+	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
 	previousDueTime := queue.getDueTime()
+	queue.awaitsCycle = class == priorityCycle && s.log.phase == logAttached && len(queue.bulkBatches) == 0 &&
+		(queue.awaitsCycle || len(queue.batches) == 0)
+	s.log.hasDemand = s.log.hasDemand || class == priorityCycle
 	var last *commitBatch
 	if class == priorityBulk {
 		last = queue.appendBulkRecords(records, int(min(s.usage.segmentBytes, bulkSliceBytes)))
@@ -168,6 +232,9 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	} else if len(last.callbacks) == 0 {
 		last.dueTime = s.runtime.Now() + deferredCommitDelay
 	}
+	// The callback of an empty request may take long, and a deferred request may wait.
+	last.needsCommitter = last.needsCommitter || class == priorityDeferred ||
+		(len(records) == 0 && class != priorityCycle)
 	last.callbacks = append(last.callbacks, done)
 	last.requestEnds = append(last.requestEnds, len(last.records()))
 	last.chargedBytes += chargedBytes
@@ -175,14 +242,18 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 	queue.chargedBytes += chargedBytes
 	queue.growthBytes += growthBytes
 	if queue.isCommitterWaiting && (class == priorityBulk || queue.getDueTime() < previousDueTime) {
-		queue.isCommitterWaiting = false
-		s.committer.signal.Notify()
+		s.wakeCommitter()
 	}
-	return nil
+}
+
+// wakeCommitter requires mutex.
+func (s *Store) wakeCommitter() {
+	s.queue.isCommitterWaiting = false
+	s.committer.signal.Notify()
 }
 
 // admitRequest returns the result of admitGrowth, or the reason for refusing a request. The caller holds mutex.
-func (s *Store) admitRequest(records []byte, class priority, chargedBytes int64) (growthBytes int64, err error) {
+func (s *Store) admitRequest(records []byte, class priority) (growthBytes int64, err error) {
 	if len(records) > MaxCommitBytes {
 		return 0, fmt.Errorf("%w: commit has %d bytes, the limit is %d",
 			register.ErrInvalidArgument, len(records), MaxCommitBytes)
@@ -194,7 +265,7 @@ func (s *Store) admitRequest(records []byte, class priority, chargedBytes int64)
 	if class == priorityBulk {
 		limitBytes = maxBulkQueueBytes
 	}
-	if s.queue.chargedBytes+chargedBytes > limitBytes {
+	if s.queue.chargedBytes+int64(len(records)+requestOverheadBytes) > limitBytes {
 		return 0, fmt.Errorf("%w: commit queue holds %d bytes, the limit is %d",
 			register.ErrOverloaded, s.queue.chargedBytes, limitBytes)
 	}

@@ -16,6 +16,8 @@ type replayer struct {
 	store *Store
 	// sequence is the highest batch sequence known to have been durable.
 	sequence uint64
+	// loggedCommitSequence is the sequence of the last batch that preceded an entry of the host log.
+	loggedCommitSequence uint64
 	// needsMigration is set if the manifest is intact and has an earlier format version.
 	needsMigration bool
 	// unusedFiles holds the segment files that replay does not need.
@@ -45,22 +47,32 @@ func replayDirectory(store *Store) error {
 	if err != nil {
 		return err
 	}
+	var firstGeneration uint64
+	if len(loaded.segments) > 0 {
+		firstGeneration = loaded.segments[0].generation
+	}
+	marked, err := r.readCommitMarker(firstGeneration)
+	if err != nil {
+		return r.classifyError(commitMarkerFileName, err)
+	}
+	if loaded.log.generation != 0 {
+		if err := r.replayHostLog(loaded.log, marked.log); err != nil {
+			return err
+		}
+	}
 	r.sequence, store.maintainer.compactedSequence = loaded.compactedSequence, loaded.compactedSequence
 	for _, descriptor := range slices.Concat(loaded.segments, unlisted) {
 		if err := r.replaySegment(store.maintainer.listSegment(descriptor)); err != nil {
 			return err
 		}
 	}
-	var firstGeneration uint64
-	if len(loaded.segments) > 0 {
-		firstGeneration = loaded.segments[0].generation
-	}
-	markedSequence, err := r.readCommitMarker(firstGeneration)
-	if err != nil {
-		return r.classifyError(commitMarkerFileName, err)
-	}
 	r.checkDurableSequence(manifestFileName, loaded.durableSequence)
-	r.checkDurableSequence(commitMarkerFileName, markedSequence)
+	r.checkDurableSequence(commitMarkerFileName, marked.sequence)
+	r.checkLogSequence()
+	if err := r.checkLogMark(marked); err != nil {
+		return err
+	}
+	r.measureReplayedLog()
 	if r.needsMigration {
 		// This atomic rename is the whole migration. It precedes every record that an earlier release would take for
 		// damage, and makes that release refuse the directory.
@@ -105,11 +117,14 @@ func (r *replayer) recycleUnusedFiles() error {
 // ErrCopy matches the result of Damage if the data directory is a copy and shows no other damage.
 var ErrCopy = errors.New("segment is a copy")
 
-// reportDamage keeps the first evidence of lost data, or else the first ErrCopy.
 func (r *replayer) reportDamage(fileName string, evidence error) {
+	r.recordDamage(fmt.Errorf("file %q: %w", r.directory.joinPath(fileName), evidence))
+}
+
+// recordDamage keeps the first evidence of lost data, or else the first ErrCopy.
+func (r *replayer) recordDamage(evidence error) {
 	if r.store.damage == nil || (errors.Is(r.store.damage, ErrCopy) && !errors.Is(evidence, ErrCopy)) {
-		r.store.damage = fmt.Errorf("file %q: %w", r.directory.joinPath(fileName), evidence)
-		r.store.hasDamagedSegments = true
+		r.store.damage, r.store.hasDamagedSegments = evidence, true
 	}
 }
 
@@ -145,12 +160,9 @@ func (r *replayer) listSegmentFiles() (fileNumbers []uint64, err error) {
 	return fileNumbers, err
 }
 
-func (r *replayer) loadManifest() (loaded manifest, err error) {
-	payload, err := r.readEnvelope(manifestFileName, manifestMagic)
-	if err == nil {
-		loaded, err = decodeManifest(payload)
-		r.needsMigration = err == nil && getFormatVersion(r.buffer) < FormatVersion
-	}
+func (r *replayer) loadManifest() (manifest, error) {
+	loaded, version, err := r.readManifest()
+	r.needsMigration = err == nil && version < FormatVersion
 	return loaded, r.classifyError(manifestFileName, err)
 }
 
@@ -200,21 +212,30 @@ func (r *replayer) findUnlistedSegments(listed []segmentDescriptor, fileNumbers 
 	return unlisted, nil
 }
 
-// replaySegment merges the intact batches of a segment. A batch is written only after its predecessor is durable, so a
-// valid header proves that every lower sequence was durable, and any gap is damage.
+// replaySegment loads one segment file.
 func (r *replayer) replaySegment(replayed *segment) error {
-	name := replayed.fileName()
-	content, info, err := r.readFile(name, unlimitedBytes)
-	var header segmentHeader
-	if err == nil {
-		replayed.required = r.directory.required.addFile(name, info, nil)
-		header, err = decodeSegmentHeader(content)
-	}
-	switch {
-	case err != nil:
-		if err := r.classifyError(name, err); err != nil {
+	r.hasBatchInLastSegment = false
+	err := r.visitFile(replayed.fileName(), unlimitedBytes, func(info vfs.FileInfo) error {
+		replayed.fileBytes = info.Size
+		replayed.required = r.directory.required.addFile(replayed.fileName(), info, nil)
+		if err := r.checkSegmentHeader(replayed, info); err != nil {
 			return err
 		}
+		r.mergeBatches(replayed)
+		return nil
+	})
+	replayed.lastSequence = r.sequence
+	return r.classifyError(replayed.fileName(), err)
+}
+
+// checkSegmentHeader reports the damage that the header shows. It fails only for an unknown format.
+func (r *replayer) checkSegmentHeader(replayed *segment, info vfs.FileInfo) error {
+	name := replayed.fileName()
+	switch header, err := decodeSegmentHeader(r.readRange(0, segmentHeaderBytes)); {
+	case errors.Is(err, errCorrupt):
+		r.reportDamage(name, err)
+	case err != nil:
+		return err
 	case header.segmentDescriptor != replayed.segmentDescriptor:
 		r.reportDamage(
 			name,
@@ -229,14 +250,19 @@ func (r *replayer) replaySegment(replayed *segment) error {
 	case !header.identity.IsSameFile(info.Identity):
 		r.reportDamage(name, fmt.Errorf("%w: identity is %+v, expected %+v", ErrCopy, info.Identity, header.identity))
 	}
-	r.hasBatchInLastSegment = false
-	for parsed := range replayed.parseBatches(content) {
+	return nil
+}
+
+// mergeBatches merges the intact batches of a segment. A batch is written only after its predecessor is durable, so a
+// valid header proves that every lower sequence was durable, and any gap is damage.
+func (r *replayer) mergeBatches(replayed *segment) {
+	for parsed := range replayed.scanBatches(r.readRange) {
 		r.hasBatchInLastSegment = true
 		// A lower sequence is no damage: after a batch was torn at the start of a segment, the next process can
 		// continue in the previous segment.
 		if parsed.sequence > r.sequence+1 {
 			r.reportDamage(
-				name,
+				replayed.fileName(),
 				fmt.Errorf("batch at offset %d has sequence %d, expected %d: an earlier batch is corrupt",
 					parsed.offset, parsed.sequence, r.sequence+1),
 			)
@@ -248,8 +274,6 @@ func (r *replayer) replaySegment(replayed *segment) error {
 			r.sequence, replayed.appendOffset = max(r.sequence, parsed.sequence), int64(parsed.endOffset)
 		}
 	}
-	replayed.fileBytes, replayed.lastSequence = info.Size, r.sequence
-	return nil
 }
 
 // distributeSegments passes the full segments to compaction, and opens the segment of the last batch and the empty

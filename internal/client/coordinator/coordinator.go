@@ -1,8 +1,8 @@
 // Package coordinator schedules the operations of package abd on the members of a cluster. It has no durable state.
 //
 // Submit hands a whole call to one event loop, which keeps a queue for each group. A flush puts the queued operations
-// of all groups into batches, and writes them with one system call per connection. Replies move the operations to
-// their next phase, and the calls that have ended are completed together.
+// into one batch per set of hosts and phase, with a section for each group, and writes them with one system call per
+// connection. Replies move the operations to their next phase, and the calls that have ended are completed together.
 package coordinator
 
 import (
@@ -34,6 +34,8 @@ type Config struct {
 	BatchInterval time.Duration
 	// MinLoopCount is the number of event loops without load. It is at least 1.
 	MinLoopCount int
+	// FirstLoop, if set, runs the first event loop in place of Runtime.
+	FirstLoop platform.Task
 	// MinRelayedGroupCount is the number of groups in the cluster from which relays are used, and queries go to all
 	// members. The default is 5.
 	MinRelayedGroupCount int
@@ -56,6 +58,7 @@ type Coordinator struct {
 	loops           [maxLoopCount]*loop
 	activeLoopCount atomic.Uint32
 	refusedCount    atomic.Uint64
+	knownRoutes     atomic.Pointer[knownRoutes]
 }
 
 // Connect reads the directory from one of config.Seeds.
@@ -160,7 +163,7 @@ func (c *Coordinator) selectLoop(operation *Operation) *loop {
 // again before Cancel returns.
 func (c *Coordinator) Cancel(call *Call) {
 	if owner := call.loop; owner != nil && !call.isCanceled.Swap(true) {
-		owner.inbox.postEvent(func() { owner.calls.cancelCall(call) })
+		owner.inbox.postEvent(func() { owner.admitter.cancelCall(call) })
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	operationOverheadBytes = 256
 	// maxInboxOperationCount bounds the operations that a loop has not yet put into a queue.
 	maxInboxOperationCount = maxQueuedBytes / operationOverheadBytes
-	// maxBacklogLength bounds a backlog to 16 KiB.
+	// maxBacklogLength bounds a backlog to 32 KiB.
 	maxBacklogLength = 1024
 	// unmeteredValueBytes is the size up to which values are not passed to Call.ReserveResult.
 	unmeteredValueBytes = 1 << 10
@@ -53,7 +53,8 @@ const maxWakeChainLength = 32
 // Limits on batches.
 const (
 	maxBatchBytes = 256 << 10
-	// A phase has at most this many batches and bytes in flight, which stays below a connection's queue limit.
+	// A group has at most this many sections and bytes of a phase in flight, which stays below the queue limit
+	// of a connection.
 	maxInFlightBatches = 16
 	maxInFlightBytes   = 2 << 20
 	// maxOutageEntryCount bounds a batch for a group without a quorum. Encoding and resending its whole backlog would
@@ -83,6 +84,9 @@ const (
 	maxRetryDelay = 100 * time.Millisecond
 	// A member is backlogged while a request has been unanswered for backlogTolerance beyond the hedge delay.
 	backlogTolerance = 100 * time.Millisecond
+	// relayedBacklogTolerance replaces it for a query that goes to all members. A paused host answers all queries of
+	// this time at once when it resumes.
+	relayedBacklogTolerance = 20 * time.Millisecond
 	// A member is later than the others once it exceeds their round trip by 1/hedgeMarginDivisor, or by maxHedgeMargin.
 	hedgeMarginDivisor = 8
 	maxHedgeMargin     = 50 * time.Millisecond
@@ -125,6 +129,9 @@ const (
 	maxLoopCount = 8
 	// processorsPerLoop leaves a processor for the callers and the socket readers of each loop.
 	processorsPerLoop = 2
+	// The loops double only after minBusyWindowCount saturated windows in a row. A shorter saturation is usually a
+	// stall of the machine, which more loops would prolong.
+	minBusyWindowCount = 3
 )
 
 // Reporting of slow members.
@@ -135,6 +142,9 @@ const (
 	slowFactor    = 4
 	// diagnosisInterval separates two checks for slow members, and so bounds the rate of log records.
 	diagnosisInterval = time.Second
+	// maxDiagnosisAge is the time without a request or a reply after which Stats has no diagnosis of a member. It is
+	// below the 5 minutes after which the alert for a slow member fires.
+	maxDiagnosisAge = time.Minute
 )
 
 // Limits of a scan.

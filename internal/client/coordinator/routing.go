@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/korimo/quoreg/internal/client/health"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -77,6 +80,24 @@ func describeGroup(group directory.Group) *groupDescription {
 		description.stampHashes[memberIndex] = group.View.GetStamp(memberIndex).Hash()
 	}
 	return description
+}
+
+// sortMembersByHost returns the hosts of the members' addresses in ascending order, and the index of the member on
+// each. The members of several supervisors on one host are in the same order in every group, if their labels or their
+// ranges of ports differ.
+func (d *groupDescription) sortMembersByHost() (names [quorum.MemberCount]string, indexes [quorum.MemberCount]int) {
+	getName := func(index int) string { return getHost(d.Members[index].Address) }
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes[:], func(a, b int) int {
+		return cmp.Or(cmp.Compare(getName(a), getName(b)), cmp.Compare(d.Members[a].Host, d.Members[b].Host),
+			cmp.Compare(d.Members[a].Address, d.Members[b].Address))
+	})
+	for position, index := range indexes {
+		names[position] = getName(index)
+	}
+	return names, indexes
 }
 
 // updateRoutes publishes the routing table for current. Calls do not overlap.

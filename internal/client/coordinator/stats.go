@@ -60,16 +60,16 @@ type Stats struct {
 	ErrorCount, OverloadCount uint64
 	// BatchCount counts query and store batches, and BatchedOperationCount the operations in them.
 	BatchCount, BatchedOperationCount uint64
-	// FrameCount counts the query and store frames sent to nodes.
+	// FrameCount counts the query and store frames sent to nodes and relays. A host frame counts once.
 	FrameCount uint64
-	// HedgeCount counts the times that a batch was sent to further members.
+	// HedgeCount counts the times that the request to a group was sent to further members.
 	HedgeCount uint64
 	// QueueDropCount counts the frames dropped because a member's queue was full or its connection was down.
 	QueueDropCount uint64
 
 	ReadLatency, WriteLatency LatencyHistogram
 
-	// Groups describes each group that an operation has needed, in ascending order of ID.
+	// Groups describes each group that an operation has needed and that still has shards, in ascending order of ID.
 	Groups []GroupStats
 }
 
@@ -80,10 +80,11 @@ type GroupStats struct {
 	Members                   [quorum.MemberCount]MemberStats
 }
 
-// MemberStats describes one member as a client sees it.
+// MemberStats describes one member as a client sees it, since the member has had its address.
 type MemberStats struct {
 	Address string
-	// RoundTrip is the average time to answer a query over about the last second of use, or 0 before the first reply.
+	// RoundTrip is the average time to answer a query over about the last second of use, or 0 before the first
+	// reply. It is 0 again, and IsSlow is false, after a minute without use.
 	RoundTrip time.Duration
 	// HedgeCount counts the requests that the member did not answer in time, and that others answered instead.
 	HedgeCount uint64
@@ -149,32 +150,36 @@ func (l *loop) addStats(total *Stats) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	total.Add(&l.context.stats)
-	l.queues.addGroupStats(total, l.slowMembers.isReporting)
+	l.groups.addGroupStats(total, l.slowMembers.isReporting)
 }
 
-// addGroupStats adds each queue to total. It sets RoundTrip and IsSlow of MemberStats only if includesDiagnosis.
-func (t *queueTable) addGroupStats(total *Stats, includesDiagnosis bool) {
-	for _, queue := range t.open {
+// addGroupStats adds each group to total. It sets RoundTrip and IsSlow of MemberStats only if includesDiagnosis.
+func (t *groupTable) addGroupStats(total *Stats, includesDiagnosis bool) {
+	now := t.config.Runtime.Now() // An idle loop does not advance its own time.
+	for _, g := range t.all {
 		group := GroupStats{
-			Group: queue.group.ID.String(), ReadLatency: queue.readLatency, WriteLatency: queue.writeLatency,
+			Group:       g.members.description.ID.String(),
+			ReadLatency: g.queue.readLatency, WriteLatency: g.queue.writeLatency,
 		}
-		for memberIndex := range queue.links {
-			member, stats := &queue.links[memberIndex], &group.Members[memberIndex]
+		for memberIndex := range g.members.byIndex {
+			member, stats := &g.members.byIndex[memberIndex], &group.Members[memberIndex]
 			*stats = MemberStats{
-				Address: member.getAddress(), HedgeCount: member.hedgeCount, ErrorCount: member.errorCount,
+				Address: member.address, HedgeCount: member.hedgeCount, ErrorCount: member.errorCount,
 			}
-			if includesDiagnosis && !queue.isBulk {
+			if includesDiagnosis && !g.queue.isBulk && member.hasRecentUse(now) {
 				stats.RoundTrip, stats.IsSlow = member.roundTrip.average, member.isSlow
 			}
 		}
 		total.ReadLatency.add(&group.ReadLatency)
 		total.WriteLatency.add(&group.WriteLatency)
-		total.addGroup(&group)
+		if g.members.description.hasShards {
+			total.addGroup(&group)
+		}
 	}
 }
 
 // countResult counts the operation of t, which has ended.
-func (q *groupQueue) countResult(t *task) {
+func (q *taskQueue) countResult(t *task) {
 	switch err, latency := t.operation.Err, q.now-t.call.submitTime; {
 	case err == nil && t.operation.Kind.IsRead():
 		q.stats.ReadCount++

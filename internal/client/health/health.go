@@ -57,8 +57,13 @@ func (m *Member) addPenalty(now, penalty time.Duration) {
 // RecordRequest records that a request was queued for the member.
 func (m *Member) RecordRequest(now time.Duration) {
 	m.lastSendTime = now
-	m.silenceStartTime = cmp.Or(m.silenceStartTime, now)
+	if m.silenceStartTime == 0 {
+		m.silenceStartTime = now
+	}
 }
+
+// CancelRequest records that the requests since the last reply will get none, for a reason other than the member.
+func (m *Member) CancelRequest() { m.silenceStartTime = 0 }
 
 // RecordReply records any reply. A member that took longer than expectedDelay stays avoided if it is, so that no
 // operation has to wait for it to find that out.
@@ -99,7 +104,10 @@ func (m *Member) RecordFailure() { m.isDown = true }
 
 // GetSilence returns the time since the first request after the last reply, or 0.
 func (m *Member) GetSilence(now time.Duration) time.Duration {
-	return now - cmp.Or(m.silenceStartTime, now)
+	if m.silenceStartTime == 0 {
+		return 0
+	}
+	return now - m.silenceStartTime
 }
 
 // isAvoided reports whether the member's score makes others preferable.
@@ -157,4 +165,34 @@ func (g *Group) Rank(
 		slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
 	}
 	return order, availableCount
+}
+
+// GetResponsive returns the members for which IsResponsive holds.
+func (g *Group) GetResponsive(now, expectedDelay time.Duration) (members quorum.Set) {
+	for index := range g {
+		if g[index].IsResponsive(now, expectedDelay) {
+			members |= quorum.SetOf(index)
+		}
+	}
+	return members
+}
+
+// GetReceivers returns the members that are not silent, and the silent ones whose probe is due.
+func (g *Group) GetReceivers(now, expectedDelay time.Duration) (members quorum.Set) {
+	for index := range g {
+		if !g[index].IsSilent(now, expectedDelay) || g[index].IsProbeDue(now) {
+			members |= quorum.SetOf(index)
+		}
+	}
+	return members
+}
+
+// GetAvoided returns the members whose scores make others preferable, as after an outage or many stale answers.
+func (g *Group) GetAvoided(now time.Duration) (members quorum.Set) {
+	for index := range g {
+		if g[index].isAvoided(now) {
+			members |= quorum.SetOf(index)
+		}
+	}
+	return members
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -25,6 +26,9 @@ type countingConn struct {
 	mutex                                 sync.Mutex
 	queue                                 []byte
 	queuedCount, writtenCount, writeCount int
+	// frames holds what Send has received, unless discardsFrames is set.
+	frames         [][]byte
+	discardsFrames bool
 }
 
 func (c *countingConn) Send(header, body []byte) bool {
@@ -32,7 +36,19 @@ func (c *countingConn) Send(header, body []byte) bool {
 	defer c.mutex.Unlock()
 	c.queue = append(append(c.queue, header...), body...)
 	c.queuedCount++
+	if !c.discardsFrames {
+		c.frames = append(c.frames, slices.Concat(header, body))
+	}
 	return true
+}
+
+// takeFrames returns the frames that have been written since its last call.
+func (c *countingConn) takeFrames() (written [][]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	writtenCount := len(c.frames) - c.queuedCount
+	written, c.frames = c.frames[:writtenCount], c.frames[writtenCount:]
+	return written
 }
 
 func (c *countingConn) Flush() {
@@ -59,7 +75,9 @@ type memoryHost struct {
 }
 
 func newMemoryHost(t testing.TB, writeDuration time.Duration) *memoryHost {
-	h := &memoryHost{Relay: New(bubbleRuntime{origin: time.Now().Add(-time.Hour)}, nil, discardLogger), t: t}
+	relay, err := New(Config{Runtime: bubbleRuntime{origin: time.Now().Add(-time.Hour)}, Logger: discardLogger})
+	testkit.RequireNoError(t, err)
+	h := &memoryHost{Relay: relay, t: t}
 	t.Cleanup(h.Close)
 	body := make([]byte, bodyBytes)
 	for index := range h.nodes {
@@ -179,11 +197,12 @@ func TestHeldReplyLeavesWithTheNextAnswerOrAtItsTimeout(t *testing.T) {
 // Request IDs of two coordinators can be equal, so such a reply would be a wrong answer.
 func TestLateReplyDoesNotReachTheNextSenderWithItsIndex(t *testing.T) {
 	h := newMemoryHost(t, 0)
+	expectedIndex := h.Relay.senders.get(&h.senders[0]).id.index
 	h.SenderHandler().HandleClose(&h.senders[0], nil)
 	next := new(countingConn)
 	h.deliverFrames(h.SenderHandler(), next, h.requests[:1])
-	if actual := h.Relay.senders.get(next).id.index; actual != 0 {
-		t.Fatalf("index of the next sender = %d, expected 0", actual)
+	if actual := h.Relay.senders.get(next).id.index; actual != expectedIndex {
+		t.Fatalf("index of the next sender = %d, expected %d", actual, expectedIndex)
 	}
 	h.deliverFrames(h.NodeHandler(), &h.nodes[0], h.replies[:1])
 	if actual := next.queuedCount + next.writtenCount; actual != 0 {
@@ -193,6 +212,9 @@ func TestLateReplyDoesNotReachTheNextSenderWithItsIndex(t *testing.T) {
 
 func BenchmarkForwardFrames(b *testing.B) {
 	h := newMemoryHost(b, 0)
+	for index := range h.nodes {
+		h.nodes[index].discardsFrames, h.senders[index%senderCount].discardsFrames = true, true
+	}
 	b.ReportAllocs()
 	for b.Loop() {
 		h.runRound(0)

@@ -94,7 +94,10 @@ func (r *Replica) RecordAcknowledgement() { r.dataSequence.Store(r.Store.CommitS
 
 // GetProgress returns the pair that the node reports (R18). Until the first step 2 of R16, it is the pair at start.
 func (r *Replica) GetProgress() wire.Progress {
-	return wire.Progress{Incarnation: r.Snapshot().Metadata.Incarnation, CommitSequence: r.dataSequence.Load()}
+	return wire.Progress{
+		Incarnation:    r.Snapshot().Metadata.Incarnation,
+		CommitSequence: max(r.dataSequence.Load(), r.Store.LoggedSequence()),
+	}
 }
 
 // GetObservedProgress returns the highest progress recorded for each member.
@@ -112,7 +115,7 @@ func (r *Replica) ObserveProgress(memberIndex int, progress wire.Progress) {
 		}
 	})
 	if record != nil && err == nil {
-		err = r.Store.Commit(record, func(error) {}) // A failed commit puts the node in wire.StateFailed.
+		err = r.Store.CommitInBackground(record) // A failed commit puts the node in wire.StateFailed.
 	}
 	if err != nil {
 		r.Logger.Warn("progress of a peer was not persisted", "member_index", memberIndex, "error", err)

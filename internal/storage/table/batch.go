@@ -115,7 +115,7 @@ func cutRecord(records []byte) (first register.Record, remaining []byte) {
 }
 
 // Merge merges each of the concatenated, valid records into the table (R25, R28), gives generation to those that
-// change, and returns the number of records. generation never decreases between calls.
+// change, and returns the number of records. generation never decreases within its space.
 // Merge takes the lock, for about maxLockedBytes at a time.
 func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 	var lookups [chunkLength]lookup
@@ -141,14 +141,13 @@ func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
 // mergeChunk merges records in order. lookups holds their hashes. The caller holds the write lock.
 func (t *Table) mergeChunk(records []register.Record, lookups []lookup, generation Generation) {
 	t.findCells(lookups, maxPrefetchBytes)
-	if t.observer != nil {
-		t.observer.Prefetch(records)
-	}
+	t.announceToObserver(lookups)
 	index := 0
 	t.cellMutex.Lock()
 	for index < len(records) && t.tryOverwrite(&lookups[index], records[index], generation) {
 		index++
 	}
+	t.notifyObserverOfOverwrites(records[:index])
 	t.cellMutex.Unlock()
 	for ; index < len(records); index++ { // Any of these merges may move the cells of the later lookups.
 		t.lockLayout()
@@ -156,16 +155,17 @@ func (t *Table) mergeChunk(records []register.Record, lookups []lookup, generati
 	}
 }
 
-// tryOverwrite is mergeRecord for the usual case: record is newer than the stored one, and differs from it only in its
-// version and the content of its value. In any other case it returns false and changes nothing.
+// tryOverwrite is mergeRecord for the usual case: record is newer than the stored one, has its flags, and fits its cell.
+// In any other case it returns false and changes nothing.
 func (t *Table) tryOverwrite(target *lookup, record register.Record, generation Generation) bool {
 	stored, hash := target.cell, target.hash
-	if !record.HasNameAndLayoutOf(stored) || stored.Mark() >= record.Counter() || t.isVoid(record, hash) {
+	if !fitsCell(len(record), len(stored)) || stored.Flags() != record.Flags() ||
+		!bytes.Equal(stored.Name(), record.Name()) || stored.Mark() >= record.Counter() || t.isVoid(record, hash) {
 		return false
 	}
+	t.stats.RecordBytes += int64(len(record) - len(register.FirstRecord(stored)))
 	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
 	t.generations.setGeneration(target.found, len(stored), generation)
 	copy(stored, record)
-	t.notifyObserver(record)
 	return true
 }

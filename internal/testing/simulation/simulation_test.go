@@ -42,16 +42,18 @@ func TestSeedSample(t *testing.T) {
 	}
 	workers.Wait()
 	for _, name := range []string{
+		combinedReplyCountName,
 		relayedFrameCountName, mirrorAnswerCountName, "operation: repeated PutAt", "outcome: superseded",
 		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
-		commandCycleCountName, automaticCycleCountName,
+		commandCycleCountName, automaticCycleCountName, logEntryCountName, logRefusalCountName, logReplayCountName, mirrorBankCountName,
 	} {
 		if counts[name] == 0 && !t.Failed() {
 			t.Errorf("no seed had the %s", name)
 		}
 	}
-	allFaults := slices.Concat(crashFaults, relayFaults, evidentDamageFaults, silentDamageFaults, operatorActions,
-		lastingClockFaults, getRebuildActions(), []fault{shortClockStep, {name: "interrupted rebuild"}})
+	allFaults := slices.Concat(crashFaults, relayFaults, logFaults, logDamageFaults, evidentDamageFaults,
+		silentDamageFaults, operatorActions, lastingClockFaults, getRebuildActions(),
+		[]fault{shortClockStep, {name: "interrupted rebuild"}})
 	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {
 			t.Errorf("no seed injected the fault %q", expected.name)
