@@ -6,6 +6,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/histogram"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 )
@@ -20,6 +21,7 @@ type instance interface {
 	HandleFrame(conn platform.Conn, frame []byte) error
 	Snapshot() *replica.Snapshot
 	Status() wire.NodeStatus
+	GetStoreLatencies() histogram.Snapshot
 	CheckReady() error
 	CheckLive() error
 	Drain()
@@ -79,7 +81,10 @@ func (p *Process) closeNode() (_ *closedNode, needsErasure bool) {
 	}
 	previous.Drain()
 	_ = previous.Close() // As after a crash, the replay finds what a failure has left.
-	closed := &closedNode{snapshot: previous.Snapshot(), status: previous.Status(), logger: previous.config.Logger}
+	closed := &closedNode{
+		snapshot: previous.Snapshot(), status: previous.Status(), storeLatencies: previous.GetStoreLatencies(),
+		logger: previous.config.Logger,
+	}
 	p.setInstance(closed)
 	return closed, previous.restart.needsErasure.Load()
 }
@@ -130,6 +135,9 @@ func (p *Process) Snapshot() *replica.Snapshot { return p.getInstance().Snapshot
 // Status is Node.Status.
 func (p *Process) Status() wire.NodeStatus { return p.getInstance().Status() }
 
+// GetStoreLatencies is Node.GetStoreLatencies. Like the counters of the status, it starts at zero with each Node.
+func (p *Process) GetStoreLatencies() histogram.Snapshot { return p.getInstance().GetStoreLatencies() }
+
 // CheckReady is Node.CheckReady.
 func (p *Process) CheckReady() error { return p.getInstance().CheckReady() }
 
@@ -144,9 +152,10 @@ func (p *Process) Close() error { return p.stopRestarts().Close() }
 
 // closedNode reports the last status of a Node, and refuses every other request.
 type closedNode struct {
-	snapshot *replica.Snapshot
-	status   wire.NodeStatus
-	logger   *slog.Logger
+	snapshot       *replica.Snapshot
+	status         wire.NodeStatus
+	storeLatencies histogram.Snapshot
+	logger         *slog.Logger
 	// failure is the error of the latest attempt to open the next Node, or nil.
 	failure error
 }
@@ -175,6 +184,8 @@ func (c *closedNode) HandleFrame(conn platform.Conn, frame []byte) error {
 func (c *closedNode) Snapshot() *replica.Snapshot { return c.snapshot }
 
 func (c *closedNode) Status() wire.NodeStatus { return c.status }
+
+func (c *closedNode) GetStoreLatencies() histogram.Snapshot { return c.storeLatencies }
 
 func (c *closedNode) CheckReady() error { return errRestarting }
 
