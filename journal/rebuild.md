@@ -41,9 +41,11 @@ with irrevocable accepts. The next run instead forms another successor of the la
 a predecessor. Only its author ever merges in a cluster. A ballot at each sealed node keeps two concurrent runs from dividing the groups.
 The cost is a second pause.
 
-**An absent member keeps its disk if the successor covers its directory.** Registers cannot be removed from segments, so the
-alternative is to erase it. The member does that only if it knows something more, and only once three others serve. A disk of a lost
-group is never erased, because it may hold the last copy of a write.
+**An absent member joins if the successor covers its directory, and otherwise stays sealed.** Registers cannot be removed from segments,
+so it cannot join with its disk. The first version then erased that disk once three others served. But such a disk has seen a history
+that the successor has not, and nothing proves that the successor has all its writes. Setting the files aside would let the member rejoin at
+once, but needs twice the space, and a second process to salvage them. A sealed node already answers `salvage`. The refusal is durable, because
+the successor's next sweep would otherwise cover the directory before the operator has looked. The cost is one failed member until then.
 
 **The ancestry is a field of the first founder's value.** A flag in the manifest's header would have made 0.4.0 refuse the successor, which ends
 rollbacks and its clients for good. It now reads the field as part of a host name, and a test runs its nodes and client in a successor.
@@ -70,4 +72,5 @@ quorum, five stopped nodes would then have lost their shards, so it needs `--rem
   the successor has another value. A disk from before the move can have supplied an older one.
 - If a node adopts the successor and is then unreachable during `--abort`, later commands follow it to that dead cluster when it returns.
   Another `group recover`, or deleting that node's data directory, ends that.
-- An absent member that is not covered no longer counts as a trusted disk, so its group tolerates one lost disk fewer until it has rejoined.
+- An absent member that is not covered no longer counts as a trusted disk, so its group tolerates one lost disk fewer until the operator deletes it.
+- `salvage` cannot read a directory without metadata.

@@ -134,6 +134,10 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 		if answer.node.State == wire.StateUninitialized && answer.node.Address != member.Address {
 			members[memberIndex].Error = fmt.Sprintf("it advertises %s, so its peers do not invite it; "+
 				"restart it with --advertise=%s, or run replace", answer.node.Address, member.Address)
+		} else if answer.node.State == wire.StateUninitialized && answer.node.HasData &&
+			len(current.Manifest.Ancestry.Predecessors) > 0 {
+			members[memberIndex].Error = "it has records and no metadata; if it does not join, " +
+				"they are from before a rebuild: move its data directory away"
 		}
 		if members[memberIndex].State != wire.StateServing {
 			continue
@@ -151,10 +155,14 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 
 // describeMissedRebuild tells the operator what follows for node, which is in a predecessor of current (R19).
 func describeMissedRebuild(current *directory.Directory, node wire.NodeStatus) string {
-	if current.Manifest.Ancestry.ContinuesGroup(node.Cluster, node.Group) {
+	switch {
+	case node.Seal.IsExcluded:
+		return fmt.Sprintf("it may hold writes that the rebuilt cluster lacks; once its group has a quorum, "+
+			"run salvage FILE --seeds %s, and then delete its data directory", node.Address)
+	case current.Manifest.Ancestry.ContinuesGroup(node.Cluster, node.Group):
 		return "it has missed a rebuild, and joins when a peer serves; if none does, repeat group recover"
 	}
-	return "it has not joined the rebuild of its group; if that has finished, delete its data directory"
+	return "it has not joined the rebuild of its group; if no peer serves, repeat group recover"
 }
 
 // appendOtherNodes appends the probed nodes that are not among members.

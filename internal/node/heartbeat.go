@@ -157,14 +157,12 @@ func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
 		return fmt.Errorf("the node at %s advertises the address %s", address, status.Message.Address)
 	}
 	node, ancestry := status.Message, current.Metadata.Manifest.Ancestry
-	// A disk from before the loss of its group only needs to learn of the successor.
-	if node.Cluster != 0 && (!ancestry.Succeeds(node.Cluster) ||
-		(node.Seal.HasSuccessor && !ancestry.ContinuesGroup(node.Cluster, node.Group))) {
+	if node.Cluster != 0 && (!ancestry.Succeeds(node.Cluster) || node.Seal.IsExcluded) {
 		return fmt.Errorf("the node at %s is in cluster %v", node.Address, node.Cluster)
 	}
 	invitation := wire.JoinRequest{
 		Group: current.Metadata.Group, MemberIndex: endpoint.Target.MemberIndex, Secret: current.Metadata.Secret,
-		StartID: node.StartID, HasQuorum: 1+n.countServingPeers(quorum.MemberCount) >= quorum.Size,
+		StartID: node.StartID,
 	}
 	payload := wire.EncodeDirectory(current.Directory)
 	_, err = rpc.Call(invited, wire.Join, invitation, payload)

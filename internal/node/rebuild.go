@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ var (
 	errRestarting = wire.StatusOverloaded.Refuse(restartingMessage)
 	errRestarted  = errors.New("node has restarted since the command read its status; repeat the command")
 	errOutranked  = errors.New("node is not sealed by this run of group recover; repeat the command")
+	errExcluded   = errors.New("data directory may hold writes that the rebuilt cluster lacks, and stays sealed; " +
+		"salvage it, and then delete it")
 )
 
 // sealedKinds are the control requests that a sealed node answers.
@@ -80,6 +83,7 @@ func (n *Node) seal(requested wire.Seal) error {
 	previous := current.Metadata.Seal
 	merged := wire.Seal{
 		Ballot: max(previous.Ballot, requested.Ballot), HasSuccessor: previous.HasSuccessor || requested.HasSuccessor,
+		IsExcluded: previous.IsExcluded || requested.IsExcluded,
 	}
 	switch {
 	case requested.Ballot != 0 && requested.Ballot < previous.Ballot:
@@ -126,27 +130,24 @@ func (n *Node) joinSuccessor(join *pendingJoin) error {
 }
 
 // acceptInvitation brings a node that has missed the rebuild into the successor. own is its member in the predecessor.
+//
+// A disk that cannot join may hold the only copies of acknowledged writes, so only the operator deletes it.
 func (n *Node) acceptInvitation(join *pendingJoin, own wire.Target) error {
-	current := n.Snapshot()
-	isUninitialized := current.State == wire.StateUninitialized
-	if !isUninitialized {
-		if err := n.seal(wire.Seal{HasSuccessor: true}); err != nil {
-			return err
-		}
+	if n.Snapshot().State == wire.StateUninitialized {
+		return fmt.Errorf("%w from before a rebuild, and no metadata; move it away", newForeignRecordsError(own))
 	}
-	switch {
+	if err := n.seal(wire.Seal{HasSuccessor: true}); err != nil {
+		return err
+	}
+	switch current := n.Snapshot(); {
 	case n.restart.isPending.Load():
 		return errRestarting
+	case current.Metadata.Seal.IsExcluded:
 	case !join.directory.Manifest.Ancestry.ContinuesGroup(own.Cluster, own.Group):
-		// The disk may hold the only copies of writes that the rebuild has lost.
-		return fmt.Errorf("group %v was rebuilt without this data directory; salvage or delete it", own.Group)
-	case !isUninitialized && join.directory.Covers(current.Directory, own.Group):
+	case join.directory.Covers(current.Directory, own.Group):
 		return n.adoptSuccessor(join)
-	case !join.HasQuorum:
-		return errors.New("data directory is from before a rebuild, and is kept until three members serve")
 	}
-	n.requestErasure("its directory has changes that the successor lacks")
-	return errRestarting
+	return cmp.Or(n.seal(wire.Seal{IsExcluded: true}), errExcluded)
 }
 
 func (n *Node) adoptSuccessor(join *pendingJoin) error {
@@ -194,13 +195,9 @@ func (n *Node) eraseIfRemoved() error {
 	if group := n.Snapshot().Group; group.State != directory.GroupRemoved {
 		return fmt.Errorf("group %v is %v, expected removed", group.ID, group.State)
 	}
-	n.requestErasure("its group is removed")
-	return nil
-}
-
-func (n *Node) requestErasure(reason string) {
-	n.config.Logger.Warn("erasing the data directory", "reason", reason)
+	n.config.Logger.Warn("erasing the data directory", "reason", "its group is removed")
 	n.restart.needsErasure.Store(true)
 	n.restart.isPending.Store(true)
 	n.config.onRestart()
+	return nil
 }

@@ -144,8 +144,6 @@ type JoinRequest struct {
 	// IsLost makes the node the untrusted member of a lost group, with the incarnation in the request's directory. It
 	// needs Ballot, and also applies to an uninitialized node.
 	IsLost bool `json:"is_lost,omitempty"`
-	// HasQuorum reports that three members of the inviting group serve, so that the invited disk is not needed.
-	HasQuorum bool `json:"has_quorum,omitempty"`
 }
 
 // Progress is the pair that R18 compares to detect a disk that was rolled back.

@@ -102,7 +102,11 @@ func (c *cluster) pollUntil(timeout time.Duration, condition func() bool) bool {
 
 // restoreGroups checks that the groups recover, and intervenes only where the design requires an operator.
 func (r *run) restoreGroups() {
-	r.pollUntil(recoveryTimeout, r.hasRecovered)
+	hasRecovered := func() bool {
+		r.eraseExcludedMembers()
+		return r.hasRecovered()
+	}
+	r.pollUntil(recoveryTimeout, hasRecovered)
 	current := r.mergeRunningDirectories()
 	if current == nil {
 		r.counts["outcome: every disk lost"]++
@@ -118,7 +122,7 @@ func (r *run) restoreGroups() {
 			}
 		}
 	}
-	if r.awaitProgress("every member to serve", r.hasRecovered) && len(r.operator.lostGroups) > 0 {
+	if r.awaitProgress("every member to serve", hasRecovered) && len(r.operator.lostGroups) > 0 {
 		r.acceptDataLoss(r.operator.lostGroups)
 	}
 }

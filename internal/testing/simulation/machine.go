@@ -133,7 +133,7 @@ func (m *machine) observeSnapshot() {
 	c, previous, current := m.cluster, m.snapshot, m.node.Snapshot()
 	m.snapshot = current
 	if current.State == wire.StateUninitialized {
-		if previous != nil && previous.State != wire.StateUninitialized { // The node has erased its disk (R19, R20).
+		if previous != nil && previous.State != wire.StateUninitialized { // The node has erased its disk (R20).
 			m.markDamaged()
 		}
 		return

@@ -152,7 +152,9 @@ func (r *run) finishRebuild(current *directory.Directory) {
 		r.awaitProgress("the calls from before the loss", func() bool {
 			return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
 		})
-		r.eraseLeftBehindMembers(func(m *machine) bool { return !current.Covers(m.snapshot.Directory, 0) })
+		r.eraseLeftBehindMembers(func(m *machine) bool {
+			return m.isOfLostGroup() && !current.Covers(m.snapshot.Directory, 0)
+		})
 		if len(groups) > 0 {
 			r.markLost(groups)
 		} else {
@@ -160,11 +162,29 @@ func (r *run) finishRebuild(current *directory.Directory) {
 		}
 		r.requireCommand(newRebuild(groups, emptyMachines...))
 	}
-	r.eraseLeftBehindMembers(func(*machine) bool { return true })
+	r.eraseLeftBehindMembers((*machine).isOfLostGroup)
 }
 
-// eraseLeftBehindMembers deletes the selected data directories that are at a member's address, and from before the
-// rebuild of their own group. No node does that by itself.
+// eraseExcludedMembers follows the advice of status for each member that has refused its successor.
+func (c *cluster) eraseExcludedMembers() {
+	current := c.mergeRunningDirectories()
+	if current == nil {
+		return
+	}
+	for _, group := range current.ListLiveGroups() {
+		members := c.listMembers(current, group)
+		servingCount := len(slices.DeleteFunc(slices.Clone(members), func(m *machine) bool { return !areServing(m) }))
+		for _, member := range members {
+			if member.isSealed() && member.snapshot.Metadata.Seal.IsExcluded && servingCount >= quorum.Size {
+				member.damageDisk((*disk).Wipe)
+				member.start()
+			}
+		}
+	}
+}
+
+// eraseLeftBehindMembers deletes the data directories at members' addresses that are selected, or have records and no
+// metadata. No node does that by itself.
 func (c *cluster) eraseLeftBehindMembers(isSelected func(*machine) bool) {
 	current := c.mergeRunningDirectories()
 	for _, group := range current.ListLiveGroups() {
@@ -173,8 +193,7 @@ func (c *cluster) eraseLeftBehindMembers(isSelected func(*machine) bool) {
 				continue
 			}
 			isUnknown := member.snapshot.State == wire.StateUninitialized && member.node.Status().HasData
-			if (isUnknown && len(current.Manifest.Ancestry.Predecessors) > 0) ||
-				(member.isOfLostGroup() && isSelected(member)) {
+			if (isUnknown && len(current.Manifest.Ancestry.Predecessors) > 0) || isSelected(member) {
 				member.damageDisk((*disk).Wipe)
 				member.start()
 				c.awaitProgress(member.address+" to start", func() bool { return member.snapshot != nil })

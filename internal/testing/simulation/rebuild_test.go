@@ -250,24 +250,66 @@ func (s *rebuildSchedule) hideSweepAtWitness() (witness *machine) {
 	return witness
 }
 
-func TestAbsentMemberWithAnUnknownSweepRejoinsEmpty(t *testing.T) {
-	runRebuildSchedule(t, func(s *rebuildSchedule) {
-		witness := s.hideSweepAtWitness()
-		witness.crash()
-		s.isolation.Discard()
-		s.runCommand(newGroupRecover(getGroupID(s.lost)))
+// expectExcluded restarts absent, which must stay sealed on its own disk.
+func (s *schedule) expectExcluded(absent *machine) {
+	s.t.Helper()
+	absent.restart()
+	s.RunFor(gossipDuration)
+	s.readAllNames()
+	if report := s.fetchNodeReport(absent.address); report.State != wire.StateSealed ||
+		!strings.Contains(report.Error, "salvage FILE --seeds "+absent.address) {
+		s.t.Fatalf("absent member is %s (%q), expected sealed with the advice to salvage it", report.State, report.Error)
+	}
+}
 
-		// Its disk is kept while its group has no quorum without it.
-		applyToAll((*machine).crash, s.intact[:2]...)
-		s.RunFor(10 * time.Second)
-		witness.start()
-		if s.RunFor(10 * time.Second); !witness.isSealed() {
-			s.t.Errorf("witness is %s, expected sealed", witness.getState())
+// rebuildWithoutWitness returns a stopped member of the intact group whose directory the successor does not cover.
+func (s *rebuildSchedule) rebuildWithoutWitness() *machine {
+	witness := s.hideSweepAtWitness()
+	witness.crash()
+	s.isolation.Discard()
+	s.runCommand(newGroupRecover(getGroupID(s.lost)))
+	return witness
+}
+
+func TestAbsentMemberWithAnUnknownSweepStaysSealedUntilItsDiskIsDeleted(t *testing.T) {
+	runRebuildSchedule(t, func(s *rebuildSchedule) {
+		expected := s.runOperation(s.caller, coordinator.KindPut, s.intactNames[0]).encodeValue()
+		s.RunFor(settleDuration)
+		witness := s.rebuildWithoutWitness()
+		s.runOperation(s.caller, coordinator.KindPut, s.intactNames[0]) // The witness now has the only copy of expected.
+		s.expectExcluded(witness)
+
+		// A later sweep supersedes the one that only the witness knows.
+		s.reclaimInIsolation(s.lost, s.listNamesOfShard(s.getShard(s.lostNames[0]), 2)[1])
+		s.seeds = listAddresses(s.machines)
+		s.RunFor(gossipDuration)
+		if !s.versions.merged.Covers(witness.snapshot.Directory, witness.target.Group) {
+			s.t.Fatal("the successor does not cover the witness, expected its later sweep to")
 		}
-		applyToAll((*machine).start, s.intact[:2]...)
+		s.expectExcluded(witness)
+		if actual := s.salvageRecords([]*machine{witness})[s.intactNames[0]]; !bytes.Equal(actual, expected) {
+			s.t.Errorf("salvaged value = %q, expected %q", actual, expected)
+		}
+
+		s.eraseExcludedMembers()
 		s.waitUntil("the witness to serve in the successor", s.hasRecovered)
 		s.RunFor(gossipDuration)
 		s.readAllNames()
+	})
+}
+
+func TestAbsentMemberWithoutMetadataKeepsItsRecords(t *testing.T) {
+	runRebuildSchedule(t, func(s *rebuildSchedule) {
+		absent := s.intact[0]
+		absent.damageDisk(func(d *disk) { s.Fail(d.RemoveFile(dataDirectory + "/metadata")) })
+		s.runCommand(s.loseDisks())
+		absent.start()
+		s.RunFor(gossipDuration)
+		report := s.fetchNodeReport(absent.address)
+		if report.RecordCount != int64(len(s.intactNames)) || !strings.Contains(report.Error, "move its data directory") {
+			s.t.Errorf("absent member has %d records (%q), expected %d and the advice to move them",
+				report.RecordCount, report.Error, len(s.intactNames))
+		}
 	})
 }
 
@@ -319,9 +361,7 @@ func TestOldDiskOfALostGroupStaysSealedAndCanBeSalvaged(t *testing.T) {
 		s.runCommand(requested)
 		s.readAllNames()
 		restartWithDamage((*disk).restoreImage, a)
-		if s.RunFor(gossipDuration); !a.isSealed() {
-			s.t.Errorf("old disk is %s, expected sealed", a.getState())
-		}
+		s.expectExcluded(a)
 		if value := s.salvageRecords(s.lost[:1])[put.name]; !bytes.Equal(value, put.encodeValue()) {
 			s.t.Errorf("salvaged value = %q, expected %q", value, put.encodeValue())
 		}
@@ -531,10 +571,7 @@ func TestRebuildFinishesAfterAnAbortThatMissedAnAdoption(t *testing.T) {
 // The witness is needed as a third disk, but its sweep would void the values of a group that is not merged again.
 func TestUnknownSweepIsNotMergedOnceTheLostGroupServes(t *testing.T) {
 	runRebuildSchedule(t, func(s *rebuildSchedule) {
-		witness := s.hideSweepAtWitness()
-		witness.crash()
-		s.isolation.Discard()
-		s.runCommand(newGroupRecover(getGroupID(s.lost)))
+		witness := s.rebuildWithoutWitness()
 		applyToAll((*machine).crash, s.intact[:2]...)
 		s.RunFor(10 * time.Second)
 		witness.start()
@@ -549,10 +586,7 @@ func TestUnknownSweepIsNotMergedOnceTheLostGroupServes(t *testing.T) {
 // The group is lost again, but the shard of the witness's sweep has since moved to the intact group.
 func TestUnknownSweepIsNotMergedOnceItsShardHasMoved(t *testing.T) {
 	runRebuildSchedule(t, func(s *rebuildSchedule) {
-		witness := s.hideSweepAtWitness()
-		witness.crash()
-		s.isolation.Discard()
-		s.runCommand(newGroupRecover(getGroupID(s.lost)))
+		witness := s.rebuildWithoutWitness()
 		s.runCommand(newMove(s.getShard(s.lostNames[0]), getGroupID(s.intact)))
 		applyToAll((*machine).crash, s.intact[:2]...)
 		s.RunFor(10 * time.Second)
