@@ -21,27 +21,29 @@ func (d *dispatcher) waitInReactor(state waitState) {
 	if state == notWaiting {
 		return
 	}
-	startTime, deadline := platform.System{}.Now(), platform.NoTimeout
+	deadline := platform.NoTimeout
 	if state == waitingForCalls {
-		deadline = startTime + maxPollDelay
+		deadline = platform.System{}.Now() + maxPollDelay
 	}
-	d.reactor.Wait(state == waitingForSockets, deadline)
-	d.ownership.waitTime += platform.System{}.Now() - startTime
+	d.ownership.waitTime += d.reactor.Wait(state == waitingForSockets, deadline)
 }
 
 // adjustOwnership follows each iteration of a dispatcher that has a reactor.
 func (d *dispatcher) adjustOwnership() {
 	meter, now := &d.ownership, platform.System{}.Now()
 	elapsed := now - meter.startTime
-	if elapsed < pacing.UtilizationWindow {
+	if elapsed < pacing.OwnershipWindow {
 		return
 	}
 	cpuTime := process.ReadCPUTime()
-	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, pacing.OwnerLoad{
+	load := pacing.OwnerLoad{
 		Utilization:    1 - float64(meter.waitTime)/float64(elapsed),
 		CoreCount:      float64(cpuTime-meter.startCPUTime) / float64(elapsed),
 		ProcessorCount: runtime.GOMAXPROCS(0),
-	}))
+	}
+	// Utilization is 1 without ownership, so a new owner starts with the longest flush interval.
+	d.reactor.GetTask().SetUtilization(load.Utilization)
+	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, load))
 	meter.startTime, meter.startCPUTime, meter.waitTime = now, cpuTime, 0
 }
 
