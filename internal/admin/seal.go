@@ -34,7 +34,7 @@ func (r *rebuild) sealCluster(ctx context.Context, plan *rebuildPlan) (*rebuildP
 		}
 		r.readDirectories(ctx, plan.probeRound)
 		var err error
-		if plan.hasProbedAllMembers() {
+		if plan.hasProbedAllMembers() && !r.hasEmptyNodeChanged(plan) {
 			if plan, err = r.planRebuild(ctx, plan.probeRound); !errors.Is(err, errNodeChanged) {
 				return plan, cmp.Or(ctx.Err(), err)
 			}
@@ -43,6 +43,22 @@ func (r *rebuild) sealCluster(ctx context.Context, plan *rebuildPlan) (*rebuildP
 			return nil, err
 		}
 	}
+}
+
+// hasEmptyNodeChanged reports whether a node that was uninitialized at its probe has joined or restarted since. Its
+// peers could invite it until their seal.
+func (r *rebuild) hasEmptyNodeChanged(plan *rebuildPlan) bool {
+	return r.runConcurrently(len(plan.probes), func(index int) error {
+		earlier := plan.probes[index]
+		if earlier.err != nil || earlier.node.State != wire.StateUninitialized {
+			return nil
+		}
+		current := runProbe(earlier.address, r.getEndpoint(earlier.address))
+		if current.err == nil && (isInitialized(current.node) || current.node.StartID != earlier.node.StartID) {
+			return errNodeChanged
+		}
+		return nil
+	}) != nil
 }
 
 func (s *probeRound) hasProbedAllMembers() bool {
