@@ -3,7 +3,6 @@
 package cluster
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,9 +141,5 @@ func (c *Client) trySync(peer *rpc.Peer) (isSynced bool) {
 	}
 	defer c.syncingPeers.Delete(peer)
 	endpoint := rpc.Endpoint{Peer: peer, Target: wire.Target{Cluster: c.Directory().Manifest.ClusterID}}
-	_, err := rpc.SyncDirectory(endpoint, c)
-	if errors.Is(err, wire.StatusRebuilt) {
-		return c.followSuccessor(peer)
-	}
-	return err == nil
+	return c.SyncNode(endpoint) == nil
 }

@@ -125,7 +125,7 @@ func fetchReply[Result any](client *Client, request Request[Result], endpoint rp
 	reply.result, reply.stamp, reply.err = request.CallMember(endpoint)
 	_, isRefused := errors.AsType[*wire.RefusalError](reply.err)
 	if isRefused || (reply.err == nil && reply.stamp.View != client.Directory().GetGroup(request.Group).View) {
-		_, err := rpc.SyncDirectory(endpoint, client)
+		err := client.SyncNode(endpoint)
 		if err == nil && errors.Is(reply.err, wire.StatusPlacementMismatch) {
 			reply.result, reply.stamp, reply.err = request.CallMember(endpoint)
 		}

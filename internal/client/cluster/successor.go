@@ -1,6 +1,11 @@
 package cluster
 
-import "github.com/korimo/quoreg/internal/network/rpc"
+import (
+	"errors"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
 
 // SetFollowing decides whether the Client switches to a successor of its cluster (R19). By default it does not, because
 // a procedure that has read the predecessor must change no register of the successor.
@@ -8,6 +13,15 @@ func (c *Client) SetFollowing(isFollowing bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isFollowing = isFollowing
+}
+
+// SyncNode is rpc.SyncDirectory that also follows the node to a successor.
+func (c *Client) SyncNode(endpoint rpc.Endpoint) error {
+	_, err := rpc.SyncDirectory(endpoint, c)
+	if errors.Is(err, wire.StatusRebuilt) && c.followSuccessor(endpoint.Peer) {
+		return nil
+	}
+	return err
 }
 
 // followSuccessor replaces the whole cache with the directory of peer, which has answered with wire.StatusRebuilt.

@@ -139,7 +139,7 @@ func (m *member) startSync(queue *taskQueue) {
 	endpoint := m.getEndpoint()
 	m.nextSyncTime, m.isSyncRelayed = never, endpoint.Peer != m.direct.peer
 	m.config.Runtime.Go(func() {
-		_, err := rpc.SyncDirectory(endpoint, m.client)
+		err := m.client.SyncNode(endpoint)
 		m.inbox.postEvent(func() {
 			m.nextSyncTime = m.now
 			if err != nil {

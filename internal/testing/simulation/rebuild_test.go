@@ -600,6 +600,44 @@ func TestUnknownSweepIsNotMergedOnceItsShardHasMoved(t *testing.T) {
 	})
 }
 
+// The retired node answers every exchange from the predecessor, so only the members' refusals show the successor.
+func TestClientWithOnlyARetiredSeedFollowsTheRefusalsOfMembers(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, c, _, retired := s.getMembers()
+		s.runOperation(s.connectClient(), coordinator.KindPut, testName)
+		retired.crash()
+		s.replace(retired)
+		retired.start()
+		s.RunFor(gossipDuration)
+		restartWithDamage((*disk).Wipe, a, b, c)
+		s.RunFor(settleDuration)
+		s.runCommand(newGroupRecover(a.target.Group))
+		s.runOperation(s.connectClientTo([]*machine{retired}), coordinator.KindGet, testName)
+
+		scanner, isDone := s.connectClientTo([]*machine{retired}), false
+		scanner.Go(func() {
+			s.Fail(scanner.coordinator.Cluster().SyncQuorum(context.Background(), a.target.Group, time.Second))
+			isDone = true
+		})
+		s.waitUntil("the request to a quorum", func() bool { return isDone })
+	})
+}
+
+// The command has found the wiped members empty, and their peers invite them before the seal.
+func TestRebuildSealsAMemberThatJoinsAfterTheProbe(t *testing.T) {
+	runRebuildSchedule(t, func(s *rebuildSchedule) {
+		invitations := s.holdPackets(isFrom(listAddresses(s.lost)...), hasKind(wire.Join.Kind))
+		recovery, seals := s.holdCommandAt(s.loseDisks(), isRebuildStep(wire.StepSeal))
+		recovery.Pause()
+		invitations.Release()
+		s.waitUntil("the wiped members to join", hasState(wire.StateRecovering, s.lost[:quorum.Size]...))
+		seals.Release()
+		recovery.Resume()
+		s.finishCommand(recovery)
+		s.readAllNames()
+	})
+}
+
 // Each command begins at a random seed, and five of six seeds have been left behind.
 func TestCommandFindsTheSuccessorAmongSealedSeeds(t *testing.T) {
 	runWithUnknownGroup(t, nil, func(s *unknownGroup) {
