@@ -157,12 +157,16 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 func describeMissedRebuild(current *directory.Directory, node wire.NodeStatus) string {
 	switch {
 	case node.Seal.IsExcluded:
-		return fmt.Sprintf("it may hold writes that the rebuilt cluster lacks; once its group has a quorum, "+
-			"run salvage FILE --seeds %s, and then delete its data directory", node.Address)
+		return describeSalvage(node)
 	case current.Manifest.Ancestry.ContinuesGroup(node.Cluster, node.Group):
 		return "it has missed a rebuild, and joins when a peer serves; if none does, repeat group recover"
 	}
 	return "it has not joined the rebuild of its group; if no peer serves, repeat group recover"
+}
+
+func describeSalvage(node wire.NodeStatus) string {
+	return fmt.Sprintf("it may hold writes that the rebuilt cluster lacks; once every group has a quorum, "+
+		"run salvage FILE --seeds %s, and then delete its data directory", node.Address)
 }
 
 // appendOtherNodes appends the probed nodes that are not among members.
@@ -183,6 +187,9 @@ func (s *probeRound) appendOtherNodes(members []NodeReport) []NodeReport {
 		report := other.describe()
 		if other.err == nil && isInitialized(other.node) && isRetired(s.connection.Directory(), other.node) {
 			report.State = wire.StateRetired
+			if s.connection.Directory().Manifest.Ancestry.Succeeds(other.node.Cluster) {
+				report.Error = describeSalvage(other.node)
+			}
 		}
 		members, isStartListed[other.node.StartID] = append(members, report), true
 	}

@@ -95,7 +95,8 @@ func (n *Node) seal(requested wire.Seal) error {
 		defer n.config.onRestart()
 	}
 	if merged.HasSuccessor && !previous.HasSuccessor {
-		n.config.Logger.Warn("group recover has rebuilt the cluster without this node")
+		n.config.Logger.Warn("group recover has rebuilt the cluster without this node; " +
+			"if it stays sealed, salvage its data directory before you delete it")
 	}
 	return n.replica.UpdateMetadata(func(next *replica.Metadata) { next.Seal = merged })
 }

@@ -613,6 +613,10 @@ func TestClientWithOnlyARetiredSeedFollowsTheRefusalsOfMembers(t *testing.T) {
 		s.RunFor(settleDuration)
 		s.runCommand(newGroupRecover(a.target.Group))
 		s.runOperation(s.connectClientTo([]*machine{retired}), coordinator.KindGet, testName)
+		s.seeds = listAddresses(s.machines)
+		if report := s.fetchNodeReport(retired.address); !strings.Contains(report.Error, "salvage") {
+			s.t.Errorf("retired node is %s (%q), expected the advice to salvage it", report.State, report.Error)
+		}
 
 		scanner, isDone := s.connectClientTo([]*machine{retired}), false
 		scanner.Go(func() {
