@@ -100,7 +100,7 @@ func (r *receiver) handleReply(set *hostSet, id requestID, relay *relayConnectio
 }
 
 // recordReply updates the state of replier with the header of an ordinary reply, and returns the round trip or 0. It
-// starts a directory sync if the member's view differs from the cached one, or it serves in a successor (R19).
+// starts a directory sync if the member's view differs from the cached one.
 func (r *receiver) recordReply(g *group, replier *member, id requestID) (roundTrip time.Duration) {
 	header := &r.header
 	if unanswered := replier.backlogs.get(header.Kind); id.isBarrier {
@@ -113,7 +113,7 @@ func (r *receiver) recordReply(g *group, replier *member, id requestID) (roundTr
 		replier.recordFailure(header.Status)
 	}
 	hasStamp := header.Flags&wire.FlagExpectedStamp == 0 && header.Stamp.View != quorum.View{}
-	if (hasStamp && header.Stamp.View != g.members.description.View) || header.Status == wire.StatusRebuilt {
+	if hasStamp && header.Stamp.View != g.members.description.View {
 		replier.startSync(&g.queue)
 	}
 	return roundTrip
