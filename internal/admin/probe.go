@@ -198,9 +198,11 @@ func (s *probeRound) checkSeeds(seeds []string) error {
 }
 
 // getSecret returns the cluster secret, which is empty unless the caller has the role admin.
+// A successor keeps the secret, and a node can adopt one between its probe and the read of its directory (R19).
 func (s *probeRound) getSecret() []byte {
+	manifest := s.connection.Directory().Manifest
 	for _, answer := range s.probes {
-		if answer.node.Cluster == s.connection.Directory().Manifest.ClusterID {
+		if answer.node.Cluster == manifest.ClusterID || manifest.Ancestry.Succeeds(answer.node.Cluster) {
 			return answer.node.Secret
 		}
 	}
