@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -27,6 +28,27 @@ func (c *Client) fetchStatus(ctx context.Context, address string) (status wire.N
 		return err
 	})
 	return status, err
+}
+
+// minReplayBytesPerSecond is about a fifth of the rate at which a node replays records of 150 bytes.
+const minReplayBytesPerSecond = 25 << 20
+
+// waitForStatus polls node, which reopens its data directory, until isExpected accepts its status. It waits for
+// Config.Timeout, and for the time of a slow replay.
+func (c *Client) waitForStatus(
+	ctx context.Context, node wire.NodeStatus, isExpected func(wire.NodeStatus) bool,
+) (status wire.NodeStatus, err error) {
+	address := node.Address
+	timeout := c.config.Timeout + time.Duration(node.DiskBytes/minReplayBytesPerSecond)*time.Second
+	for startTime := c.config.Runtime.Now(); ; c.sleepBeforeRetry(startTime) {
+		if status, err = c.fetchStatus(ctx, address); err != nil || isExpected(status) {
+			return status, err
+		}
+		if c.config.Runtime.Now()-startTime >= timeout {
+			return status, fmt.Errorf("%w: %s has not reopened its data directory within %v",
+				register.ErrUnavailable, address, timeout)
+		}
+	}
 }
 
 // fetchCandidates returns the status of each node that an operator has listed for joining a group. The nodes are
@@ -95,6 +117,21 @@ func (c *Client) sendJoin(
 	})
 }
 
+// minLoadBytesPerSecond lengthens the timeout of a call with records. A member receives several of them at a time.
+const minLoadBytesPerSecond = 100 << 10
+
+// sendRebuildStep waits for node to accept or refuse step, which it does only in the process that reported that status.
+func (c *Client) sendRebuildStep(
+	ctx context.Context, node wire.NodeStatus, step wire.RebuildStep, records []byte,
+) error {
+	endpoint := c.getEndpoint(node.Address)
+	endpoint.Timeout += time.Duration(len(records)) * time.Second / minLoadBytesPerSecond
+	return c.retryCall(ctx, func() error {
+		_, err := rpc.Call(endpoint, wire.Rebuild, wire.RebuildRequest{Step: step, StartID: node.StartID}, records)
+		return err
+	})
+}
+
 var errRetired = errors.New("retired")
 
 // waitUntilServing returns when each of nodes has served.
@@ -113,6 +150,8 @@ func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 			return err
 		case node.State == wire.StateFailed:
 			return newFailureError(node)
+		case node.State == wire.StateSealed:
+			return fmt.Errorf("%w: %s is sealed by a run of group recover", register.ErrUnavailable, address)
 		case node.State == wire.StateRetired:
 			return fmt.Errorf("%s is %w: another node is member %d of group %v",
 				address, errRetired, node.MemberIndex, node.Group)

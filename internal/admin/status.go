@@ -68,7 +68,7 @@ type GroupReport struct {
 }
 
 // applyFailures sets HasQuorum and ToleratedFailureCount without the members that cannot store. It is not part
-// of describeGroup, because a group whose disks are only stalled or full must not be forced to recover (R19).
+// of describeGroup, because a group whose disks are only stalled or full must not be rebuilt (R19).
 func (r *GroupReport) applyFailures(members [quorum.MemberCount]NodeReport) {
 	var tolerance wire.Tolerance
 	for _, member := range members {
@@ -117,7 +117,9 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 	report = GroupReport{Group: id, State: group.State.String()}
 	for memberIndex, member := range group.Members {
 		answer := *s.byAddress[member.Address]
-		if answer.err == nil && isInitialized(answer.node) &&
+		if answer.err == nil && current.Manifest.Ancestry.Succeeds(answer.node.Cluster) {
+			answer.node.State, answer.node.Failure = wire.StateSealed, describeMissedRebuild(current, answer.node)
+		} else if answer.err == nil && isInitialized(answer.node) &&
 			answer.node.Target != getMemberTarget(current, id, memberIndex) {
 			answer = probe{
 				address: member.Address,
@@ -132,6 +134,10 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 		if answer.node.State == wire.StateUninitialized && answer.node.Address != member.Address {
 			members[memberIndex].Error = fmt.Sprintf("it advertises %s, so its peers do not invite it; "+
 				"restart it with --advertise=%s, or run replace", answer.node.Address, member.Address)
+		} else if answer.node.State == wire.StateUninitialized && answer.node.HasData &&
+			len(current.Manifest.Ancestry.Predecessors) > 0 {
+			members[memberIndex].Error = "it has records and no metadata; if it does not join, " +
+				"they are from before a rebuild: move its data directory away"
 		}
 		if members[memberIndex].State != wire.StateServing {
 			continue
@@ -145,6 +151,22 @@ func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, me
 	}
 	report.HasQuorum = report.ServingMemberCount >= quorum.Size
 	return report, members
+}
+
+// describeMissedRebuild tells the operator what follows for node, which is in a predecessor of current (R19).
+func describeMissedRebuild(current *directory.Directory, node wire.NodeStatus) string {
+	switch {
+	case node.Seal.IsExcluded:
+		return describeSalvage(node)
+	case current.Manifest.Ancestry.ContinuesGroup(node.Cluster, node.Group):
+		return "it has missed a rebuild, and joins when a peer serves; if none does, repeat group recover"
+	}
+	return "it has not joined the rebuild of its group; if no peer serves, repeat group recover"
+}
+
+func describeSalvage(node wire.NodeStatus) string {
+	return fmt.Sprintf("it may hold writes that the rebuilt cluster lacks; once every group has a quorum, "+
+		"run salvage FILE --seeds %s, and then delete its data directory", node.Address)
 }
 
 // appendOtherNodes appends the probed nodes that are not among members.
@@ -165,16 +187,20 @@ func (s *probeRound) appendOtherNodes(members []NodeReport) []NodeReport {
 		report := other.describe()
 		if other.err == nil && isInitialized(other.node) && isRetired(s.connection.Directory(), other.node) {
 			report.State = wire.StateRetired
+			if s.connection.Directory().Manifest.Ancestry.Succeeds(other.node.Cluster) {
+				report.Error = describeSalvage(other.node)
+			}
 		}
 		members, isStartListed[other.node.StartID] = append(members, report), true
 	}
 	return members
 }
 
-// isRetired reports whether node has been replaced, which it may not have learned yet, or its group removed.
+// isRetired reports whether node has been replaced, which it may not have learned yet, or left behind by a rebuild, or
+// its group removed.
 func isRetired(current *directory.Directory, node wire.NodeStatus) bool {
 	group := current.GetGroup(node.Group)
-	return group.State == directory.GroupRemoved ||
+	return group.State == directory.GroupRemoved || current.Manifest.Ancestry.Succeeds(node.Cluster) ||
 		(!node.Incarnation.IsZero() && node.Incarnation.Less(group.View[node.MemberIndex]))
 }
 

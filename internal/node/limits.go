@@ -40,7 +40,8 @@ const (
 // Joins and recovery.
 const (
 	recoveryRetryDelay = 100 * time.Millisecond
-	maxPendingJoins    = 16
+	reopenRetryDelay   = time.Second
+	maxPendingChanges  = 16
 )
 
 // Heartbeats and gossip.

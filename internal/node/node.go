@@ -37,6 +37,11 @@ type Config struct {
 	// RecoveryGracePeriod defaults to recovery.DefaultGracePeriod.
 	RecoveryGracePeriod time.Duration
 	Logger              *slog.Logger
+	// CollectGarbage, if set, lets a Process free the table of one Node before it replays that of the next.
+	CollectGarbage func()
+
+	// onRestart is set by Start, and reports a restartState.
+	onRestart func()
 }
 
 // Node is one member. It implements platform.Handler.
@@ -49,13 +54,14 @@ type Node struct {
 	// mirror is nil without a relay.
 	mirror *mirror.Writer
 
-	// joins carries requests to the lifecycle task, and also wakes it when the state changes.
-	joins            *platform.Inbox[pendingJoin]
-	pendingJoinCount atomic.Int32
-	lifecycleEnded   platform.Signal
-	closeSignal      platform.Signal
-	isDraining       atomic.Bool
-	isClosed         atomic.Bool
+	// changes carries requests to the lifecycle task, and also wakes it when the state changes.
+	changes            *platform.Inbox[pendingChange]
+	pendingChangeCount atomic.Int32
+	restart            restartState
+	lifecycleEnded     platform.Signal
+	closeSignal        platform.Signal
+	isDraining         atomic.Bool
+	isClosed           atomic.Bool
 	// isReachable is recovery.Config.IsReachable.
 	isReachable         atomic.Bool
 	pendingForwardCount atomic.Int32
@@ -84,14 +90,17 @@ func Open(config Config) (*Node, error) {
 	}
 	config.RecoveryGracePeriod = cmp.Or(config.RecoveryGracePeriod, recovery.DefaultGracePeriod)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.onRestart == nil {
+		config.onRestart = func() {}
+	}
 	runtime := config.Runtime
 	n := &Node{
 		config: config, startID: max(runtime.Random(), 1), pool: rpc.NewPool(runtime, config.Network),
-		joins:          platform.NewInbox[pendingJoin](runtime),
+		changes:        platform.NewInbox[pendingChange](runtime),
 		lifecycleEnded: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 	}
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
-	n.pool.IdleTimeout = peerIdleTimeout
+	n.pool.IdleTimeout, n.pool.OnRebuilt = peerIdleTimeout, n.handleSuccessor
 	n.openMirror()
 	n.link = n.newRelayLink()
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
@@ -124,7 +133,7 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) handleStateChange() {
-	n.joins.Wake()
+	n.changes.Wake()
 	n.link.AnnounceIdentity()
 }
 
@@ -147,7 +156,7 @@ func (n *Node) Close() error {
 	n.closeMirror()
 	n.replica.Store.StopRetries()
 	n.closeSignal.Notify()
-	n.joins.Wake()
+	n.changes.Wake()
 	n.pool.Close()
 	n.reclamation.stop()
 	n.link.Close()

@@ -136,6 +136,10 @@ func (r *run) drawFaults() {
 	} else {
 		candidates = append(candidates, lastingClockFaults...)
 	}
+	if r.DrawBool(1.0 / 3) {
+		r.faults = slices.Concat(r.faults, getRebuildActions(), getRebuildActions())
+		candidates = append(candidates, getRebuildActions()...)
+	}
 	if len(r.relays) > 0 {
 		candidates = slices.Concat(candidates, relayFaults, relayFaults, logFaults, logDamageFaults)
 	}

@@ -51,8 +51,9 @@ func TestSeedSample(t *testing.T) {
 			t.Errorf("no seed had the %s", name)
 		}
 	}
-	allFaults := slices.Concat(crashFaults, relayFaults, logFaults, logDamageFaults, evidentDamageFaults, silentDamageFaults, operatorActions,
-		lastingClockFaults, []fault{shortClockStep})
+	allFaults := slices.Concat(crashFaults, relayFaults, logFaults, logDamageFaults, evidentDamageFaults,
+		silentDamageFaults, operatorActions, lastingClockFaults, getRebuildActions(),
+		[]fault{shortClockStep, {name: "interrupted rebuild"}})
 	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {
 			t.Errorf("no seed injected the fault %q", expected.name)
