@@ -90,9 +90,11 @@ A start after a crash reads scattered entries, and a clean stop copies the live 
 | The same host stops cleanly and starts | 1.61 to 1.80 s | 1.27 to 1.95 s |
 
 The third row is open. Five hosts share this disk, and the 160,000 small reads of replay keep it 85 to 96% busy. Replay takes 120 ms of CPU time per
-node, half of it in those reads. The supervisor counts I/O wait as idle time, so it starts all nodes within 2 s, and their recoveries overlap. Two options are not
-tried: to count I/O wait as busy, which would slow the restart of a host with a disk of its own; and to read the log once through the page cache, with a direct
-read before any evidence.
+node, half of it in those reads. The supervisor counted I/O wait as idle time, so it started all nodes within 2 s, and their recoveries overlapped.
+
+It now counts I/O wait as busy. In one run of each, with other jobs on the machine, that p99 went from 1,520 and 760 ms to 160 and 196, against 61 and 104 for
+0.4.0. The nodes served after 4.7 s instead of 3.4, against 4.6. The pacer delays all starts together by at most 4 s; a host with a disk of its own was not
+measured. Not tried: to read the log once through the page cache, with a direct read before any evidence.
 
 Peers learn of a logged store up to 0.6 s later than of one in a segment, and persist that up to 0.6 s later. A rollback of a whole volume that
 no peer notices can therefore span about two seconds instead of one.

@@ -82,12 +82,13 @@ func readIdleTime() (time.Duration, error) {
 	return computeMeanIdleTime(stat.CPU, status.CpusAllowedList), errors.Join(statusErr, statErr)
 }
 
-// computeMeanIdleTime ignores those of allowedCores that are offline, which cores omits.
+// computeMeanIdleTime ignores those of allowedCores that are offline, which cores omits. A core that waits for
+// I/O counts as busy, because the replay of a host log saturates the disk before the cores.
 func computeMeanIdleTime(cores map[int64]procfs.CPUStat, allowedCores []uint64) time.Duration {
 	var totalSeconds, coreCount float64
 	for _, index := range allowedCores {
 		if core, isOnline := cores[int64(index)]; isOnline {
-			totalSeconds += core.Idle + core.Iowait
+			totalSeconds += core.Idle
 			coreCount++
 		}
 	}

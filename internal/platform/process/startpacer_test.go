@@ -43,7 +43,7 @@ func TestStartsAreSpacedByTheLoadOfTheMachine(t *testing.T) {
 
 func TestIdleTimeCoversOnlyAllowedOnlineCores(t *testing.T) {
 	cores := map[int64]procfs.CPUStat{0: {Idle: 100}, 1: {Idle: 1, Iowait: 1}, 2: {Idle: 4}}
-	if actual, expected := computeMeanIdleTime(cores, []uint64{1, 2, 3}), 3*time.Second; actual != expected {
+	if actual, expected := computeMeanIdleTime(cores, []uint64{1, 2, 3}), 2500*time.Millisecond; actual != expected {
 		t.Errorf("mean idle time of cores 1 to 3 = %v, expected %v", actual, expected)
 	}
 }
