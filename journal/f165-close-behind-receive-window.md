@@ -46,6 +46,7 @@ client's send buffer has been empty. A close that preceded the later write would
 | Only the gateway's own MSS counts. | A tester lost 7 of 16 writes through a router with an MTU of 1,420. |
 | Defer the write in flight after its query. | The rule of 200 ms refused 37 and 43 of 1,250 `SET`s of a healthy load that half-closed. |
 | Only a stalled read of 16 KiB can hide full segments. | A stall of 100 ms at 1 Mbit/s covers less, and one short segment in it ended the wait. The model that checked the limits below lost 4 of 6 acknowledged writes. A stalled read that ends within a command now counts too, and 0 of 24 were lost at 1 to 20 Mbit/s. |
+| After such a stalled read, 250 ms of silence show an empty buffer. | One short segment hides that the last ones were full, and those need 750 ms. At 35 KB/s on busy cores, the kernel sent 10 segments at once instead of 8 in 7 of 536 runs. The next came 290 ms after the stall, and exactly those runs lost the acknowledged write. Such a read now counts as full segments. |
 | Hold all input behind a stall. | A tester's reads waited for 250 ms, and a held `DEL` removed a newer Create in 8 of 8 trials. |
 
 **No fix is left for these cases, which are F130's.** In each, a connected client that writes a shared name causes the same input, and
@@ -106,4 +107,4 @@ names that others have only created. With one stall of 80 ms and a competing wri
 is idle. A read of 512 bytes takes one more system call.
 
 **Tests.** `TestF165…` in `test/gateway` and `internal/gateway`, and the mutations `gateway-clock-follows-close`,
-`gateway-ignores-saturated-link` and `gateway-trusts-short-stalled-read`. `TestF165…` in `test/knownissues` are expected to fail.
+`gateway-ignores-saturated-link`, `gateway-trusts-short-stalled-read` and `gateway-shortens-wait-after-stall`. `TestF165…` in `test/knownissues` are expected to fail.

@@ -66,7 +66,7 @@ func (d *saturationDetector) needsSample(byteCount int) bool {
 }
 
 // recordSample follows a read of data. A sample that covers a stall of the gateway is short if any of its segments
-// was. It therefore does not describe the last ones if it is large, or ends within a command.
+// was. The last ones may therefore be full if it is large, or ends within a command.
 func (d *saturationDetector) recordSample(sample segmentCounters, data []byte, coversStall bool, clock *turnClock) {
 	addedBytes := sample.receivedBytes - d.receivedBytes
 	if addedBytes == 0 {
@@ -93,7 +93,7 @@ func (d *saturationDetector) recordSample(sample segmentCounters, data []byte, c
 	switch {
 	case coversStall && (addedBytes >= minReceiveWindowBytes || !endsWithNewline(data)):
 		d.shortSampleCount = 0
-		d.endTime.Store(int64(clock.now + idleTime))
+		d.endTime.Store(int64(clock.now + fullSegmentIdleFactor*idleTime))
 	case clock.now >= d.getEndTime(), d.shortSampleCount > maxShortSampleCount,
 		isWithinBurst && d.burst.isIsolated(d.previousBurstBytes, sample.roundTrip):
 		d.endSaturation()

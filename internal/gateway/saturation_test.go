@@ -23,7 +23,7 @@ func TestF165OnlyFullSegmentsShowASaturatedLink(t *testing.T) {
 		{"edges of the window", []uint64{mss, short, short, mss, short, short, short}, false, now + catchUpTime},
 		{"reads without new input", []uint64{mss, short, 0, 0, 0, 0, 0}, false, now + catchUpTime},
 		{"sender that has caught up", []uint64{mss, short, short, short, short, short}, false, 0},
-		{"much input during a stall", []uint64{short}, true, now + catchUpTime},
+		{"much input during a stall", []uint64{short}, true, now + fullSegmentIdleFactor*catchUpTime},
 		{"few complete commands during a stall", []uint64{1000}, true, 0},
 	} {
 		detector := saturationDetector{inputTime: now}
@@ -137,5 +137,18 @@ func TestF165StalledReadThatEndsWithinACommandShowsNoEmptyBuffer(t *testing.T) {
 		&turnClock{now: time.Hour, timeout: time.Minute})
 	if detector.getEndTime() == 0 {
 		t.Error("endTime = 0, expected a saturated link")
+	}
+}
+
+func TestShortSegmentBeforeFullOnesInAStallDoesNotShortenTheWait(t *testing.T) {
+	const mss = 1448
+	computeEndTime := func(receivedBytes uint64) time.Duration {
+		var detector saturationDetector
+		detector.recordSample(segmentCounters{receivedBytes: receivedBytes, sendMSS: mss}, []byte("SET a old\nxx"), true,
+			&turnClock{now: time.Hour, timeout: time.Minute})
+		return detector.getEndTime()
+	}
+	if actual, expected := computeEndTime(10+10*mss), computeEndTime(10*mss); actual != expected {
+		t.Errorf("endTime = %v, expected %v as after only full segments", actual, expected)
 	}
 }

@@ -135,8 +135,18 @@ func TestF165WriteBehindFullWindowYieldsToWriteInFlightWhileSlowLinkHidesClose(t
 }
 
 func TestF165StallThatCoversLittleInputHidesNoClose(t *testing.T) {
+	expectStallToHideNoClose(t, slowLinkRate/4)
+}
+
+// The kernel sends 8 or 10 segments at once. At this rate, the next ones arrive 290 to 400 ms after the stall.
+func TestGapBetweenBurstsAfterAStallHidesNoClose(t *testing.T) {
+	expectStallToHideNoClose(t, slowLinkRate/5)
+}
+
+func expectStallToHideNoClose(t *testing.T, bytesPerSecond int) {
+	t.Helper()
 	pair := startGatewayPair(t)
-	abandoned := dialSlowLink(t, pair.paused.Address, slowLinkRate/4)
+	abandoned := dialSlowLink(t, pair.paused.Address, bytesPerSecond)
 	abandoned.RunCommand("SELECT", strings.Repeat("x", 15<<10)) // The kernel does not pace the first ten segments.
 	for range 6 {
 		abandoned.RunCommand("GET", "a") // These short segments end the saturation.
