@@ -291,6 +291,23 @@ func TestRollbackOfEitherTheLogOrTheDirectoryIsEvidence(t *testing.T) {
 	}
 }
 
+// The first start records the end of the generation. It is then the only evidence of the last acknowledged entry.
+func TestRollbackOfTheLogBetweenTwoStartsIsEvidence(t *testing.T) {
+	runOnHost(t, 1, func(host *testHost) {
+		node := host.nodes[0]
+		node.requireLogged("first", 10)
+		restore := host.saveFiles(testLogDirectory)
+		node.requireLogged("second", 10)
+		node.groupKey.Store(0) // The node does not serve, so it leaves its records in the log.
+		host.losePower()
+		host.start()
+		time.Sleep(time.Second)
+		host.losePower()
+		restore()
+		_ = node.requireDamage()
+	})
+}
+
 // Only peers can notice a rollback of the whole volume, by the sequence that the node has reported (R18).
 func TestLoggedSequenceExceedsThatOfEveryEarlierDisk(t *testing.T) {
 	runOnHost(t, 1, func(host *testHost) {
