@@ -67,3 +67,58 @@ The median read is 3 times that limit, the median write 10 times, and the cores 
 
 So the machine is neither computing nor sending when it is late: it waits for a disk that is given too many requests, and for cores that 200 processes
 each need briefly. Both call for a change of how the nodes coordinate, one commit per host, rather than for faster code.
+
+## After the host data path
+
+The same command and machine without profiles, at 306e645. This is the median of three runs by write p50; `docs/performance.md` has their ranges. No core was stolen.
+
+| Phase | Kind | Total | Input | Batching | Query | Store | Of which commit | Reply |
+|---|---|---|---|---|---|---|---|---|
+| Steady | Read | **2.3 / 4.5** | 0.2 / 1.2 | 0.6 / 1.7 | 0.6 / 1.7 | 0 / 0 | | 0.2 / 0.7 |
+| | Write | **9.2 / 14** | 0.3 / 1.2 | 0.6 / 1.8 | 0.6 / 1.7 | 7.0 / 11 | 2.6 / 5.2 | 0.1 / 0.8 |
+| 2 of 5 paused | Read | **1.6 / 3.4** | 0.2 / 0.7 | 0.3 / 1.2 | 0.4 / 1.3 | 0 / 0 | | 0.1 / 0.5 |
+| | Write | **7.9 / 12** | 0.2 / 0.7 | 0.3 / 1.2 | 0.4 / 1.3 | 6.2 / 10 | 2.5 / 3.5 | 0.1 / 0.5 |
+| Afterward | Read | **2.5 / 8.9** | 0.2 / 1.5 | 0.6 / 1.8 | 0.7 / 3.4 | 0 / 0 | | 0.2 / 1.3 |
+| | Write | **9.1 / 28** | 0.2 / 1.6 | 0.6 / 1.9 | 0.6 / 2.9 | 6.7 / 17 | 2.5 / 5.7 | 0.1 / 0.9 |
+
+| Steady | User cores | Kernel cores | Threads in run queues | Wakeups per second |
+|---|---|---|---|---|
+| 200 nodes | 3.3 | 1.0 | 4.6 | 92,000 |
+| 5 relays | 4.0 | 2.5 | 1.3 | 48,000 |
+| 8 gateways | 4.4 | 2.3 | 1.2 | 49,000 |
+| Generator | 1.6 | 1.3 | 0.5 | 17,000 |
+
+The disk takes 2,270 commits, 16,200 writes and 420 MB per second, and is 66% busy. The median read is now 1.3 times the limit, the median write 2.1 times, and the
+cores 1.8 times.
+
+### Against the prototype
+
+The prototype with node processes, alternately with the product, three runs each. The product failed no operation.
+
+| | Read p50 | Write p50 | Highest p99 of the three phases | Server cores |
+|---|---|---|---|---|
+| Product | 2.5, 2.5, 2.0 | 9.6, 9.7, 8.6 | 35, 69, 38 | 18, 18, 17.1 |
+| Prototype | 1.8, 1.7, 1.6 | 8.4, 8.2, 8.2 | 10.4, 10.2, 10.4 | 10.5, 9.2, 9.0 |
+
+The goal of 1.3 times the prototype holds for writes (1.17), and not for reads (1.47) or cores (1.96).
+
+### Who is last, and why
+
+- **A write waits for the cycle.** The store is 7.0 ms, of which the commit is 2.6. By the design, the rest is the gateway's flush, half a cycle of 2.3 ms, the step that collects
+  the acknowledgements, and the slowest of a request's groups; those parts are not measured separately.
+- **The slowest 1% after a pause fall into its first second,** where p99 is 29 and 48 ms, against 4.8 and 13 in the next. `commit-cycle.md` has the profile of that instant.
+- **The machine now computes rather than waits.** Eight threads wait for a core instead of 35. Relays and gateways are woken 97,000 times per second, and spend 4.8 cores in the kernel.
+  Runs with a gateway flush of about 1 ms, one processor per gateway and two per relay took 5.4 and 5.9 cores instead of 6.7 and 6.6, at the same write latency and 0.4 ms more for reads.
+- **Restarts are the largest gap.** While 80 nodes replay and recover, nodes take 9.5 cores, and the replay of the logs saturates the shared disk (`host-log.md`).
+
+### Other loads against 0.4.0
+
+Medians of three alternating runs of d17c174 on an EPYC, p50 in ms for reads / writes. Not measured: 10 million records in a group.
+
+| Load | 0.4.0 | Now |
+|---|---|---|
+| 200 operations/s on 50 nodes, through a gateway | 1.3 / 3.1 | 1.2 / 3.1 |
+| The same through a Go client | 1.2 / 3.3 | 1.1 / 3.1 |
+| Five nodes on two cores, 60,000 operations/s | 1.8 / 3.9 | 1.5 / 3.5 |
+| Values of 16 KiB, 16,000 operations/s | 7.3 / 17 | 5.9 / 16, with a read p99 of 18 instead of 12 |
+| Values of 1 MiB, 200 operations/s | 5.9 / 11 | **8.4 / 13**; the cause is not known |
