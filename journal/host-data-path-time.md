@@ -111,6 +111,15 @@ The goal of 1.3 times the prototype holds for writes (1.17), and not for reads (
   Runs with a gateway flush of about 1 ms, one processor per gateway and two per relay took 5.4 and 5.9 cores instead of 6.7 and 6.6, at the same write latency and 0.4 ms more for reads.
 - **Restarts are the largest gap.** While 80 nodes replay and recover, nodes take 9.5 cores, and the replay of the logs saturates the shared disk (`host-log.md`).
 
+### On a machine with stolen cores
+
+Three alternating runs of 306e645 and 0.4.0 on an EPYC met a busy host, so they compare nothing. No answer was wrong.
+
+| Build | Stolen cores | Failed of 32 million | Steady reads, writes |
+|---|---|---|---|
+| 0.4.0 | 0.5; 15; 21 | 0; 15.9 million; 27.0 million | 26 / 112 and 96 / 184 in the first |
+| Now | 5.2; 16; 20 | 0; 15.8 million; 23.8 million | 1,140 / 1,760 and 108 / 360 in the first, from a backlog that ended in the next phase |
+
 ### Other loads against 0.4.0
 
 Medians of three alternating runs of d17c174 on an EPYC, p50 in ms for reads / writes. Not measured: 10 million records in a group.

@@ -74,3 +74,11 @@ quorum, five stopped nodes would then have lost their shards, so it needs `--rem
   Another `group recover`, or deleting that node's data directory, ends that.
 - An absent member that is not covered no longer counts as a trusted disk, so its group tolerates one lost disk fewer until the operator deletes it.
 - `salvage` cannot read a directory without metadata.
+
+## Two runs at once on empty nodes
+
+No seal protects an empty node. Two simultaneous runs therefore divided the five empty members of a lost group between their successors, and both failed, in 13 of 96
+processes on an overloaded machine. The first member now joins alone, and so decides, as in R20; the other run waits for the winner. Letting the higher ballot take
+over instead did not help while the joins were concurrent. A plan is also repeated while a node is reopening for the other run's seal.
+
+A run that a higher ballot supersedes after its load still waits for its whole timeout before it notices that the other has finished.

@@ -79,7 +79,9 @@ func (r *rebuild) probeAndPlanOnce(ctx context.Context) (*rebuildPlan, error) {
 		return nil, err
 	}
 	s, err := r.probeCluster(ctx, r.getCallTimeout())
-	if err != nil {
+	if err != nil && slices.ContainsFunc(listed, isInitialized) { // Another run may be sealing the only disk.
+		return nil, fmt.Errorf("%w: %w", errNodeChanged, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if len(s.getSecret()) == 0 {

@@ -59,13 +59,13 @@ type rebuild struct {
 // cluster under a new ID (R19). Their acknowledged writes may be lost. The other groups pause, and lose nothing.
 func (c *Client) RecoverGroups(ctx context.Context, options RecoverOptions) (RecoverResult, error) {
 	r := &rebuild{Client: c.withSeeds(options.EmptyAddresses, options.RetiredAddresses), RecoverOptions: options}
-	plan, err := r.probeAndPlan(ctx)
+	plan, err := r.waitForPlan(ctx)
 	if err == nil && plan.needsRebuild && !plan.hasIntactGroup() {
 		// The remaining disks may not know of a group that has taken over their shards. That group contacts them.
 		r.reportStep("No group is intact. Waiting %v for contact from a group that the disks do not know.",
 			unknownGroupTimeout)
 		c.sleepUntil(ctx, c.config.Runtime.Now()+unknownGroupTimeout)
-		plan, err = r.probeAndPlan(ctx)
+		plan, err = r.waitForPlan(ctx)
 	}
 	if err != nil {
 		return RecoverResult{}, err
@@ -75,11 +75,21 @@ func (c *Client) RecoverGroups(ctx context.Context, options RecoverOptions) (Rec
 	}
 	result, err := r.executePlan(ctx, plan)
 	if err != nil && r.ballot != 0 {
-		if plan := r.waitForLaterRun(ctx); plan != nil {
+		if plan := r.waitForOtherRun(ctx, plan); plan != nil {
 			return r.executePlan(ctx, plan)
 		}
 	}
 	return result, err
+}
+
+// waitForPlan is probeAndPlan, repeated for up to Config.Timeout while a node is reopening for the seal of another run.
+func (r *rebuild) waitForPlan(ctx context.Context) (*rebuildPlan, error) {
+	for startTime := r.config.Runtime.Now(); ; r.sleepBeforeRetry(startTime) {
+		plan, err := r.probeAndPlan(ctx)
+		if !errors.Is(err, wire.StatusOverloaded) || r.config.Runtime.Now()-startTime >= r.config.Timeout || ctx.Err() != nil {
+			return plan, err
+		}
+	}
 }
 
 func (r *rebuild) executePlan(ctx context.Context, plan *rebuildPlan) (_ RecoverResult, err error) {
@@ -96,11 +106,17 @@ func (r *rebuild) executePlan(ctx context.Context, plan *rebuildPlan) (_ Recover
 	return plan.describe(connection.Directory()), err
 }
 
-// waitForLaterRun returns a plan without a rebuild if a higher ballot finishes within Config.Timeout, or nil.
-func (r *rebuild) waitForLaterRun(ctx context.Context) *rebuildPlan {
+// waitForOtherRun returns a plan without a rebuild if a concurrent run finishes within Config.Timeout, or nil. That run
+// has a higher ballot, or has reached the first empty node earlier.
+func (r *rebuild) waitForOtherRun(ctx context.Context, failed *rebuildPlan) *rebuildPlan {
+	var knownBallot uint64
+	for _, listed := range failed.disks {
+		knownBallot = max(knownBallot, listed.Ballot)
+	}
 	s, err := r.probeCluster(ctx, r.getCallTimeout())
-	if err != nil || !slices.ContainsFunc(s.listDisks(), func(d disk) bool {
-		return max(d.Ballot, d.Seal.Ballot) > r.ballot
+	if err != nil || !slices.ContainsFunc(s.probes, func(answer *probe) bool {
+		node := answer.node
+		return max(node.Ballot, node.Seal.Ballot) > r.ballot || (node.Ballot > knownBallot && node.Ballot != r.ballot)
 	}) {
 		return nil
 	}

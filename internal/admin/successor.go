@@ -109,9 +109,13 @@ func (r *rebuild) adoptSuccessor(ctx context.Context, plan *rebuildPlan, success
 				register.ErrUnavailable, quorum.Size, id, cmp.Or(joinFirstErrors(failures), errOutranked))
 		}
 	}
-	return r.runConcurrently(len(members), func(index int) error {
-		return r.sendJoin(ctx, members[index].Address, requests[index], encoded)
-	})
+	joinMember := func(index int) error { return r.sendJoin(ctx, members[index].Address, requests[index], encoded) }
+	// No seal protects an empty node, so the first member decides between concurrent runs, which would otherwise divide them.
+	firstCount := min(len(members), 1)
+	if err := r.runConcurrently(firstCount, joinMember); err != nil {
+		return err
+	}
+	return r.runConcurrently(len(members)-firstCount, func(index int) error { return joinMember(firstCount + index) })
 }
 
 // loadLostGroups is steps 4 and 5 of R19.
