@@ -78,7 +78,10 @@ quorum, five stopped nodes would then have lost their shards, so it needs `--rem
 ## Two runs at once on empty nodes
 
 No seal protects an empty node. Two simultaneous runs therefore divided the five empty members of a lost group between their successors, and both failed, in 13 of 96
-processes on an overloaded machine. The first member now joins alone, and so decides, as in R20; the other run waits for the winner. Letting the higher ballot take
+processes on an overloaded machine. If all members are empty, the first now joins alone, and so decides, as in R20; the other run waits for the winner. Letting the higher ballot take
 over instead did not help while the joins were concurrent. A plan is also repeated while a node is reopening for the other run's seal.
 
 A run that a higher ballot supersedes after its load still waits for its whole timeout before it notices that the other has finished.
+
+Joining the first member alone in every case changed the simulator's schedules, and one of them showed an open gap: a member of a left-behind group was still
+serving, without a quorum, after its four peers had sealed themselves (`TestF80CycleOfOneBranchErasesNoValueOfTheOther`, seed 0). Its cause is not known.

@@ -110,8 +110,11 @@ func (r *rebuild) adoptSuccessor(ctx context.Context, plan *rebuildPlan, success
 		}
 	}
 	joinMember := func(index int) error { return r.sendJoin(ctx, members[index].Address, requests[index], encoded) }
-	// No seal protects an empty node, so the first member decides between concurrent runs, which would otherwise divide them.
+	// If all members are empty, no seal decides between concurrent runs. The first one does, or they would divide them.
 	firstCount := min(len(members), 1)
+	if slices.ContainsFunc(members, isInitialized) {
+		firstCount = 0
+	}
 	if err := r.runConcurrently(firstCount, joinMember); err != nil {
 		return err
 	}

@@ -96,7 +96,7 @@ func TestMirrorIsFreedNearALimit(t *testing.T) {
 
 func TestMirrorEndsWhenAnotherProgramFillsTheVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, relay, names := startMirroredNode(t, storage.Options{MinSegmentBytes: 64 << 10}, 4000)
+		n, relay, names := startMirroredNode(t, storage.Options{MinSegmentBytes: 64 << 10, MaxSegmentBytes: 256 << 10}, 4000)
 		for index := range 300 { // The records then take more of the files than a full volume allows.
 			n.expectStatus(wire.StatusOK, n.encodeStore(0, 1, make([]byte, 16<<10), fmt.Sprint(index)))
 		}
