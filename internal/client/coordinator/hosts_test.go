@@ -125,10 +125,19 @@ func runHostScript(t *testing.T, script func(t *testing.T, n *hostNetwork)) {
 		seeds := []string{hostport.Format(formatHost(quorum.MemberCount-1), 1)}
 		n.coordinator, err = Connect(t.Context(), Config{Runtime: &n.clock, Network: n, Seeds: seeds})
 		testkit.RequireNoError(t, err)
-		defer time.Sleep(hostCallInterval) // The frames in flight arrive.
+		defer awaitFramesInFlight()
 		defer n.coordinator.Close()
 		script(t, n)
 	})
+}
+
+// awaitFramesInFlight must be deferred. It does not sleep during a panic, which can leave the mutex of a loop locked:
+// the clock of a bubble stops while a goroutine waits for a mutex.
+func awaitFramesInFlight() {
+	if value := recover(); value != nil {
+		panic(value)
+	}
+	time.Sleep(hostCallInterval)
 }
 
 func (n *hostNetwork) getNodePort(group directory.GroupID) int {
@@ -212,15 +221,22 @@ func (n *scriptedNetwork) listSections(frame sentFrame) (expanded []sentFrame) {
 
 // combineReplies passes each section of the host frame to answer, and delivers one reply for those that it answers.
 func (n *scriptedNetwork) combineReplies(frame sentFrame, answer func(section sentFrame)) {
-	var combined combinedReply
+	if combined := n.buildCombinedReply(frame, answer); combined.covered != 0 {
+		combined.deliver(frame)
+	}
+}
+
+func (n *scriptedNetwork) buildCombinedReply(frame sentFrame, answer func(section sentFrame)) (combined combinedReply) {
 	for _, section := range n.listSections(frame) {
 		section.combined = &combined
 		answer(section)
 	}
-	if combined.covered != 0 {
-		header := wire.AppendCombinedHeader(nil, frame.Kind, frame.ID, uint64(time.Now().UnixMicro()), combined.covered)
-		frame.conn.deliverFrame(append(header, combined.bodies...))
-	}
+	return combined
+}
+
+func (r *combinedReply) deliver(request sentFrame) {
+	header := wire.AppendCombinedHeader(nil, request.Kind, request.ID, uint64(time.Now().UnixMicro()), r.covered)
+	request.conn.deliverFrame(append(header, r.bodies...))
 }
 
 func (c *hostConn) receiveHostFrame(frame sentFrame) {

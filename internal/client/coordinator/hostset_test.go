@@ -175,23 +175,23 @@ func TestR15CombinedReplyOfASupersededMemberDoesNotCount(t *testing.T) {
 	})
 }
 
+// Each case changes a reply that would complete the quorum of every section.
 func TestMalformedCombinedReplyCountsForNoSection(t *testing.T) {
-	const all = wire.SectionSet(1<<hostNodeCount - 1)
 	answer := wire.AppendAnswer(nil, register.Version{}, 0, nil)
-	for name, testCase := range map[string]struct {
-		covered wire.SectionSet
-		bodies  []byte
+	for _, testCase := range []struct {
+		name   string
+		change func(reply *combinedReply)
 	}{
-		"missing answer":  {all, bytes.Repeat(answer, hostNodeCount-1)},
-		"extra answer":    {all, bytes.Repeat(answer, hostNodeCount+1)},
-		"unknown section": {all | 1<<hostNodeCount, nil},
+		{"extra answer", func(reply *combinedReply) { reply.bodies = append(reply.bodies, answer...) }},
+		{"too few answers", func(reply *combinedReply) { reply.bodies = answer }}, // A store has one too many.
+		{"unknown section", func(reply *combinedReply) { reply.covered |= 1 << hostNodeCount }},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(testCase.name, func(t *testing.T) {
 			runWithHeldBatch(t, func(b *heldBatch) {
 				b.answerHosts(0, 1)
-				frame := b.frames[2]
-				header := wire.AppendCombinedHeader(nil, frame.Kind, frame.ID, 0, testCase.covered)
-				frame.conn.deliverFrame(append(header, testCase.bodies...))
+				reply := b.buildCombinedReply(b.frames[2], b.answerSection)
+				testCase.change(&reply)
+				reply.deliver(b.frames[2])
 				b.checkEndedCount(0)
 				b.answerHosts(3)
 				b.checkResults()
