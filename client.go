@@ -215,7 +215,7 @@ func (c *Client) Lookup(ctx context.Context, name string) (Location, error) {
 	if err := getResult(&request.Operations[0]).Err; err != nil {
 		return Location{}, err
 	}
-	return *request.Operations[0].Location, nil
+	return *request.Operations[0].Location(), nil
 }
 
 // Scan iterates, in no particular order, over the names that start with prefix. It returns each name that exists for

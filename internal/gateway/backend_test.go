@@ -84,7 +84,7 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 		case operation.Kind == coordinator.KindDelete:
 			delete(b.values, name)
 		case operation.Kind == coordinator.KindLookup:
-			operation.Location = &coordinator.Location{Shard: 7, Group: "g", Replicas: []string{"r"}}
+			operation.SetLocation(&coordinator.Location{Shard: 7, Group: "g", Replicas: []string{"r"}})
 		case operation.Kind == coordinator.KindExists:
 		case len(value) > maxSmallValueBytes && !call.ReserveResult(len(value)):
 			operation.Err = coordinator.ErrResultLimit

@@ -71,7 +71,7 @@ func (c *call) addOperation(planned run, kind coordinator.Kind, value []byte, ti
 	c.Operations = slices.Grow(c.Operations, 1)[:index+1]
 	operation := &c.Operations[index]
 	operation.Kind, operation.Name, operation.Value, operation.Timestamp = kind, planned.first.name, value, timestamp
-	operation.EarliestTimestamp, operation.MinCounter = c.arrival.earliestTime, 0
+	operation.EarliestTimestamp, operation.MinCounter, operation.Expiry = c.arrival.earliestTime, 0, 0
 }
 
 func (c *call) hasTimedOutOperation() bool {

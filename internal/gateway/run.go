@@ -95,7 +95,7 @@ func (a *access) determinesResult(later *access) bool {
 func (r run) setResults(operation *coordinator.Operation) {
 	state, err := registerState{exists: operation.Found, value: operation.Value}, operation.Err
 	if operation.Kind == coordinator.KindLookup && err == nil {
-		state.value, err = json.Marshal(operation.Location)
+		state.value, err = json.Marshal(operation.Location())
 	}
 	for current := r.first; ; current = current.next {
 		current.isDone, current.isFound, current.err = true, state.exists, err

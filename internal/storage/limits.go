@@ -117,7 +117,8 @@ const (
 	// fullVolumeDelay is the time for which a volume must have been full before the committer refuses queued growth.
 	fullVolumeDelay = 10 * shortageRetryDelay
 	// maxRecordBytes is the size of the largest record without its mark.
-	maxRecordBytes = register.RecordHeaderBytes + register.MaxNameBytes + register.MaxValueBytes
+	maxRecordBytes = register.RecordHeaderBytes + register.MaxNameBytes + register.DeadlineBytes +
+		register.MaxValueBytes
 	// maxEnlargementRoundCount bounds the copies of the live records for one enlargement of the files.
 	maxEnlargementRoundCount = 5
 	// The delay before the repetition of a failed enlargement doubles within these bounds.

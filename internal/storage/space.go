@@ -198,7 +198,10 @@ func measureWithoutMark(record register.Record) int64 {
 	if record == nil {
 		return 0
 	}
-	return int64(register.RecordHeaderBytes + len(record.Name()) + len(record.Value()))
+	if record.IsMarked() {
+		return int64(len(record) - register.MarkBytes)
+	}
+	return int64(len(record))
 }
 
 // computeAvailableBytes returns the growth that the volume and the physical memory allow after the queued requests.

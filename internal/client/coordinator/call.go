@@ -19,6 +19,8 @@ type (
 	Kind = abd.Kind
 	// Location is the result of KindLookup.
 	Location = abd.Location
+	// Expiry says when a value expires. abd.ExpireAfter and abd.ExpireAt return one.
+	Expiry = abd.Expiry
 )
 
 // Kinds of operations. Package abd documents them.

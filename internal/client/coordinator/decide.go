@@ -64,7 +64,7 @@ func (d *decider) decideQuery(s *section, t *task, isFinal bool) abd.Action {
 	}
 	if operation.Kind == KindLookup && operation.GroupIndex() == 0 {
 		shard, owner := d.routes.directory.GetShard(operation.Hash()), s.description
-		operation.Location = &Location{Shard: shard, Group: owner.ID.String(), Replicas: owner.Addresses()}
+		operation.SetLocation(&Location{Shard: shard, Group: owner.ID.String(), Replicas: owner.Addresses()})
 	}
 	t.valueLength = int32(result.ValueLength())
 	t.call.queryEndTime, t.call.queryEndAddress = d.now, d.replyAddress

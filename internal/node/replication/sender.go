@@ -42,7 +42,7 @@ func AppendRange(records []byte, source *table.Table, request wire.TransferReque
 			switch {
 			case !bytes.HasPrefix(record.Name(), request.Prefix):
 			case request.OmitValues:
-				header = register.AppendMarkedRecord(header[:0], record.Name(), record.Version(), record.Flags(), nil)
+				header = record.AppendWithoutValue(header[:0])
 				visit(header)
 			default:
 				visit(record)

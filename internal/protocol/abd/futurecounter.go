@@ -25,7 +25,7 @@ func (o *Operation) startConfirmation(result *QueryResult) bool {
 
 // hasClockReached reports whether the clock of the coordinator or the median clock of the replies has reached counter.
 func (r *Round) hasClockReached(counter uint64) bool {
-	return r.capClock(r.wallClock) >= counter || r.medianClock >= counter
+	return r.capClock(r.wallClock) >= counter || r.getClocks().median >= counter
 }
 
 // selectHighestVersion selects the highest tag of versions for a write-back, as R4 does for replies that differ.

@@ -2,11 +2,11 @@ package abd
 
 import "github.com/korimo/quoreg/internal/protocol/register"
 
-// GetWriteTag returns the tag of the version that the operation has selected or stored. For a Create, which adds 1 to
-// the writer ID and keeps the counter (R6), it returns the tag of the replaced tombstone.
+// GetWriteTag returns the tag of the version that the operation has selected or stored. A Create (R6) and an expiry
+// (R33) only add to the writer ID, and have the result of the write that they follow.
 func (o *Operation) GetWriteTag() register.Tag {
 	tag := o.selection.Tag
-	tag.WriterID &^= 1
+	tag.WriterID &^= register.DerivedWriterBits
 	return tag
 }
 
@@ -18,7 +18,7 @@ func (o *Operation) MayMissLaterDelete() bool {
 
 // IsDeletingCreate reports whether the query of a Delete has selected the version of a Create, which has no time (R6).
 func (o *Operation) IsDeletingCreate() bool {
-	return o.Kind == KindDelete && o.selection.Tag != o.GetWriteTag()
+	return o.Kind == KindDelete && o.exists && o.selection.Tag.IsOdd()
 }
 
 // HasIssued reports whether tag is that of a Put or Delete of w (R24).

@@ -24,6 +24,8 @@ const (
 	// KindExists is KindGet without the value.
 	KindExists
 	KindLookup
+	// KindFinalize is KindExists that also replaces a provisional tombstone with one that a cycle may sweep (R33).
+	KindFinalize
 	KindPut
 	KindDelete
 	KindCreate
@@ -37,6 +39,10 @@ const (
 
 // IsRead reports whether operations of this kind never change the state of a name.
 func (k Kind) IsRead() bool { return k < KindPut }
+
+// expiresValues reports whether operations of this kind perform the expiry of an overdue value that they select (R33).
+// The results of the others do not depend on whether that value exists.
+func (k Kind) expiresValues() bool { return k.IsRead() || k == KindCreate }
 
 // IsOverwrite reports whether operations of this kind take their version from the time at which they run (R2).
 func (k Kind) IsOverwrite() bool { return k == KindPut || k == KindDelete }
@@ -123,7 +129,10 @@ type Operation struct {
 	// MinCounter, if not 0, is 1 plus the HighestCounter of an earlier attempt of this Put or Delete, which ended after
 	// ActionAdmitWrite and sent nothing. The write then need not exceed the counters of its new query (R24).
 	MinCounter uint64
-	Location   *Location
+	// Expiry is an input of a Put, PutAt or Restore, and other kinds overwrite it (R33). The TTL of a PutAt or Restore
+	// counts from Timestamp, and that of a Put from its query. The operation then replaces it with the deadline, which a
+	// repeated attempt may keep.
+	Expiry Expiry
 	// Err wraps one of the errors of package register, or the cause given to Fail.
 	Err error
 }
@@ -142,33 +151,61 @@ type state struct {
 	placement *directory.Placement
 	// selection is the result of the query so far. In PhaseStore its Tag is being stored, and never changes (R3).
 	selection Selection
-	// valueHash identifies the input value of a PutAt or Restore.
+	// valueHash identifies the input value and the deadline of a PutAt or Restore.
 	valueHash [2]uint64
-	// selectedValue is the value of the selected version if Value holds an input, which belongs to the caller.
-	selectedValue *[]byte
+	rare      *rareState
 }
+
+// rareState is the state that few operations need. Without it, an Operation fills exactly three cache lines.
+type rareState struct {
+	// selectedValue and selectedDeadline are those of the selected version if Value and Expiry hold inputs.
+	selectedValue    []byte
+	selectedDeadline uint64
+	// passedTime is a time that the clocks of three members had reached before the current query began (R33).
+	passedTime uint64
+	location   *Location
+}
+
+func (o *Operation) getRareState() *rareState {
+	if o.rare == nil {
+		o.rare = new(rareState)
+	}
+	return o.rare
+}
+
+// Location returns the result of a successful Lookup.
+func (o *Operation) Location() *Location {
+	if o.rare == nil {
+		return nil
+	}
+	return o.rare.location
+}
+
+// SetLocation sets the result of a Lookup.
+func (o *Operation) SetLocation(location *Location) { o.getRareState().location = location }
 
 // Start validates the operation and resets its results. wallClock is the time in Unix microseconds. The caller then
 // passes the placement for Hash to SetPlacement, unless the result is ActionReturn.
 func (o *Operation) Start(wallClock uint64, hasher register.Hasher) Action {
 	o.state = state{hash: hasher.HashNameString(o.Name)}
-	o.Found, o.lacksClocks, o.confirmsCounter, o.Location = false, false, false, nil
+	o.Found, o.lacksClocks, o.confirmsCounter = false, false, false
 	switch {
 	case o.Kind == KindGet:
-		o.Value = o.Value[:0]
+		o.Value, o.Expiry = o.Value[:0], 0
 	case !o.Kind.HasInputValue():
-		o.Value = nil
+		o.Value, o.Expiry = nil, 0
 	}
 	o.Err = o.validate()
 	if o.Err != nil {
 		return ActionReturn
 	}
 	o.isBulk = len(o.Value) > wire.MaxInlineValueBytes
-	if o.Kind == KindPutAt || o.Kind == KindRestore {
-		o.valueHash = hashValue(o.Value)
-	}
 	if o.Timestamp == 0 {
 		o.Timestamp = wallClock
+	}
+	if o.Kind == KindPutAt || o.Kind == KindRestore {
+		o.Expiry = o.Expiry.countFrom(o.Timestamp)
+		o.valueHash = hashValue(o.Value, uint64(o.Expiry))
 	}
 	return ActionSend
 }
@@ -219,7 +256,7 @@ func (o *Operation) Fail(cause error) Action {
 	if o.isSent {
 		cause = fmt.Errorf("%w: %w", register.ErrUnknownOutcome, cause)
 	}
-	o.Err, o.Found, o.Location = cause, false, nil
+	o.Err, o.Found, o.rare = cause, false, nil
 	return ActionReturn
 }
 

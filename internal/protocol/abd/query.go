@@ -34,6 +34,11 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 			return o.requestClocks(isFinal)
 		}
 	}
+	if o.Expiry.isTTL() {
+		if action, isResolved := o.resolveTTL(result.round, isFinal); !isResolved {
+			return action
+		}
+	}
 	needsValue := o.needsValue(result)
 	if needsValue && !result.answer.Has(wire.AnswerHasValue) {
 		if !result.answer.Has(wire.AnswerTooLarge) {
@@ -47,13 +52,22 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 		o.groupIndex++
 		return ActionSend
 	}
+	if o.Kind.expiresValues() {
+		if action, isDecided := o.expireIfDue(result.round, isFinal); !isDecided {
+			return action
+		}
+		o.Found = o.exists
+	}
+	if o.Kind == KindFinalize && !o.exists && o.selection.Tag.IsOdd() {
+		o.selectNextTombstone()
+	}
 	return o.finishQuery()
 }
 
 // returnValue is a shortcut through the remaining steps of HandleQueryResult, for nearly all Gets.
 func (o *Operation) returnValue(result *QueryResult) Action {
 	o.selection.Tag, o.selection.Mark, o.exists, o.Found = result.answer.Tag(), result.Mark, true, true
-	o.Value = append(o.Value[:0], result.answer.Value()...)
+	o.Value, o.Expiry = append(o.Value[:0], result.answer.Value()...), Expiry(result.answer.Deadline())
 	return ActionReturn
 }
 
@@ -130,7 +144,7 @@ func (o *Operation) needsValue(result *QueryResult) bool {
 
 // addsData reports whether the operation's own version would enlarge a replica that holds answer.
 func (o *Operation) addsData(answer wire.Answer) bool {
-	return answer.Tag().IsZero() || (o.Kind.HasInputValue() && len(o.Value) > answer.ValueLength())
+	return answer.Tag().IsZero() || (o.Kind.HasInputValue() && o.getInputBytes() > answer.GetContentBytes())
 }
 
 // mergeResult combines the result of one group with those of the earlier groups of the placement (R10).
@@ -145,17 +159,22 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 	}
 	o.exists = result.answer.Has(wire.AnswerExists)
 	o.lacksSpace = o.lacksSpace || (o.isGrowthRefused(result.round) && o.addsData(result.answer))
+	deadline := result.answer.Deadline()
+	o.Found = o.exists && !o.restoresValue() && !result.round.isOverdue(deadline)
 	switch {
-	case !o.Kind.HasInputValue() && (needsValue || !o.exists):
-		o.Value = append(o.Value[:0], result.answer.Value()...)
+	case !o.Kind.HasInputValue():
+		o.Expiry = Expiry(deadline)
+		if needsValue || !o.exists {
+			o.Value = append(o.Value[:0], result.answer.Value()...)
+		}
 	case needsValue:
-		o.selectedValue = new(bytes.Clone(result.answer.Value()))
+		rare := o.getRareState()
+		rare.selectedValue, rare.selectedDeadline = bytes.Clone(result.answer.Value()), deadline
 	}
 }
 
 // finishQuery chooses what follows the query phase.
 func (o *Operation) finishQuery() Action {
-	o.Found = o.exists && !o.restoresValue()
 	switch {
 	case o.hasReadOwnRestore():
 	case !o.overwrites(o.selection.Tag, o.exists):
@@ -175,7 +194,7 @@ func (o *Operation) completeAsGet() Action {
 	if !o.selection.needsWriteBack(o.exists, o.placement.Fence) {
 		return o.finishRead()
 	}
-	if o.exists {
+	if o.selection.isRetained(o.exists) {
 		o.raiseMarkToFloor()
 	}
 	return o.startStore()
@@ -185,9 +204,11 @@ func (o *Operation) completeAsGet() Action {
 func (o *Operation) finishRead() Action {
 	switch o.Kind {
 	case KindPutAt, KindDeleteAt:
-		o.Err = register.ErrSuperseded
+		if !o.IsRestored || !o.hasReadOwnExpiry() {
+			o.Err = register.ErrSuperseded
+		}
 	case KindRestore:
-		o.Found = !o.exists || !bytes.Equal(*o.selectedValue, o.Value)
+		o.Found = !o.hasReadOwnExpiry() && (!o.exists || !bytes.Equal(o.rare.selectedValue, o.Value))
 	default:
 	}
 	return ActionReturn

@@ -71,7 +71,7 @@ func (b *RequestBuilder) Add(operation *Operation) (entryIndex int) {
 func (b *RequestBuilder) AddReservation(operation *Operation, entryIndex int) (addedBytes int) {
 	shared := &b.entries[entryIndex]
 	if !operation.Kind.IsRead() {
-		addedBytes = max(0, register.RecordHeaderBytes+len(operation.Name)+len(operation.Value)-shared.writeBytes)
+		addedBytes = max(0, register.RecordHeaderBytes+len(operation.Name)+operation.getInputBytes()-shared.writeBytes)
 		shared.writeBytes += addedBytes
 	}
 	if shared.writeBytes > 0 && !shared.hasSizeEntry && shared.representative.asksForValue() &&
@@ -128,5 +128,5 @@ func (o *Operation) appendRecord(body []byte, mark uint64) []byte {
 		flags = register.FlagTombstone
 	}
 	version := register.Version{Tag: o.selection.Tag, Mark: mark}
-	return register.AppendMarkedRecord(body, o.Name, version, flags, o.getStoredValue())
+	return register.AppendExpiringRecord(body, o.Name, version, flags, o.Deadline(), o.getStoredValue())
 }

@@ -15,11 +15,30 @@ const (
 )
 
 // hasReadOwnRestore reports whether a Restore has selected its value at the tag of an earlier Restore. It then stores
-// again, because a Restore of another value may have been abandoned with a higher tag (R5).
+// again, because a Restore of another value may have been abandoned with a higher tag (R5). With a deadline it does not,
+// because the new version could follow the expiry of the selected one (R33).
 func (o *Operation) hasReadOwnRestore() bool {
-	selected := o.selection.Tag
-	isRestoreTag := selected.Sequence == restoreSequence || (selected.Counter == 0 && selected.Sequence > 0)
-	return o.Kind == KindRestore && o.exists && isRestoreTag && bytes.Equal(*o.selectedValue, o.Value)
+	return o.Kind == KindRestore && o.exists && isRestoreTag(o.selection.Tag) &&
+		bytes.Equal(o.rare.selectedValue, o.Value) && o.Expiry == 0 && o.rare.selectedDeadline == 0
+}
+
+// hasReadOwnExpiry reports whether a Restore, or a restored PutAt or DeleteAt, has selected the expiry of the version that
+// it restores. A backup holds the expiry of a PutAt as a DeleteAt.
+func (o *Operation) hasReadOwnExpiry() bool {
+	switch expired := o.GetWriteTag(); {
+	case o.exists:
+		return false
+	case o.Kind == KindRestore:
+		return isRestoreTag(expired) && (expired.WriterID-o.valueHash[1])%(1<<restoreHashBits) == 0
+	case o.Kind == KindDeleteAt:
+		return o.HasReadLowerVersion() && expired.Counter == o.Timestamp && expired.Sequence >= expiringSequenceBit
+	default:
+		return expired == o.getTimestampedTag()
+	}
+}
+
+func isRestoreTag(tag register.Tag) bool {
+	return tag.Sequence == restoreSequence || (tag.Counter == 0 && tag.Sequence > 0)
 }
 
 // selectRestoreTag returns a tag that is at least the selected one. Only AllowsReclaimed raises its counter.

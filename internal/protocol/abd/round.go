@@ -27,9 +27,11 @@ type Round struct {
 	isExhaustive bool
 	// selectedCount exceeds the index of every entry that Select has been called for.
 	selectedCount int
-	// wallClock is the coordinator's time of the first send, and medianClock caches that of the replies.
-	wallClock, medianClock uint64
-	replies                [quorum.MemberCount]reply
+	// wallClock is the coordinator's time of the first send.
+	wallClock uint64
+	// clocks is the cache of getClocks, and is empty if its median is 0.
+	clocks  replyClocks
+	replies [quorum.MemberCount]reply
 	// copies is the memory of AddReply.
 	copies *[quorum.MemberCount]Answers
 }
@@ -74,10 +76,11 @@ func (r *QueryResult) ValueLength() int {
 	return r.answer.ValueLength()
 }
 
-// hasReturnableValue reports whether the result holds a value that needs no write-back.
+// hasReturnableValue reports whether the result holds a value that needs no write-back and no expiry.
 func (r *QueryResult) hasReturnableValue(fence uint64) bool {
 	return r.answer != nil && r.answer.Has(wire.AnswerExists) && r.answer.Has(wire.AnswerHasValue) &&
-		!r.needsWriteBack(true, fence)
+		!r.needsWriteBack(true, fence) &&
+		(!r.answer.Has(wire.AnswerHasDeadline) || !r.round.mayBeOverdue(r.answer.Deadline()))
 }
 
 // Reset starts a round for a request with entryCount entries. view is the coordinator's view of the group, and must not
@@ -104,7 +107,7 @@ func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte)
 		r.tally.Remove(memberIndex)
 		return fmt.Errorf("reply of member %d: %w", memberIndex, err)
 	}
-	r.replies[memberIndex], r.medianClock = reply{answers: answers, clock: header.Clock}, 0
+	r.replies[memberIndex], r.clocks.median = reply{answers: answers, clock: header.Clock}, 0
 	if header.Flags&wire.FlagNearLimit != 0 {
 		r.nearLimit |= member
 		if header.Flags&wire.FlagHasCapacity == 0 {
@@ -125,7 +128,7 @@ func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte)
 // AddCombinedReply is AddReply for a reply that has the expected stamp, no other flag, and for a store no body. The
 // answers to a query start at firstIndex of answers, which must not change until the next Reset.
 func (r *Round) AddCombinedReply(memberIndex int, clock uint64, answers *Answers, firstIndex int) {
-	r.replies[memberIndex], r.medianClock = reply{answers: answers, firstIndex: int32(firstIndex), clock: clock}, 0
+	r.replies[memberIndex], r.clocks.median = reply{answers: answers, firstIndex: int32(firstIndex), clock: clock}, 0
 	r.tally.AddExpected(memberIndex)
 }
 
@@ -239,13 +242,25 @@ func (r *Round) hasExpectedView() bool { return r.tally.GetMembersWithExpectedVi
 // capClock limits a reading of the coordinator's clock by the median clock of the counted replies, so that one wrong
 // clock cannot put a counter far into the future (R2).
 func (r *Round) capClock(clock uint64) uint64 {
-	if r.medianClock == 0 {
-		clocks := make([]uint64, 0, quorum.MemberCount)
-		for memberIndex := range r.Counted().All() {
-			clocks = append(clocks, r.replies[memberIndex].clock)
-		}
-		slices.Sort(clocks)
-		r.medianClock = clocks[len(clocks)/2]
+	return min(clock, r.getClocks().median+maxClockLead)
+}
+
+// replyClocks summarizes the clocks of the counted replies of a Round, which are a quorum.
+type replyClocks struct{ thirdLowest, median, thirdHighest uint64 }
+
+// getClocks caches its result until the next reply.
+func (r *Round) getClocks() *replyClocks {
+	if r.clocks.median == 0 {
+		r.summarizeClocks()
 	}
-	return min(clock, r.medianClock+maxClockLead)
+	return &r.clocks
+}
+
+func (r *Round) summarizeClocks() {
+	clocks := make([]uint64, 0, quorum.MemberCount)
+	for memberIndex := range r.Counted().All() {
+		clocks = append(clocks, r.replies[memberIndex].clock)
+	}
+	slices.Sort(clocks)
+	r.clocks = replyClocks{clocks[quorum.Size-1], clocks[len(clocks)/2], clocks[len(clocks)-quorum.Size]}
 }

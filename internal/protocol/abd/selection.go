@@ -68,8 +68,11 @@ func (s Selection) merge(other Selection, fence uint64) Selection {
 // needsWriteBack reports whether a read must store the selected version before it returns (R4, R27). exists reports
 // that the version is a value.
 func (s *Selection) needsWriteBack(exists bool, fence uint64) bool {
-	return !s.IsConfirmed || (exists && s.Mark < fence)
+	return !s.IsConfirmed || (s.Mark < fence && s.isRetained(exists))
 }
+
+// isRetained reports whether the selected version must outlast a sweep: a value, or a provisional tombstone (R33).
+func (s *Selection) isRetained(exists bool) bool { return exists || s.Tag.IsOdd() }
 
 // SelectRecord merges the listings of one name for a scan or a move. records holds those of quorum.Size members of
 // each group, with nil for a member that lacks the name, and at least one is not nil. isConfirmed reports that a read

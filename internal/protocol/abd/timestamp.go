@@ -10,16 +10,18 @@ import (
 
 var errClocksDisagree = errors.New("the reachable clocks disagree on whether the timestamp is over a minute ahead")
 
-// GetTimestamp returns the timestamp of the PutAt or DeleteAt that stored record, or 0 if another write did.
+// GetTimestamp returns the timestamp of the PutAt or DeleteAt that stored record, or of the PutAt whose expiry it is.
+// It returns 0 for any other record.
 func GetTimestamp(record register.Record) uint64 {
-	write := Operation{Kind: KindDeleteAt, Timestamp: record.Counter()}
+	tag := record.Tag()
+	isTimestamped := tag.Sequence >= expiringSequenceBit
 	if !record.IsTombstone() {
-		write.Kind, write.valueHash = KindPutAt, hashValue(record.Value())
+		isTimestamped = hashValue(record.Value(), record.Deadline()) == [2]uint64{tag.Sequence, tag.WriterID}
 	}
-	if write.getTimestampedTag() != record.Tag() {
+	if !isTimestamped {
 		return 0
 	}
-	return write.Timestamp
+	return tag.Counter
 }
 
 // HasReadLowerVersion reports whether the version that superseded a restored PutAt or DeleteAt is below its own (R5).

@@ -21,7 +21,12 @@ const (
 	MinTimestamp = 978_307_200_000_000
 )
 
-const minWriteSequence = 2
+const (
+	minWriteSequence = 2
+	// expiringSequenceBit is set in the sequence of a PutAt with a deadline, and never in that of a Put. A backup can
+	// therefore tell their expiries apart (R33).
+	expiringSequenceBit = 1 << 63
+)
 
 // ErrStaleWrite (R26) must not match register.ErrUnavailable, which promises that a write was not applied.
 var ErrStaleWrite = errors.New("tombstone reclamation raised the fence above the write while it was being stored")
@@ -32,7 +37,7 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer whose ID is derived from 64 random bits.
-func NewWriter(random uint64) Writer { return Writer{id: random &^ 1} }
+func NewWriter(random uint64) Writer { return Writer{id: random &^ register.DerivedWriterBits} }
 
 // HasLaterWrite reports whether the query found a counter above EarliestTimestamp (R24).
 func (o *Operation) HasLaterWrite() bool { return o.HighestCounter() > o.EarliestTimestamp }
@@ -47,7 +52,7 @@ func (o *Operation) Counter() uint64 { return o.selection.Tag.Counter }
 func (o *Operation) StartWrite(writer *Writer, round *Round) Action {
 	switch o.Kind {
 	case KindCreate:
-		o.selection.Tag = o.selection.Tag.Successor()
+		o.selection.Tag = getCreateTag(o.selection.Tag)
 		o.raiseMarkToFloor()
 	case KindRestore:
 		o.selection.Tag = o.selectRestoreTag(round)
@@ -86,7 +91,7 @@ func (o *Operation) getStoredValue() []byte {
 	case !o.exists:
 		return nil
 	case o.Kind.HasInputValue() && !o.isWrite:
-		return *o.selectedValue
+		return o.rare.selectedValue
 	}
 	return o.Value
 }
@@ -120,9 +125,16 @@ func (o *Operation) getTimestampedTag() register.Tag {
 	return register.Tag{Counter: o.Timestamp, Sequence: o.valueHash[0], WriterID: o.valueHash[1]}
 }
 
-// hashValue returns a valid sequence and a valid writer ID, with 127 bits of a collision-resistant hash.
-func hashValue(value []byte) [2]uint64 {
+// hashValue returns a valid sequence and a valid writer ID, with 127 bits of a collision-resistant hash. With a
+// deadline other than 0, they have 125 bits of the hash of both.
+func hashValue(value []byte, deadline uint64) [2]uint64 {
 	digest := sha256.Sum256(value)
 	sequence, writerID := binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])
+	if deadline != 0 {
+		binary.LittleEndian.PutUint64(digest[:], deadline)
+		digest = sha256.Sum256(digest[:])
+		sequence, writerID = binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])
+		return [2]uint64{sequence | expiringSequenceBit, writerID &^ register.DerivedWriterBits}
+	}
 	return [2]uint64{max(sequence, minWriteSequence), writerID &^ 1}
 }

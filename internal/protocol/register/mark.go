@@ -63,11 +63,7 @@ func (r Record) Version() Version { return Version{Tag: r.Tag(), Mark: r.Mark()}
 func AppendMarkedRecord[Name string | []byte](
 	buffer []byte, name Name, version Version, flags Flags, value []byte,
 ) []byte {
-	if version.Mark <= version.Tag.Counter {
-		return AppendRecord(buffer, name, version.Tag, flags, value)
-	}
-	buffer = appendHeaderAndName(buffer, name, version.Tag, flags|FlagMarked, len(value))
-	return append(binary.LittleEndian.AppendUint64(buffer, version.Mark), value...)
+	return AppendExpiringRecord(buffer, name, version, flags, 0, value)
 }
 
 // MergeRecords merges two records of one name, neither of which is void (R25, R28). If the tag comes from one and the
@@ -91,5 +87,5 @@ func (r Record) WithMark(mark uint64) Record {
 	if r.Mark() >= mark {
 		return r
 	}
-	return AppendMarkedRecord(nil, r.Name(), Version{Tag: r.Tag(), Mark: mark}, r.Flags(), r.Value())
+	return AppendExpiringRecord(nil, r.Name(), Version{Tag: r.Tag(), Mark: mark}, r.Flags(), r.Deadline(), r.Value())
 }

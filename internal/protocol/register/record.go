@@ -19,20 +19,26 @@ const (
 	FlagTombstone Flags = 1 << iota
 	// FlagSystem puts the name in the reserved namespace, which no user name can address.
 	FlagSystem
-	// FlagMarked reports that a mark above the counter of the tag follows the value (R25).
+	// FlagMarked reports that a mark above the counter of the tag follows the name (R25).
 	FlagMarked
+	// FlagExpiring reports that the value has a deadline (R33).
+	FlagExpiring
+
+	// UserFlags are the flags that a record outside the reserved namespace may have.
+	UserFlags = FlagTombstone | FlagMarked | FlagExpiring
 )
 
 // Record is one version of one register, in the encoding shared by frames, the table and segments:
 //
-//	tag (24) | name length (2) | value length (3) | flags (1) | name | mark (8), if FlagMarked | value
+//	tag (24) | name length (2) | value length (3) | flags (1) | name | mark (8), if FlagMarked |
+//	deadline (8), if FlagExpiring | value
 //
 // Integers are little-endian. The slice covers exactly one record.
 type Record []byte
 
 // AppendRecord appends one encoded Record to buffer. Its mark is the counter of tag.
 func AppendRecord[Name string | []byte](buffer []byte, name Name, tag Tag, flags Flags, value []byte) []byte {
-	return append(appendHeaderAndName(buffer, name, tag, flags&^FlagMarked, len(value)), value...)
+	return append(appendHeaderAndName(buffer, name, tag, flags&^(FlagMarked|FlagExpiring), len(value)), value...)
 }
 
 func appendHeaderAndName[Name string | []byte](buffer []byte, name Name, tag Tag, flags Flags, valueLength int) []byte {
@@ -61,9 +67,13 @@ func (r Record) IsSystem() bool { return r.Flags()&FlagSystem != 0 }
 func (r Record) Name() []byte { return r[RecordHeaderBytes : RecordHeaderBytes+r.nameLength()] }
 
 // Value returns the value. It aliases r.
-func (r Record) Value() []byte { return r[RecordHeaderBytes+r.nameLength()+r.markLength():] }
+func (r Record) Value() []byte { return r[RecordHeaderBytes+r.nameLength()+r.extensionLength():] }
 
-func (r Record) markLength() int { return int(r.Flags()&FlagMarked) * (MarkBytes / int(FlagMarked)) }
+// extensionLength returns the size of the mark and the deadline.
+func (r Record) extensionLength() int {
+	flags := r.Flags()
+	return int(flags&FlagMarked*(MarkBytes/FlagMarked) + flags&FlagExpiring*(DeadlineBytes/FlagExpiring))
+}
 
 func (r Record) nameLength() int { return int(binary.LittleEndian.Uint16(r[TagBytes:])) }
 
@@ -74,7 +84,7 @@ func (r Record) valueLength() int {
 // FirstRecord returns the record at the start of records, which must begin with a valid one.
 func FirstRecord(records []byte) Record {
 	header := Record(records)
-	return records[:RecordHeaderBytes+header.nameLength()+header.valueLength()+header.markLength()]
+	return records[:RecordHeaderBytes+header.nameLength()+header.valueLength()+header.extensionLength()]
 }
 
 // Records iterates over concatenated records that ValidateRecords accepts.
@@ -100,7 +110,7 @@ func CountRecords(records []byte) (recordCount int) {
 
 // ValidateRecords checks that records is a concatenation of complete records within the limits, and counts them.
 func ValidateRecords(records []byte) (recordCount int, err error) {
-	return ValidateRecordsWithFlags(records, FlagTombstone|FlagSystem|FlagMarked)
+	return ValidateRecordsWithFlags(records, UserFlags|FlagSystem)
 }
 
 // ValidateRecordsWithFlags is ValidateRecords for records that may have only allowedFlags.
@@ -111,7 +121,7 @@ func ValidateRecordsWithFlags(records []byte, allowedFlags Flags) (recordCount i
 		}
 		header := Record(records)
 		nameLength, valueLength := header.nameLength(), header.valueLength()
-		size := RecordHeaderBytes + nameLength + valueLength + header.markLength()
+		size := RecordHeaderBytes + nameLength + valueLength + header.extensionLength()
 		if nameLength == 0 || nameLength > MaxNameBytes || valueLength > MaxValueBytes || size > len(records) ||
 			header.Flags()&^allowedFlags != 0 || (header.IsTombstone() && valueLength > 0) {
 			return 0, fmt.Errorf(
@@ -123,9 +133,14 @@ func ValidateRecordsWithFlags(records []byte, allowedFlags Flags) (recordCount i
 				len(records),
 			)
 		}
-		if record := header[:size]; record.IsMarked() && record.Mark() <= record.Tag().Counter {
+		switch record := header[:size]; {
+		case record.Flags()&(FlagMarked|FlagExpiring) == 0:
+		case record.IsMarked() && record.Mark() <= record.Tag().Counter:
 			return 0, fmt.Errorf("record %d: mark=%d is not above the counter of tag=%v",
 				recordCount, record.Mark(), record.Tag())
+		case record.IsExpiring() && !record.hasValidDeadline():
+			return 0, fmt.Errorf("record %d: deadline=%d is invalid with tag=%v and flags=%#x",
+				recordCount, record.Deadline(), record.Tag(), record.Flags())
 		}
 		records = records[size:]
 	}

@@ -35,11 +35,14 @@ func (t Tag) Less(other Tag) bool { return t.Compare(other) < 0 }
 // IsZero reports whether t is the tag of a name that was never written.
 func (t Tag) IsZero() bool { return t == Tag{} }
 
-// Successor returns the lowest tag above t. Writer IDs are even, so no Put uses it (R6).
+// Successor returns the lowest tag above t. Writer IDs are even, so no Put uses it (R6, R33).
 func (t Tag) Successor() Tag {
 	t.WriterID++
 	return t
 }
+
+// IsOdd reports whether t is the tag of a Create (R6) or of a provisional tombstone (R33).
+func (t Tag) IsOdd() bool { return t.WriterID%2 == 1 }
 
 // String formats t as counter.sequence.writerID, with the writer ID in hexadecimal.
 func (t Tag) String() string { return fmt.Sprintf("%d.%d.%x", t.Counter, t.Sequence, t.WriterID) }

@@ -77,21 +77,34 @@ const (
 	AnswerMismatch
 	// answerHasMark reports that a mark above the counter of the tag follows the header (R25).
 	answerHasMark
+	// AnswerHasDeadline reports that the value has a deadline (R33).
+	AnswerHasDeadline
 )
 
 // Answer is the entry of a query reply for the Query with the same index:
 //
-//	tag (24) | value length (3) | flags (1) | mark (8), if it is above the counter | value, if AnswerHasValue
+//	tag (24) | value length (3) | flags (1) | mark (8), if it is above the counter |
+//	deadline (8), if AnswerHasDeadline | value, if AnswerHasValue
 type Answer []byte
 
-// AppendAnswer appends one Answer to body.
+// AppendAnswer appends one Answer without a deadline to body.
 func AppendAnswer(body []byte, version register.Version, flags AnswerFlags, value []byte) []byte {
+	return appendAnswer(body, version, flags, 0, value)
+}
+
+func appendAnswer(body []byte, version register.Version, flags AnswerFlags, deadline uint64, value []byte) []byte {
+	if deadline != 0 {
+		flags |= AnswerHasDeadline
+	}
 	if version.Mark > version.Tag.Counter {
 		flags |= answerHasMark
 	}
 	body = binary.LittleEndian.AppendUint32(register.AppendTag(body, version.Tag), uint32(len(value))|uint32(flags)<<24)
 	if flags&answerHasMark != 0 {
 		body = binary.LittleEndian.AppendUint64(body, version.Mark)
+	}
+	if deadline != 0 {
+		body = binary.LittleEndian.AppendUint64(body, deadline)
 	}
 	if flags&AnswerHasValue != 0 {
 		body = append(body, value...)
@@ -108,7 +121,7 @@ func AppendRecordAnswer(body []byte, record register.Record, valueFlag AnswerFla
 	case record.IsTombstone():
 		return AppendAnswer(body, record.Version(), 0, nil)
 	}
-	return AppendAnswer(body, record.Version(), AnswerExists|valueFlag, record.Value())
+	return appendAnswer(body, record.Version(), AnswerExists|valueFlag, record.Deadline(), record.Value())
 }
 
 // AppendAnswerWithoutValue appends a copy of answer that omits the value. answer may be any bytes, of at least
@@ -129,6 +142,14 @@ func (a Answer) Mark() uint64 {
 		return binary.LittleEndian.Uint64(a[AnswerHeaderBytes:])
 	}
 	return binary.LittleEndian.Uint64(a)
+}
+
+// Deadline returns the deadline of the register's value in Unix microseconds, or 0 if it has none (R33).
+func (a Answer) Deadline() uint64 {
+	if !a.Has(AnswerHasDeadline) {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(a[a.getValueOffset()-register.DeadlineBytes:])
 }
 
 // Version returns the tag and the mark.
@@ -154,6 +175,14 @@ func (a Answer) ValueLength() int {
 	return int(binary.LittleEndian.Uint32(a[register.TagBytes:]) & (1<<24 - 1))
 }
 
+// GetContentBytes returns the size of the register's value and of its deadline.
+func (a Answer) GetContentBytes() int {
+	if a.Has(AnswerHasDeadline) {
+		return a.ValueLength() + register.DeadlineBytes
+	}
+	return a.ValueLength()
+}
+
 // Value returns the value, which is empty without AnswerHasValue. It aliases a.
 func (a Answer) Value() []byte { return a[a.getValueOffset():] }
 
@@ -168,10 +197,9 @@ func (a Answer) ComputeRecordBytes(nameBytes int) int {
 }
 
 func (a Answer) getValueOffset() int {
-	if a.Has(answerHasMark) {
-		return AnswerHeaderBytes + register.MarkBytes
-	}
-	return AnswerHeaderBytes
+	flags := AnswerFlags(a[AnswerHeaderBytes-1])
+	return AnswerHeaderBytes + int(flags&answerHasMark/(answerHasMark/register.MarkBytes)+
+		flags&AnswerHasDeadline/(AnswerHasDeadline/register.DeadlineBytes))
 }
 
 func getAnswerSize(body Answer) int {

@@ -50,7 +50,7 @@ func (s Store) GetFingerprint(recordIndex int) uint64 {
 
 // ValidateUserRecords checks that records are well formed and outside the system namespace, and counts them.
 func ValidateUserRecords(records []byte) (recordCount int, err error) {
-	recordCount, err = register.ValidateRecordsWithFlags(records, register.FlagTombstone|register.FlagMarked)
+	recordCount, err = register.ValidateRecordsWithFlags(records, register.UserFlags)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

@@ -174,7 +174,7 @@ func (r *replayer) visitEntry(expected location) (previous location, err error) 
 
 // areUserRecords refuses system records, so that the log cannot change a node's directory.
 func areUserRecords(records []byte) bool {
-	_, err := register.ValidateRecordsWithFlags(records, register.FlagTombstone|register.FlagMarked)
+	_, err := register.ValidateRecordsWithFlags(records, register.UserFlags)
 	return err == nil
 }
 

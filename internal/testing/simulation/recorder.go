@@ -137,7 +137,7 @@ func (r *recorder) recordStart(started *operation, clientID int, startTime int64
 // recordEnd returns an error if result has an undocumented error, or a value that no Put of its name wrote.
 func (r *recorder) recordEnd(ended *operation, result *coordinator.Operation) error {
 	ended.endTime = r.advanceClock()
-	ended.isFound, ended.location, ended.err = result.Found, result.Location, result.Err
+	ended.isFound, ended.location, ended.err = result.Found, result.Location(), result.Err
 	matchesResult := func(documented error) bool { return errors.Is(result.Err, documented) }
 	if !slices.ContainsFunc(ended.listDocumentedErrors(), matchesResult) {
 		return fmt.Errorf("%w: %v has an undocumented error", errWrongAnswer, ended)

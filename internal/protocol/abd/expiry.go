@@ -1,0 +1,114 @@
+package abd
+
+import "github.com/korimo/quoreg/internal/protocol/register"
+
+// Expiry says when a value expires (R33). The zero Expiry means never. A positive one is a deadline in Unix
+// microseconds, and a negative one a negated TTL in microseconds.
+type Expiry int64
+
+// ExpireAfter returns the Expiry with a TTL of at least 1 microsecond.
+func ExpireAfter(ttlMicroseconds uint64) Expiry { return -ExpireAt(max(ttlMicroseconds, 1)) }
+
+// ExpireAt returns the Expiry with deadline, which is in Unix microseconds and may have passed. 0 means never, and one
+// above register.MaxDeadline is lowered to that.
+func ExpireAt(deadline uint64) Expiry { return Expiry(min(deadline, register.MaxDeadline)) }
+
+// isTTL reports whether e has yet to be converted to a deadline.
+func (e Expiry) isTTL() bool { return e < 0 }
+
+// countFrom converts a TTL to the deadline that is that long after startTime. It leaves a deadline unchanged.
+func (e Expiry) countFrom(startTime uint64) Expiry {
+	if !e.isTTL() {
+		return e
+	}
+	return ExpireAt(min(startTime, register.MaxDeadline) + uint64(-e))
+}
+
+// Deadline returns the deadline in Unix microseconds of the value that a successful operation has read or stored, or 0
+// if it has none.
+func (o *Operation) Deadline() uint64 {
+	switch {
+	case !o.exists:
+		return 0
+	case o.Kind.HasInputValue() && !o.isWrite:
+		return o.getRareState().selectedDeadline
+	}
+	return uint64(o.Expiry)
+}
+
+// IsExpiringWrite reports whether the operation's own version has a deadline.
+func (o *Operation) IsExpiringWrite() bool { return o.Expiry != 0 && o.Kind.HasInputValue() }
+
+// getInputBytes returns the size of the value and the deadline of the operation's own version.
+func (o *Operation) getInputBytes() int {
+	if o.IsExpiringWrite() {
+		return len(o.Value) + register.DeadlineBytes
+	}
+	return len(o.Value)
+}
+
+// resolveTTL converts the TTL of a Put to its deadline, by the third lowest clock of round. With at most two wrong
+// clocks, that is not below a right one. If it may be far above, resolveTTL asks the other members first.
+func (o *Operation) resolveTTL(round *Round, isFinal bool) (action Action, isResolved bool) {
+	clocks := round.getClocks()
+	if clocks.thirdLowest > clocks.thirdHighest+maxClockLead && !o.hasAllClocks(round, isFinal) {
+		return o.repeatQuery(isFinal), false
+	}
+	o.Expiry = o.Expiry.countFrom(clocks.thirdLowest)
+	return ActionNone, true
+}
+
+// hasAllClocks reports whether no further member is expected to report its clock.
+func (o *Operation) hasAllClocks(round *Round, isFinal bool) bool {
+	return round.isExhaustive || (isFinal && o.phase == PhaseWideQuery)
+}
+
+// mayBeOverdue reports whether three members' clocks have reached deadline, or further replies are worth asking for.
+// The coordinator's clock only decides the latter, so that two slow members do not delay an expiry.
+func (r *Round) mayBeOverdue(deadline uint64) bool {
+	if deadline == 0 {
+		return false
+	}
+	clocks := r.getClocks()
+	return clocks.thirdHighest >= deadline || (clocks.thirdLowest >= deadline && r.wallClock >= deadline)
+}
+
+// isOverdue reports whether three members' clocks have reached deadline, which may be 0.
+func (r *Round) isOverdue(deadline uint64) bool {
+	return deadline != 0 && r.getClocks().thirdHighest >= deadline
+}
+
+// expireIfDue follows the last query result of a read or a Create. It replaces the selected value with the tombstone of
+// its expiry if the query began after three clocks had reached its deadline. If isDecided is false, action continues
+// the query phase.
+//
+// The query that shows those clocks cannot decide: its replies may precede a write that completed before the deadline.
+func (o *Operation) expireIfDue(round *Round, isFinal bool) (action Action, isDecided bool) {
+	switch deadline := o.Deadline(); {
+	case deadline == 0:
+	case o.rare != nil && deadline <= o.rare.passedTime:
+		o.selectNextTombstone()
+	case round.isOverdue(deadline):
+		o.getRareState().passedTime = round.getClocks().thirdHighest
+		return o.restartQuery(), false
+	case round.mayBeOverdue(deadline) && !o.hasAllClocks(round, isFinal):
+		return o.repeatQuery(isFinal), false
+	}
+	return ActionNone, true
+}
+
+// selectNextTombstone continues as if the query had found, at a minority, a tombstone that directly follows the selected
+// version. That tombstone can replace no other write.
+func (o *Operation) selectNextTombstone() {
+	o.selection.Tag, o.selection.IsConfirmed = o.selection.Tag.Successor(), false
+	o.exists, o.Value, o.Expiry = false, o.Value[:0], 0
+	o.raiseMarkToFloor()
+}
+
+// getCreateTag returns the tag of a Create that follows the tombstone, or the absence, with tag (R6).
+func getCreateTag(tag register.Tag) register.Tag {
+	if tag.IsOdd() { // The next tag is that of the final tombstone.
+		tag = tag.Successor()
+	}
+	return tag.Successor()
+}
