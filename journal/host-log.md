@@ -96,5 +96,24 @@ It now counts I/O wait as busy. In one run of each, with other jobs on the machi
 0.4.0. The nodes served after 4.7 s instead of 3.4, against 4.6. The pacer delays all starts together by at most 4 s; a host with a disk of its own was not
 measured. Not tried: to read the log once through the page cache, with a direct read before any evidence.
 
-Peers learn of a logged store up to 0.6 s later than of one in a segment, and persist that up to 0.6 s later. A rollback of a whole volume that
-no peer notices can therefore span about two seconds instead of one.
+## Two promises that the first version weakened
+
+The first version reported only the sequence of the segments, which an empty batch raised every 0.5 s, and persisted the progress of peers with that
+batch. A rollback of a whole volume that no peer noticed could span two seconds instead of one. A node also noticed the removal of its directory
+only within a second.
+
+| Option for the progress | Result |
+|---|---|
+| An empty batch before each heartbeat, and a commit for each report | Not built. It needs 5 to 9 commits per second and node, and twice the heartbeats, because a reply would carry an old sequence. |
+| The segments' sequence jumps at a detachment | Not built. Release 0.4.0 takes a gap for damage. |
+| **Heartbeats also carry the log's sequence, and the record of the peers' progress goes into the log** | Kept. The empty batch remains every 5 s, as evidence of a rollback of the log alone. It follows within 0.1 s while a peer runs 0.4.0. |
+
+| Counterexample | Rule |
+|---|---|
+| The sequences are compared in lexical order. A start copies the log, which raises the first, and the next start hides the rollback. So did `quoreg detach` in the first version. | Either sequence is evidence. The commit marker keeps both from before the copies. |
+| The commit marker is old, so the log's sequence is too low. | It is then unknown, which is no evidence. |
+| A disk from before the first attachment has an unknown sequence. | A batch precedes the first entry. |
+| An entry with a peer's progress counts as progress, and an idle group writes forever. | Only entries with stores count. |
+
+The relay checks the directories, with one `statx` per entry, because it runs them in a row with warm caches and a node's cycle must not block. inotify
+would need one call per cycle, but misses a mount over the directory.

@@ -20,7 +20,7 @@ const (
 	logDetached logPhase = iota
 	// logRequested awaits a slot from the relay.
 	logRequested
-	// logGranted awaits the manifest that names the log.
+	// logGranted awaits the manifest that names the log, and then a batch whose marker does.
 	logGranted
 	// logAttached lets RunCycle stage batches.
 	logAttached
@@ -46,8 +46,6 @@ type logState struct {
 	mark           logMark
 	// hasDemand is set by CommitInCycle, and cleared by each request for a slot.
 	hasDemand bool
-	// backgroundRecords holds the requests of CommitInBackground that have yet to be queued.
-	backgroundRecords []byte
 
 	// spans divide the unreleased entries, oldest first.
 	spans           []logSpan
@@ -110,7 +108,6 @@ func (s *Store) startDetaching() {
 	if log := &s.log; log.phase != logDetached && log.phase != logDetaching {
 		log.phase, log.hasDemand = logDetaching, false
 		s.queue.stopAwaitingRelay()
-		s.queueBackgroundRecords()
 		s.wakeCommitter()
 	}
 }
@@ -122,10 +119,6 @@ func (s *Store) IsAttached() bool {
 	return s.log.durable.generation != 0
 }
 
-// LoggedSequence returns the lowest CommitSequence that implies the stores which the host log has made durable, up to
-// about a second ago. A disk that has rolled back to before those stores has a lower one (R18).
-func (s *Store) LoggedSequence() uint64 { return s.loggedSequence.Load() }
-
 // attacher is the part of the committer that changes logState.phase.
 type attacher struct {
 	nextTickTime time.Duration
@@ -135,13 +128,14 @@ type attacher struct {
 	evacuationTime time.Duration
 	// A refused request for a slot is repeated at retryTime.
 	retryTime, retryDelay time.Duration
-	// stagedSequence, cycleCount and awaitedCycle are from the last tick.
+	// tickMark, stagedSequence, cycleCount and awaitedCycle are from the last tick.
+	tickMark                   logMark
 	stagedSequence, cycleCount uint64
 	awaitedCycle               bool
 	// activeTime advances with the ticks, but not while the process is paused. Nodes that resume together would
 	// otherwise all evacuate at once. lastStagingTime, nextMarkTime and the times of spans are on that clock.
 	activeTime time.Duration
-	// lastStagingTime is the last tick that found a new batch.
+	// lastStagingTime is the last tick that found new stores in the log.
 	lastStagingTime time.Duration
 	// mark is a copy of logState.mark from the start of the current commit, and durableMark is in the commit marker.
 	mark, durableMark logMark
@@ -163,9 +157,7 @@ func (c *committer) advanceLog(now time.Duration, groupKey uint64) (dueTime time
 	case logRequested:
 		c.takeSlot(now)
 	case logGranted:
-		if log.durable == log.next {
-			log.phase, log.mark, a.lastStagingTime = logAttached, logMark{generation: log.generation}, a.activeTime
-		}
+		c.finishAttaching()
 	case logAttached:
 		if now >= a.nextTickTime {
 			c.runLogTick(now - a.nextTickTime)
@@ -206,7 +198,7 @@ func (c *committer) requestSlot(now time.Duration, groupKey uint64) bool {
 	}
 	log.phase, log.hasDemand = logRequested, false
 	log.generation, log.groupKey = max(store.runtime.Random(), 1), groupKey
-	log.staging.StageAttachment(log.generation, groupKey)
+	log.staging.StageAttachment(log.generation, groupKey, store.LogSequence())
 	return true
 }
 
@@ -225,14 +217,30 @@ func (c *committer) takeSlot(now time.Duration) {
 	}
 }
 
+// finishAttaching lets the first entry follow a batch. A disk from before it then has a lower CommitSequence, and a later
+// one a known LogSequence (R18).
+func (c *committer) finishAttaching() {
+	store, log, a := c.store, &c.store.log, &c.attacher
+	switch {
+	case log.durable != log.next:
+	case a.durableMark.generation != log.generation:
+		log.mark, a.needsMark = logMark{generation: log.generation}, true
+		store.progress.logSequence.CompareAndSwap(0, 1)
+	default:
+		log.phase, a.lastStagingTime = logAttached, a.activeTime
+	}
+}
+
 // runLogTick is the timer of an attached store, because arming one for each batch would cost more than the batch.
 func (c *committer) runLogTick(tickDelay time.Duration) {
 	store, log, queue, a := c.store, &c.store.log, &c.store.queue, &c.attacher
 	a.activeTime += logTickInterval + min(tickDelay, logTickInterval)
 	now := a.activeTime
-	if log.stagedSequence != a.stagedSequence {
-		a.lastStagingTime = now
-	} else if queue.cycleBatch != nil || (queue.awaitsCycle && a.awaitedCycle && log.cycleCount == a.cycleCount) {
+	if log.mark != a.tickMark {
+		a.tickMark, a.lastStagingTime = log.mark, now
+	}
+	lacksCycle := queue.awaitsCycle && a.awaitedCycle && log.cycleCount == a.cycleCount
+	if log.stagedSequence == a.stagedSequence && (queue.cycleBatch != nil || lacksCycle) {
 		queue.stopAwaitingRelay() // The relay is late by at least a tick.
 	}
 	a.stagedSequence, a.cycleCount, a.awaitedCycle = log.stagedSequence, log.cycleCount, queue.awaitsCycle
@@ -241,10 +249,8 @@ func (c *committer) runLogTick(tickDelay time.Duration) {
 		store.startDetaching()
 		return
 	}
-	if now >= a.nextMarkTime {
-		a.nextMarkTime = now + logMarkDelay
-		isQueued := store.queueBackgroundRecords()
-		a.needsMark = a.needsMark || (!isQueued && log.mark != a.durableMark && log.mark.sequence > 0)
+	if log.mark != a.durableMark && (now >= a.nextMarkTime || store.progress.needsFrequentMarks.Load()) {
+		a.needsMark, a.nextMarkTime = true, now+platform.AddJitter(store.runtime, logMarkDelay)
 	}
 	c.scheduleEvacuation(now)
 }
@@ -320,15 +326,6 @@ func (c *committer) detach() error {
 
 // hasLogWork reports whether the host log needs a batch, even without requests.
 func (c *committer) hasLogWork() bool { return c.evacuation.spanCount > 0 || c.attacher.needsMark }
-
-// recordLogMark follows the commit marker of the batch with sequence.
-func (c *committer) recordLogMark(sequence uint64) {
-	a := &c.attacher
-	if a.mark.sequence != a.durableMark.sequence || a.needsMark {
-		c.store.loggedSequence.Store(sequence)
-	}
-	a.durableMark, a.needsMark = a.mark, false
-}
 
 // publishLogReference follows the manifest with durable. Only then may the relay reuse the released entries.
 func (m *maintainer) publishLogReference(durable logReference) {

@@ -12,9 +12,10 @@ type markerContent struct {
 	// sequence is that of a batch that was durable, and segmentGeneration that of its segment.
 	sequence, segmentGeneration uint64
 	log                         logMark
+	progress                    markedProgress
 }
 
-const commitMarkerPayloadBytes = 32
+const commitMarkerPayloadBytes = 48
 
 // commitMarkerFreeBytes is the free space from which the marker is created.
 const commitMarkerFreeBytes = 2 * vfs.BlockBytes
@@ -78,7 +79,8 @@ func (m *commitMarker) writeContent(directory *dataDirectory, content markerCont
 		}
 	}
 	payload := appendUint64s(make([]byte, 0, commitMarkerPayloadBytes),
-		content.sequence, content.segmentGeneration, content.log.generation, content.log.sequence)
+		content.sequence, content.segmentGeneration, content.log.generation, content.log.sequence,
+		content.progress.logSequence, content.progress.startSequence)
 	fillEnvelope(m.buffer, commitMarkerMagic, FormatVersion, payload)
 	return m.file.WriteDurably(m.buffer, 0)
 }
@@ -107,6 +109,7 @@ func (r *fileReader) readCommitMarker(firstGeneration uint64) (marked markerCont
 		return marked, nil
 	case len(content) >= commitMarkerPayloadBytes:
 		marked.log = logMark{decodeUint64(content, 2), decodeUint64(content, 3)}
+		marked.progress = markedProgress{decodeUint64(content, 4), decodeUint64(content, 5)}
 	}
 	marked.sequence = decodeUint64(content, 0)
 	return marked, nil

@@ -40,7 +40,9 @@ type committer struct {
 	bulkRefusal error
 	drops       dropTracker
 	attacher    attacher
-	evacuation  evacuation
+	// progress is that of the last commit marker.
+	progress   markedProgress
+	evacuation evacuation
 }
 
 // run commits batches until the store is closed and the queue is empty.
@@ -68,7 +70,7 @@ func (c *committer) resetMarker() error {
 }
 
 func (c *committer) writeMarker(sequence uint64, mark logMark) error {
-	content := markerContent{sequence: sequence, log: mark}
+	content := markerContent{sequence: sequence, log: mark, progress: c.progress}
 	if c.active != nil {
 		content.segmentGeneration = c.active.generation
 	}
@@ -262,7 +264,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		}
 		requested := current.records()[:requestBytes]
 		startTime := store.runtime.Now()
-		if err := c.writeBatch(current); err != nil {
+		if err := c.writeBatch(current, requestBytes > 0); err != nil {
 			return written, err
 		}
 		written.endTime = store.runtime.Now()
@@ -284,7 +286,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	return written, nil
 }
 
-func (c *committer) writeBatch(current *commitBatch) error {
+func (c *committer) writeBatch(current *commitBatch, hasRequests bool) error {
 	active, sequence := c.active, c.store.CommitSequence()+1
 	encoded := active.encodeBatch(current.buffer, sequence)
 	padded := c.padWithZeros(encoded)
@@ -295,14 +297,12 @@ func (c *committer) writeBatch(current *commitBatch) error {
 		return c.store.directory.checkFile(active.required)
 	})
 	if err == nil {
-		err = c.writeMarker(sequence, c.attacher.mark)
+		err = c.writeBatchMarker(sequence, hasRequests)
 	}
 	if err != nil {
 		return err
 	}
 	active.appendOffset += int64(len(encoded))
-	c.store.commitSequence.Store(sequence)
-	c.recordLogMark(sequence)
 	return nil
 }
 

@@ -59,7 +59,12 @@ func (s *Store) takeLogAnswer() (durable writtenBatch) {
 	case !isDurable:
 		queue.withdrawCycleBatch()
 	default:
-		queue.cyclePhase, log.mark.sequence = cycleApplying, log.stagedSequence
+		queue.cyclePhase = cycleApplying
+		// Otherwise the members of an idle group would keep recording each other's progress.
+		if len(queue.cycleBatch.records()) > queue.cycleBatch.backgroundBytes {
+			log.mark.sequence = log.stagedSequence
+			s.progress.logSequence.Store(log.stagedSequence)
+		}
 		return writtenBatch{
 			commitBatch: queue.cycleBatch, requested: queue.cycleBatch.records(), generation: log.stagedGeneration,
 		}
@@ -123,12 +128,15 @@ func (s *Store) canStage(first *commitBatch) bool {
 	if s.log.isMostlyLive && len(first.records()) > maxLiveBatchBytes {
 		return false
 	}
+	systemBytes := 0
 	for record := range register.Records(first.records()) {
-		if record.IsSystem() || len(record) > maxLoggedRecordBytes {
+		if len(record) > maxLoggedRecordBytes {
 			return false
+		} else if record.IsSystem() {
+			systemBytes += len(record)
 		}
 	}
-	return true
+	return systemBytes == first.backgroundBytes
 }
 
 func (s *Store) hasRoomToStage(recordBytes int) bool {

@@ -103,6 +103,9 @@ func newTestHost(t *testing.T, seed uint64, nodeCount int) *testHost {
 		ReadGeneration: func(name string) (uint64, error) {
 			return ReadLogGeneration(host.disk.Mount(), filepath.Join(testHostDirectory, name))
 		},
+		NewDirectoryCheck: func(name string) (func() error, error) {
+			return NewDirectoryCheck(host.disk.Mount(), filepath.Join(testHostDirectory, name))
+		},
 	}
 	for index := range nodeCount {
 		node := &testNode{harness: newVirtualClockHarness(t, seed+uint64(index)), host: host}

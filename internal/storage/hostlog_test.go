@@ -308,26 +308,6 @@ func TestRollbackOfTheLogBetweenTwoStartsIsEvidence(t *testing.T) {
 	})
 }
 
-// Only peers can notice a rollback of the whole volume, by the sequence that the node has reported (R18).
-func TestLoggedSequenceExceedsThatOfEveryEarlierDisk(t *testing.T) {
-	runOnHost(t, 1, func(host *testHost) {
-		node := host.nodes[0]
-		time.Sleep(2 * logMarkDelay)
-		image := host.disk.TakeSnapshot()
-		node.requireLogged("name", 10)
-		time.Sleep(2 * logMarkDelay)
-		reported := node.store.LoggedSequence()
-		if time.Sleep(4 * logMarkDelay); node.store.CommitSequence() != reported {
-			t.Errorf("CommitSequence() = %d on an idle store, expected it to stay %d", node.store.CommitSequence(), reported)
-		}
-		host.disk.Rollback(image)
-		node.requireSuccess(node.open())
-		if actual := node.store.CommitSequence(); actual >= reported {
-			t.Errorf("CommitSequence() = %d after the rollback, expected less than the reported %d", actual, reported)
-		}
-	})
-}
-
 func TestFileIsReusedOnlyAfterTheReleaseIsDurable(t *testing.T) {
 	runOnHost(t, 2, func(host *testHost) {
 		victim, other := host.nodes[0], host.nodes[1]
@@ -860,20 +840,41 @@ func TestIdleHostKeepsNoLog(t *testing.T) {
 	})
 }
 
-func TestBackgroundRecordsShareACommitAndSurviveClose(t *testing.T) {
+func TestBackgroundRecordJoinsTheNextCycle(t *testing.T) {
 	runOnHost(t, 1, func(host *testHost) {
 		node := host.nodes[0]
-		firstSequence := node.store.CommitSequence()
+		time.Sleep(2 * logMarkDelay)
+		expected := node.getProgress()
 		for range 100 {
-			record := node.makeRecord("progress", register.FlagSystem, 10)
+			record := node.makeRecord(BackgroundRecordName, register.FlagSystem, 10)
 			node.requireSuccess(node.store.CommitInBackground(record))
-			node.acknowledged["progress"] = record
-			time.Sleep(logMarkDelay / 25)
+			host.runCycle(node)
+			host.runCycle(node)
+			node.acknowledged[BackgroundRecordName] = record
 		}
-		if count := node.store.CommitSequence() - firstSequence; count < 3 || count > 5 {
-			t.Errorf("%d commits in 4 periods of logMarkDelay, expected 3 to 5", count)
+		if actual := node.getProgress(); actual != expected {
+			t.Errorf("progress is %+v after background records, expected %+v as before", actual, expected)
 		}
+		host.losePower()
+		host.start()
 		node.requireSuccess(node.store.Close())
 		node.restart()
+	})
+}
+
+func TestNodeAcknowledgesNothingFromTheLogWithoutItsDirectory(t *testing.T) {
+	runOnHost(t, 2, func(host *testHost) {
+		victim, other := host.nodes[0], host.nodes[1]
+		synctest.Wait()
+		for _, path := range host.disk.ListPaths() {
+			if strings.HasPrefix(path, victim.options.Directory) {
+				victim.requireSuccess(host.disk.RemoveFile(path))
+			}
+		}
+		err := victim.finish(victim.stage(victim.makeRecord("name", 0, 10)))
+		if !errors.Is(err, errDirectoryChanged) || victim.readAllRecords()["name"] != nil {
+			t.Errorf("commit without a directory = %v, expected %v and no visible record", err, errDirectoryChanged)
+		}
+		other.requireLogged("name", 10)
 	})
 }

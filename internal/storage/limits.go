@@ -54,8 +54,9 @@ const (
 	logTickInterval = 100 * time.Millisecond
 	// maxRelayWait is the longest time for which a request from outside the cycle waits for a staged batch.
 	maxRelayWait = 10 * time.Millisecond
-	// logMarkDelay is the period at which an attached store writes a batch and its commit marker, if it has a change.
-	logMarkDelay = 500 * time.Millisecond
+	// logMarkDelay is the period at which an attached store writes a batch and its commit marker, if it has new stores.
+	// That marker shows a rollback of the log alone. Peers notice a shorter one too.
+	logMarkDelay = 5 * time.Second
 	// The delay before the repetition of a refused attachment doubles within these bounds.
 	minAttachmentDelay = 10 * time.Millisecond
 	maxAttachmentDelay = 2 * time.Second

@@ -24,7 +24,7 @@ func (r *replayer) replayHostLog(reference logReference, mark logMark) error {
 	request := hostlog.ReplayRequest{
 		FileSystem: store.options.FileSystem, Directory: store.options.HostLog.Directory,
 		Generation: reference.generation, ReleasedSequence: reference.releasedSequence,
-		EndSequence: reference.endSequence,
+		EndSequence: reference.endSequence, SystemRecordName: BackgroundRecordName,
 		Visit: func(records []byte, isMarked bool) {
 			if isMarked {
 				store.table.Replay(records, marked)
@@ -56,6 +56,7 @@ func (r *replayer) replayHostLog(reference logReference, mark logMark) error {
 		r.recordDamage(fmt.Errorf("host log %q: %w", request.Directory, result.Damage))
 	}
 	r.loggedCommitSequence, reference.directory = result.CommitSequence, request.Directory
+	r.lastLogSequence = result.LastSequence
 	store.log.phase, store.log.next, store.log.durable = logDetaching, reference, reference
 	store.log.spans = []logSpan{{generation: unmarked, isClosed: true}, {generation: marked, isClosed: true}}
 	store.log.lastSpanOrdinal, store.committer.attacher.endSequence = 1, result.EndSequence

@@ -29,6 +29,8 @@ type commitBatch struct {
 	requestEnds []int
 	// chargedBytes and growthBytes are the shares of the batch in the totals of batchQueue.
 	chargedBytes, growthBytes int64
+	// backgroundBytes is the size of the requests of CommitInBackground.
+	backgroundBytes int
 	// dueTime is 0 unless every request of the batch has priorityDeferred.
 	dueTime time.Duration
 	isBulk  bool
@@ -179,29 +181,27 @@ func (s *Store) CommitBulk(records []byte, done func(error)) error {
 	return s.enqueueRequest(records, priorityBulk, done)
 }
 
-// CommitInBackground is Commit for system records that need no order with other requests. While the store is attached
-// to the host log, they wait for up to logMarkDelay, because they would otherwise cause most of the syncs of its host.
-func (s *Store) CommitInBackground(records []byte) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, err := s.admitRequest(records, priorityNormal); err != nil {
-		return err
-	}
-	s.log.backgroundRecords = append(s.log.backgroundRecords, records...)
-	if s.log.phase != logAttached || len(s.log.backgroundRecords) > efficientBatchBytes {
-		s.queueBackgroundRecords()
-	}
-	return nil
-}
+// BackgroundRecordName is the name of the only system record that the host log may hold.
+const BackgroundRecordName = "local"
 
-// queueBackgroundRecords reports whether there were any. The caller holds mutex.
-func (s *Store) queueBackgroundRecords() (isQueued bool) {
-	records := s.log.backgroundRecords
-	s.log.backgroundRecords = nil
-	if len(records) > 0 {
-		s.appendRequest(records, priorityNormal, 0, func(error) {})
+// CommitInBackground is Commit for the system record with BackgroundRecordName, if no caller waits for it. While the
+// store is attached it joins the next cycle, because such records would otherwise cause most of the syncs of a host.
+func (s *Store) CommitInBackground(record register.Record) error {
+	if !record.IsSystem() || string(record.Name()) != BackgroundRecordName {
+		return fmt.Errorf("%w: background record has name=%q and flags=%#x, expected the system record %q",
+			register.ErrInvalidArgument, record.Name(), record.Flags(), BackgroundRecordName)
 	}
-	return len(records) > 0
+	s.mutex.Lock()
+	_, err := s.admitRequest(record, priorityCycle)
+	if err == nil {
+		s.appendRequest(record, priorityCycle, 0, func(error) {}).backgroundBytes += len(record)
+	}
+	needsCycle := s.queue.awaitsCycle && s.queue.cycleBatch == nil
+	s.mutex.Unlock()
+	if needsCycle {
+		s.options.HostLog.RequestCycle()
+	}
+	return err
 }
 
 func (s *Store) enqueueRequest(records []byte, class priority, done func(error)) error {
@@ -212,20 +212,20 @@ func (s *Store) enqueueRequest(records []byte, class priority, done func(error))
 		return err
 	}
 	s.appendRequest(records, class, growthBytes, done)
-	if class != priorityCycle {
+	if class == priorityCycle {
+		s.log.hasDemand = true
+	} else {
 		s.limitRelayWait()
 	}
 	return nil
 }
 
-// appendRequest queues a request that has been admitted. The caller holds mutex.
-func (s *Store) appendRequest(records []byte, class priority, growthBytes int64, done func(error)) {
+// appendRequest queues a request that has been admitted, and returns its last batch. The caller holds mutex.
+func (s *Store) appendRequest(records []byte, class priority, growthBytes int64, done func(error)) (last *commitBatch) {
 	queue, chargedBytes := &s.queue, int64(len(records)+requestOverheadBytes)
 	previousDueTime := queue.getDueTime()
 	queue.awaitsCycle = class == priorityCycle && s.log.phase == logAttached && len(queue.bulkBatches) == 0 &&
 		(queue.awaitsCycle || len(queue.batches) == 0)
-	s.log.hasDemand = s.log.hasDemand || class == priorityCycle
-	var last *commitBatch
 	if class == priorityBulk {
 		last = queue.appendBulkRecords(records, int(min(s.usage.segmentBytes, bulkSliceBytes)))
 	} else {
@@ -248,6 +248,7 @@ func (s *Store) appendRequest(records []byte, class priority, growthBytes int64,
 	if queue.isCommitterWaiting && (class == priorityBulk || queue.getDueTime() < previousDueTime) {
 		s.wakeCommitter()
 	}
+	return last
 }
 
 // wakeCommitter requires mutex.

@@ -18,6 +18,8 @@ type replayer struct {
 	sequence uint64
 	// loggedCommitSequence is the sequence of the last batch that preceded an entry of the host log.
 	loggedCommitSequence uint64
+	// lastLogSequence is the sequence of the newest entry that the host log has of the node.
+	lastLogSequence uint64
 	// needsMigration is set if the manifest is intact and has an earlier format version.
 	needsMigration bool
 	// unusedFiles holds the segment files that replay does not need.
@@ -73,6 +75,7 @@ func replayDirectory(store *Store) error {
 		return err
 	}
 	r.measureReplayedLog()
+	r.restoreProgress(marked)
 	if r.needsMigration {
 		// This atomic rename is the whole migration. It precedes every record that an earlier release would take for
 		// damage, and makes that release refuse the directory.

@@ -18,6 +18,8 @@ var errDirectoryChanged = errors.New("another program has changed the data direc
 // replaced, so only its path shows whether they are durable (R21).
 type requiredFile struct {
 	name string
+	// path, unless it is empty, saves joining name with the directory for each check.
+	path string
 	info vfs.FileInfo
 	// content is nil for a file that the store writes in place.
 	content []byte
@@ -69,7 +71,10 @@ func (d *dataDirectory) checkRequiredFiles() error {
 }
 
 func (d *dataDirectory) checkFile(file *requiredFile) error {
-	path := d.joinPath(file.name)
+	path := file.path
+	if path == "" {
+		path = d.joinPath(file.name)
+	}
 	info, err := d.fileSystem.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -94,6 +99,16 @@ func (d *dataDirectory) checkFile(file *requiredFile) error {
 	}
 	file.verifiedModificationTime.Store(info.ModificationTime)
 	return nil
+}
+
+// NewDirectoryCheck implements hostlog.Options.NewDirectoryCheck for the directory at path. It checks the commit marker,
+// which is the only required file that a running store never replaces.
+func NewDirectoryCheck(fileSystem vfs.FileSystem, path string) (check func() error, _ error) {
+	directory := &dataDirectory{fileSystem: fileSystem, path: path}
+	marker := &requiredFile{path: directory.joinPath(commitMarkerFileName)}
+	info, err := fileSystem.Stat(marker.path)
+	marker.info = info
+	return func() error { return directory.checkFile(marker) }, err
 }
 
 func newTruncationError(path string, actualBytes, expectedBytes int64) error {

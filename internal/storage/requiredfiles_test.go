@@ -108,3 +108,23 @@ func TestF87RemovedLockFileAdmitsNoSecondStore(t *testing.T) {
 	h.requireSuccess(h.commitRequests(h.makeRecord("after", 0, 10)))
 	h.restartStore()
 }
+
+func TestDirectoryCheckFailsOnceTheDirectoryIsGone(t *testing.T) {
+	for name, change := range map[string]func(directory string) error{
+		"removed": os.RemoveAll,
+		"renamed": func(directory string) error { return os.Rename(directory, directory+".old") },
+		"replaced with a copy": func(directory string) error {
+			return errors.Join(os.Rename(directory, directory+".old"), os.CopyFS(directory, os.DirFS(directory+".old")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := filepath.Join(t.TempDir(), "data")
+			h := startOnRealFileSystem(t, directory)
+			check, err := NewDirectoryCheck(vfs.OS{}, directory)
+			h.requireSuccess(errors.Join(err, h.commitRequests(h.makeRecord("name", 0, 10)), check(), change(directory)))
+			if err := check(); !errors.Is(err, errDirectoryChanged) {
+				t.Errorf("check() = %v, expected %v", err, errDirectoryChanged)
+			}
+		})
+	}
+}

@@ -80,7 +80,7 @@ type Store struct {
 	maintainer maintainer
 
 	commitSequence atomic.Uint64
-	loggedSequence atomic.Uint64
+	progress       progressState
 	failure        atomic.Pointer[error]
 	isNearLimit    atomic.Bool
 	// isAwaitingSegment is set while the committer cannot continue without a prepared segment.

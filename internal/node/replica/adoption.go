@@ -41,7 +41,7 @@ func (r *Replica) FinishAdoption() error {
 	return r.UpdateMetadata(func(next *Metadata) { next.AdoptedRegisters = nil })
 }
 
-// ForgetObservedProgress removes the pairs of R18 from a member of a lost group. They may exceed the incarnations of
+// ForgetObservedProgress removes the progress of R18 from a member of a lost group. It may exceed the incarnations of
 // the successor, and would then show a rollback of every peer.
 func (r *Replica) ForgetObservedProgress() error {
 	record, err := r.updateLocal(func(local *localState) { local.Observed = [quorum.MemberCount]wire.Progress{} })

@@ -8,10 +8,11 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
 )
 
 // localRecordName is the one system record that is not a directory register. It never leaves the node.
-const localRecordName = "local"
+const localRecordName = storage.BackgroundRecordName
 
 // localState is the value of the local record, as JSON.
 type localState struct {
@@ -92,12 +93,30 @@ func (r *Replica) ClaimSegments() error {
 // RecordAcknowledgement makes GetProgress cover every commit so far. The node calls it before it acknowledges a store.
 func (r *Replica) RecordAcknowledgement() { r.dataSequence.Store(r.Store.CommitSequence()) }
 
-// GetProgress returns the pair that the node reports (R18). Until the first step 2 of R16, it is the pair at start.
+// GetProgress returns the progress that the node reports (R18). Until the first step 2 of R16, it is that at start.
 func (r *Replica) GetProgress() wire.Progress {
-	return wire.Progress{
-		Incarnation:    r.Snapshot().Metadata.Incarnation,
-		CommitSequence: max(r.dataSequence.Load(), r.Store.LoggedSequence()),
+	current := r.Snapshot()
+	progress := wire.Progress{
+		Incarnation:    current.Metadata.Incarnation,
+		CommitSequence: max(r.dataSequence.Load(), r.Store.MarkedSequence()),
+		LogSequence:    r.Store.LogSequence(),
 	}
+	if current.State == wire.StateServing {
+		progress.LogSequence = max(progress.LogSequence, 1)
+	}
+	return progress
+}
+
+// adaptMarks lets the commit sequence follow the host log closely until every peer has shown that it records
+// wire.Progress.LogSequence.
+func (r *Replica) adaptMarks() {
+	recordingPeerCount := 0
+	for _, observed := range r.GetObservedProgress() {
+		if observed.LogSequence != 0 {
+			recordingPeerCount++
+		}
+	}
+	r.Store.SetFrequentMarks(recordingPeerCount < quorum.MemberCount-1)
 }
 
 // GetObservedProgress returns the highest progress recorded for each member.
@@ -114,6 +133,7 @@ func (r *Replica) ObserveProgress(memberIndex int, progress wire.Progress) {
 			local.Observed[memberIndex] = progress
 		}
 	})
+	r.adaptMarks()
 	if record != nil && err == nil {
 		err = r.Store.CommitInBackground(record) // A failed commit puts the node in wire.StateFailed.
 	}

@@ -73,7 +73,7 @@ func Open(config Config) (*Replica, error) {
 		config.Mirror.SetTable(store.Table())
 	}
 	r.snapshot.Store(&Snapshot{})
-	r.dataSequence.Store(store.CommitSequence())
+	r.dataSequence.Store(store.StartSequence())
 	if err := r.load(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -125,6 +125,7 @@ func (r *Replica) load() error {
 	if err != nil {
 		return err
 	}
+	r.adaptMarks()
 	r.Store.Start()
 	if needsIdentity {
 		return r.Store.RemoveDamage()

@@ -23,6 +23,9 @@ func NewLogOptions(runtime platform.Runtime, hostDirectory string) hostlog.Optio
 		ReadGeneration: func(name string) (uint64, error) {
 			return storage.ReadLogGeneration(vfs.OS{}, filepath.Join(hostDirectory, name))
 		},
+		NewDirectoryCheck: func(name string) (func() error, error) {
+			return storage.NewDirectoryCheck(vfs.OS{}, filepath.Join(hostDirectory, name))
+		},
 	}
 }
 

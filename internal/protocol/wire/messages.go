@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -146,15 +145,21 @@ type JoinRequest struct {
 	IsLost bool `json:"is_lost,omitempty"`
 }
 
-// Progress is the pair that R18 compares to detect a disk that was rolled back.
+// Progress is what R18 compares to detect a disk that was rolled back.
 type Progress struct {
 	Incarnation    register.Tag `json:"incarnation,omitzero"`
 	CommitSequence uint64       `json:"commit_sequence,omitzero"`
+	// LogSequence follows the stores that the host log has made durable (R32). It is 0 if it is unknown, and at least 1
+	// for a serving member. Release 0.4.0 neither reports nor records it.
+	LogSequence uint64 `json:"log_sequence,omitzero"`
 }
 
-// Less reports whether p precedes other.
+// Less reports whether p precedes other. Within one incarnation, neither sequence ever decreases.
 func (p Progress) Less(other Progress) bool {
-	return cmp.Or(p.Incarnation.Compare(other.Incarnation), cmp.Compare(p.CommitSequence, other.CommitSequence)) < 0
+	if p.Incarnation != other.Incarnation {
+		return p.Incarnation.Less(other.Incarnation)
+	}
+	return p.CommitSequence < other.CommitSequence || (p.LogSequence != 0 && p.LogSequence < other.LogSequence)
 }
 
 // ProbeRequest is the request of Probe.

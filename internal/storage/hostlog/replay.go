@@ -30,6 +30,8 @@ type ReplayRequest struct {
 	ReleasedSequence, AcknowledgedSequence uint64
 	// EndSequence, unless it is 0, is the first entry to ignore.
 	EndSequence uint64
+	// SystemRecordName is the name of the only system record that an entry may hold.
+	SystemRecordName string
 	// Visit receives the records of each intact entry, in no particular order and possibly twice. They are valid during
 	// the call. An entry without isMarked may not be durable, and the writer may not keep it.
 	Visit func(records []byte, isMarked bool)
@@ -44,6 +46,8 @@ type ReplayResult struct {
 	IsCopy bool
 	// EndSequence follows the last entry with isMarked.
 	EndSequence uint64
+	// LastSequence is that of the last entry that is intact or has a marker, and is not ignored.
+	LastSequence uint64
 	// CommitSequence is the highest that Staging.StageBatch received for a visited entry.
 	CommitSequence uint64
 }
@@ -66,13 +70,14 @@ func Replay(request ReplayRequest) (result ReplayResult, err error) {
 		result.Damage, err = err, r.salvageEntries()
 	}
 	result.CommitSequence = r.commitSequence
+	result.LastSequence = min(max(r.lastSequence, r.markedSequence), r.EndSequence-1)
 	return result, err
 }
 
 type replayer struct {
 	ReplayRequest
 	rangeReader
-	commitSequence, markedSequence uint64
+	commitSequence, markedSequence, lastSequence uint64
 }
 
 func (r *replayer) findSlot() (found slot, info vfs.FileInfo, err error) {
@@ -160,10 +165,11 @@ func (r *replayer) visitEntry(expected location) (previous location, err error) 
 	if isValid && header.location == expected && header.generation == r.Generation &&
 		header.previous.sequence < header.sequence {
 		records := content[entryHeaderBytes:]
-		if xxhash.Sum64(records) == header.recordChecksum && areUserRecords(records) {
+		if xxhash.Sum64(records) == header.recordChecksum && r.arePermitted(records) {
 			if header.sequence < r.EndSequence {
 				r.Visit(records, header.sequence <= r.markedSequence)
 				r.commitSequence = max(r.commitSequence, header.commitSequence)
+				r.lastSequence = max(r.lastSequence, header.sequence)
 			}
 			return header.previous, nil
 		}
@@ -172,10 +178,17 @@ func (r *replayer) visitEntry(expected location) (previous location, err error) 
 		expected.sequence, expected.offset, r.directory.getLogPath(expected.fileNumber), errDamaged)
 }
 
-// areUserRecords refuses system records, so that the log cannot change a node's directory.
-func areUserRecords(records []byte) bool {
-	_, err := register.ValidateRecordsWithFlags(records, register.UserFlags)
-	return err == nil
+// arePermitted refuses other system records than SystemRecordName, so that the log cannot change a node's directory.
+func (r *replayer) arePermitted(records []byte) bool {
+	if _, err := register.ValidateRecordsWithFlags(records, register.UserFlags|register.FlagSystem); err != nil {
+		return false
+	}
+	for record := range register.Records(records) {
+		if record.IsSystem() && string(record.Name()) != r.SystemRecordName {
+			return false
+		}
+	}
+	return true
 }
 
 // scanFiles visits the valid entry headers of the generation, in the files and from the offsets that selectFile

@@ -92,11 +92,11 @@ func (s *Staging) Close() { s.region.Close() }
 func (s *Staging) MaxBatchBytes() int { return len(s.records) }
 
 // StageAttachment asks for a slot for generation, which ends the previous attachment of this area. groupKey is not 0.
-// It requires that IsStaged is false.
-func (s *Staging) StageAttachment(generation, groupKey uint64) {
+// The sequences of its entries exceed lastSequence. It requires that IsStaged is false.
+func (s *Staging) StageAttachment(generation, groupKey, lastSequence uint64) {
 	s.header.generation.Store(generation)
 	s.header.groupKey.Store(groupKey)
-	s.header.requestSequence.Add(1)
+	s.header.requestSequence.Store(max(s.header.requestSequence.Load(), lastSequence) + 1)
 }
 
 // StageBatch asks for an entry with records in the generation of the last attachment, and returns its sequence. It

@@ -21,6 +21,9 @@ type Options struct {
 	// ReadGeneration returns the generation that the durable manifest in the data directory with name records, or 0.
 	// Its error matches fs.ErrNotExist if the directory has no intact manifest.
 	ReadGeneration func(name string) (uint64, error)
+	// NewDirectoryCheck returns a function that fails once another program has removed, renamed or replaced the data
+	// directory with name. That function precedes each acknowledgement of the node (R21).
+	NewDirectoryCheck func(name string) (check func() error, _ error)
 	// MaxBytes bounds the files. It defaults to 4 GiB.
 	MaxBytes int64
 	// MinFileBytes defaults to 1 MiB. There is no log while fewer than 16 such files fit.
@@ -124,6 +127,9 @@ func (w *Writer) Commit() {
 		if write, hasMore = w.collectRequests(); len(w.accepted) > 0 {
 			startTime := w.options.Runtime.Now()
 			err := write.persist()
+			for _, node := range w.accepted {
+				node.hasDirectory = node.checkDirectory() == nil
+			}
 			w.answerRequests(write, err, w.options.Runtime.Now()-startTime)
 		}
 	}
@@ -249,6 +255,12 @@ func (w *Writer) attachNode(node *Node) (isAttached bool) {
 		w.maintainer.signal.Notify()
 		return false
 	}
+	// The node checks its files before it writes the manifest that names the log, so this is its own directory.
+	check, err := w.options.NewDirectoryCheck(node.name)
+	if err != nil {
+		return false
+	}
+	node.checkDirectory = check
 	return log.addAttachment(node, request.generation.Load(), request.groupKey.Load())
 }
 
@@ -268,7 +280,7 @@ func (w *Writer) answerRequests(write pendingWrite, err error, syncDuration time
 		w.stats.SyncTotal += syncDuration
 	}
 	for _, node := range w.accepted {
-		node.answerRequest(isDurable)
+		node.answerRequest(isDurable && node.hasDirectory)
 	}
 }
 

@@ -84,6 +84,10 @@ func (p *relayProcess) newLogWriter() *hostlog.Writer {
 	return hostlog.NewWriter(hostlog.Options{
 		Runtime: p.host, FileSystem: fileSystem, Memory: sharedMemory{c, p.host}, Directory: logDirectory,
 		ReadGeneration: func(name string) (uint64, error) { return c.findMachine(name).readLogGeneration() },
+		NewDirectoryCheck: func(name string) (func() error, error) {
+			nodeFileSystem, _ := c.findMachine(name).disk.MountProcess(nil)
+			return storage.NewDirectoryCheck(nodeFileSystem, dataDirectory)
+		},
 		MinFileBytes:   logFileBytes, MaxBytes: c.config.log.maxFileCount * logFileBytes,
 		GracePeriod: c.config.log.gracePeriod, Logger: c.newLogger(p.address),
 	})
