@@ -6,8 +6,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 )
+
+// plaintextChunkBytes leaves space in a chunk for the overhead of 4 TLS records, which is at most 29 bytes each.
+const plaintextChunkBytes = ChunkBytes - 128
 
 // ErrDrained is the error of Stream.Read when no further input is available. It is a temporary net.Error, after which
 // crypto/tls keeps an incomplete record and can continue.
@@ -77,10 +81,7 @@ func (s *Stream) MayHaveMissedClose() bool { return s.socket.wasLastReadShort }
 // Write sends as much of data as the kernel accepts, and copies the remainder into the backlog.
 func (s *Stream) Write(data []byte) error {
 	if s.tlsConn != nil {
-		if _, err := s.tlsConn.Write(data); err != nil {
-			return err
-		}
-		return s.Flush()
+		return s.writeEncrypted(data)
 	}
 	if s.BacklogBytes() == 0 {
 		byteCount, err := writeAvailable(s.socket.writeDescriptor, data)
@@ -90,6 +91,19 @@ func (s *Stream) Write(data []byte) error {
 		data = data[byteCount:]
 	}
 	return s.socket.backlog.appendBytes(data)
+}
+
+// writeEncrypted sends each chunk while it is still in the cache, and so lets the peer decrypt it meanwhile.
+func (s *Stream) writeEncrypted(data []byte) error {
+	for part := range slices.Chunk(data, plaintextChunkBytes) {
+		if _, err := s.tlsConn.Write(part); err != nil {
+			return err
+		}
+		if err := s.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Flush sends as much of the backlog as the kernel accepts.
