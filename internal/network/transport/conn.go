@@ -1,5 +1,5 @@
 // Package transport carries length-prefixed frames over TCP, with optional mutual TLS. Each connection has one reader
-// goroutine. Senders write without blocking, and only a full socket gets a writer goroutine.
+// goroutine. Senders write without blocking, and only a full socket or a large request gets a writer goroutine.
 package transport
 
 import (
@@ -30,6 +30,9 @@ const (
 	minReadBytes     = 4 << 10
 	// maxReadAheadBytes bounds the read buffer that a connection keeps.
 	maxReadAheadBytes = 256 << 10
+	// minParallelWriteBytes takes 100 to 200 us to encrypt and send, which is 5 to 10 times the cost of waking a thread.
+	// A larger write gets a goroutine, so that the five copies of a store delay neither each other nor the event loop.
+	minParallelWriteBytes = 128 << 10
 	// maxBacklogBytes is twice the largest write, which leaves room for the overhead of TLS.
 	maxBacklogBytes = 2 * (maxQueueBytes + wire.MaxFrameBytes)
 	// eofCheckInterval bounds the time until a reader notices a FIN that arrived together with data.
@@ -44,6 +47,8 @@ type conn struct {
 	cancel   context.CancelCauseFunc
 	queue    sendBuffer
 	progress progressMeter
+	// isDialed is false at a server, whose large replies must hold back the requests that cause further ones.
+	isDialed bool
 	// isHandshaking is set during the TLS handshake.
 	isHandshaking atomic.Bool
 	// isWritable is a try-lock on the next three fields. It is false until the handshake ends and during a write.
@@ -85,10 +90,23 @@ func (c *conn) CanSend(frameBytes int) bool {
 
 func (c *conn) Flush() {
 	for !c.queue.isEmpty() && c.isWritable.CompareAndSwap(true, false) {
-		if buffer := c.queue.take(); buffer != nil && !c.write(buffer) {
+		switch buffer := c.queue.take(); {
+		case buffer == nil:
+		case c.isDialed && buffer.Len() >= minParallelWriteBytes:
+			go c.writeAndFlush(buffer)
+			return
+		case !c.write(buffer):
 			return
 		}
 		c.isWritable.Store(true)
+	}
+}
+
+// writeAndFlush continues a Flush on a goroutine of its own.
+func (c *conn) writeAndFlush(buffer *bytes.Buffer) {
+	if c.write(buffer) {
+		c.isWritable.Store(true)
+		c.Flush()
 	}
 }
 

@@ -29,6 +29,7 @@ type Dialer struct {
 // Dial implements platform.Network.
 func (d Dialer) Dial(address string, handler platform.Handler) platform.Conn {
 	c := newConn(context.Background())
+	c.isDialed = true
 	go func() { c.finish(handler, explainError(d.run(c, address, handler))) }()
 	return c
 }
