@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/resp"
+	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // input is the parsing state. A connection holds one only while it parses or has unparsed bytes.
@@ -12,6 +13,9 @@ type input struct {
 	parser   resp.Parser
 	unparsed bytes.Buffer
 }
+
+// maxPooledInputBytes keeps a buffer that has grown by doubling until it held a command with the largest value.
+const maxPooledInputBytes = 2 * (register.MaxValueBytes + 2*chunkBytes)
 
 var (
 	inputPool pool[input]
@@ -147,7 +151,7 @@ func (r *receiver) consumeInput(data []byte) {
 	parserBytes := r.input.parser.CountBufferBytes()
 	inputBytes := unparsed.Cap() + parserBytes
 	if unparsed.Len() == 0 && r.input.parser.IsIdle() {
-		if unparsed.Cap() <= maxPooledBytes {
+		if unparsed.Cap() <= maxPooledInputBytes {
 			inputPool.put(r.input)
 		}
 		r.input, inputBytes = nil, 0

@@ -6,17 +6,22 @@ import (
 	"sync/atomic"
 )
 
-// bufferPool lets idle connections hold no send buffer.
-var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// bufferPool lets idle connections hold no buffer.
+type bufferPool struct{ buffers sync.Pool }
 
-func acquireBuffer() *bytes.Buffer {
-	buffer, _ := bufferPool.Get().(*bytes.Buffer)
-	return buffer
+// In a single pool, a large frame would often get a small send buffer, and allocate and copy to extend it.
+var sendBuffers, largeFrameBuffers bufferPool
+
+func (p *bufferPool) acquire() *bytes.Buffer {
+	if buffer, isReused := p.buffers.Get().(*bytes.Buffer); isReused {
+		return buffer
+	}
+	return new(bytes.Buffer)
 }
 
-func releaseBuffer(buffer *bytes.Buffer) {
+func (p *bufferPool) release(buffer *bytes.Buffer) {
 	buffer.Reset()
-	bufferPool.Put(buffer)
+	p.buffers.Put(buffer)
 }
 
 // sendBuffer is a queue of bytes that is safe for concurrent use.
@@ -48,7 +53,7 @@ func (b *sendBuffer) append(byteCount int, parts ...[]byte) bool {
 		return b.isClosed
 	}
 	if b.buffer == nil {
-		b.buffer = acquireBuffer()
+		b.buffer = sendBuffers.acquire()
 	}
 	b.budget.addBytes(byteCount)
 	for _, part := range parts {
@@ -72,7 +77,7 @@ func (b *sendBuffer) close() {
 	b.mutex.Unlock()
 	if buffer := b.take(); buffer != nil {
 		b.budget.addBytes(-buffer.Len())
-		releaseBuffer(buffer)
+		sendBuffers.release(buffer)
 	}
 }
 

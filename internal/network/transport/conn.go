@@ -120,7 +120,7 @@ func (c *conn) write(buffer *bytes.Buffer) (isComplete bool) {
 		c.measureReceiver(writtenBytes)
 	}
 	defer c.queue.budget.addBytes(-buffer.Len())
-	releaseBuffer(buffer)
+	sendBuffers.release(buffer)
 	if err := cmp.Or(closedErr, c.writeErr); err != nil {
 		c.failWrite(err)
 		return false

@@ -84,7 +84,7 @@ func (r *receiver) readFrames() error {
 		r.conn.progress.recordProgress(platform.System{}.Now())
 	}
 	if frameBytes > maxReadAheadBytes {
-		r.largeFrame, r.largeFrameBytes = acquireBuffer(), frameBytes
+		r.largeFrame, r.largeFrameBytes = largeFrameBuffers.acquire(), frameBytes
 		r.largeFrame.Write(remaining)
 		remaining = nil
 	} else if len(input) == cap(input) && len(input) < maxReadAheadBytes {
@@ -109,7 +109,7 @@ func (r *receiver) readLargeFrame() error {
 		return readErr
 	}
 	r.largeFrame = nil
-	defer releaseBuffer(frame)
+	defer largeFrameBuffers.release(frame)
 	if err := r.handler.HandleFrame(r.conn, frame.Bytes()[lengthBytes:]); err != nil {
 		return err
 	}
