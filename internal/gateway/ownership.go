@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
@@ -14,6 +15,15 @@ type ownershipMeter struct {
 	policy                  pacing.OwnershipPolicy
 	startTime, startCPUTime time.Duration
 	waitTime                time.Duration
+	// largeValueBytes is the size of the values above maxSmallValueBytes whose operations have ended in this window.
+	largeValueBytes atomic.Int64
+}
+
+// recordValue may be called by any goroutine.
+func (m *ownershipMeter) recordValue(value []byte) {
+	if len(value) > maxSmallValueBytes {
+		m.largeValueBytes.Add(int64(len(value)))
+	}
 }
 
 // waitInReactor is the wait of an iteration while the dispatcher owns the reactor.
@@ -37,6 +47,7 @@ func (d *dispatcher) adjustOwnership() {
 		Utilization:    1 - float64(meter.waitTime)/float64(elapsed),
 		CoreCount:      float64(cpuTime-meter.startCPUTime) / float64(elapsed),
 		ProcessorCount: runtime.GOMAXPROCS(0),
+		LargeValueRate: float64(meter.largeValueBytes.Swap(0)) / elapsed.Seconds(),
 	}
 	if d.ownsReactor { // After a release, the next owner thus starts with the longest flush interval.
 		d.reactor.GetTask().SetUtilization(load.Utilization)

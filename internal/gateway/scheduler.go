@@ -120,6 +120,7 @@ func (s *scheduler) finishCall(ended *call) {
 	for index, endedRun := range ended.runs {
 		ended.prefetchLaterRun(index)
 		operation := &ended.Operations[index]
+		s.calls.server.dispatcher.ownership.recordValue(operation.Value)
 		switch {
 		case operation.Kind.IsTimestamped():
 			s.finishTimestampedRun(endedRun, operation)

@@ -16,10 +16,13 @@ const (
 	// They stay separate while the owner's own stage has maxStageUtilization. On a machine that is short of cores, the
 	// CPU time understates the demand.
 	maxStageUtilization = 0.7
+	// They also separate at maxOwnedLargeValueRate, in bytes per second, which takes about a fifth of a core. The cost of
+	// a large value is in its bytes, so sharing a thread saves little, and makes each stage wait for the others.
+	maxOwnedLargeValueRate = 64 << 20
 )
 
 // OwnershipPolicy decides whether one goroutine, the owner, runs all stages of a server. Separate goroutines take more
-// CPU time, and are faster only if the owner is saturated.
+// CPU time, and are faster only if the owner is saturated or handles large values.
 type OwnershipPolicy struct {
 	// windowCount is the number of consecutive windows that have called for a change.
 	windowCount int
@@ -32,14 +35,17 @@ type OwnerLoad struct {
 	// CoreCount is the CPU time of the process divided by the window.
 	CoreCount      float64
 	ProcessorCount int
+	// LargeValueRate is the bytes per second of the large values that were read or written.
+	LargeValueRate float64
 }
 
 // ChooseOwnership reports whether the next window has an owner. isOwned tells that for the window of load.
 func (p *OwnershipPolicy) ChooseOwnership(isOwned bool, load OwnerLoad) bool {
-	needsChange := load.CoreCount < maxOwnedCoreCount && load.Utilization < maxStageUtilization
+	hasLargeValues := load.LargeValueRate >= maxOwnedLargeValueRate
+	needsChange := load.CoreCount < maxOwnedCoreCount && load.Utilization < maxStageUtilization && !hasLargeValues
 	requiredCount := acquireWindowCount
 	if isOwned {
-		needsChange = load.Utilization >= releaseUtilization && load.ProcessorCount > 1
+		needsChange = (load.Utilization >= releaseUtilization || hasLargeValues) && load.ProcessorCount > 1
 		requiredCount = releaseWindowCount
 	}
 	p.windowCount++
