@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,5 +43,17 @@ func TestSaturatedDispatcherReleasesTheReactorUntilTheLoadEnds(t *testing.T) {
 	waitUntil(t, "the dispatcher owns the reactor again", isOwned)
 	if reply := client.RunCommand("PING"); reply != "+PONG\r\n" {
 		t.Errorf("PING = %q, expected PONG", reply)
+	}
+}
+
+func TestOnlyLargeValuesCountTowardTheReleaseOfTheReactor(t *testing.T) {
+	server := startServer(t, Config{}) // Without a reactor, no window ends.
+	client := connectClient(t, server)
+	for _, valueBytes := range []int{maxSmallValueBytes, 4 << 10} {
+		client.RunCommand("SET", "name", strings.Repeat("v", valueBytes))
+		client.RunCommand("GET", "name")
+	}
+	if actual := server.dispatcher.ownership.largeValueBytes.Load(); actual != 8<<10 {
+		t.Errorf("largeValueBytes = %d, expected the 8 KiB of one SET and one GET", actual)
 	}
 }

@@ -33,6 +33,26 @@ func TestOwnershipEndsAtSaturationAndReturnsAfterFourLowWindows(t *testing.T) {
 	}
 }
 
+func TestLargeValuesKeepTheStagesSeparateBelowSaturation(t *testing.T) {
+	for _, testCase := range []struct {
+		load     OwnerLoad
+		expected bool
+	}{
+		{OwnerLoad{Utilization: 0.3, CoreCount: 0.6, ProcessorCount: 2, LargeValueRate: 200 << 20}, false},
+		{OwnerLoad{Utilization: 0.3, CoreCount: 0.6, ProcessorCount: 2, LargeValueRate: 40 << 20}, true},
+	} {
+		for _, isOwned := range []bool{true, false} {
+			var policy OwnershipPolicy
+			for index := range 20 {
+				isOwned = policy.ChooseOwnership(isOwned, testCase.load)
+				if index >= acquireWindowCount && isOwned != testCase.expected {
+					t.Fatalf("window %d with %+v: isOwned = %v", index, testCase.load, isOwned)
+				}
+			}
+		}
+	}
+}
+
 func TestBusyThreadLengthensTheIntervalByTheFixedCostOfAFlush(t *testing.T) {
 	const us = time.Microsecond
 	for _, testCase := range []struct {
