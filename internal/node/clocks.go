@@ -35,16 +35,32 @@ func (s *clockSampler) takeSample(runtime platform.Runtime, ownIndex int) {
 	s.recordReading(ownIndex, clock, now)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if offset, isKnown := s.selectQuorumOffset(now); isKnown {
+		s.history.AddSample(now, offset)
+	}
+}
+
+// getQuorumClock returns the time in Unix microseconds that three members have reached, by their current readings.
+func (s *clockSampler) getQuorumClock(now time.Duration) (clock uint64, isKnown bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	offset, isKnown := s.selectQuorumOffset(now)
+	return uint64(max(now+offset, 0).Microseconds()), isKnown
+}
+
+// selectQuorumOffset returns the third highest offset of the current readings. The caller holds the mutex.
+func (s *clockSampler) selectQuorumOffset(now time.Duration) (offset time.Duration, isKnown bool) {
 	offsets := make([]time.Duration, 0, quorum.MemberCount)
 	for _, reading := range s.readings {
 		if now < reading.expiryTime {
 			offsets = append(offsets, reading.offset)
 		}
 	}
-	if len(offsets) >= quorum.Size {
-		slices.Sort(offsets)
-		s.history.AddSample(now, offsets[len(offsets)-quorum.Size])
+	if len(offsets) < quorum.Size {
+		return 0, false
 	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)-quorum.Size], true
 }
 
 func (s *clockSampler) listSamples(now time.Duration) []wire.ClockSample {

@@ -107,3 +107,17 @@ const (
 	maxReclamationBackoff = 16 * time.Second
 	reclamationTimeout    = 10 * time.Second
 )
+
+// Background expiry.
+const (
+	// expiryBatchLength names take a member about 0.3 ms to look up or to store, which is what other requests wait.
+	expiryBatchLength = 512
+	// expiryTakeoverDelay lets a member expire 200,000 names of its share before the next one reads them too.
+	expiryTakeoverDelay = 3 * time.Second
+	// After a pass, a member pauses for minExpiryPause, or for expiryPauseFactor times as long as it has scanned its
+	// table. Scans therefore take at most 5% of a core.
+	minExpiryPause    = 200 * time.Millisecond
+	expiryPauseFactor = 19
+	// expiryClientIdleTimeout closes the coordinator of a node whose values are all refreshed in time.
+	expiryClientIdleTimeout = time.Minute
+)

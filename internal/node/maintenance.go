@@ -58,6 +58,9 @@ func (n *Node) runMaintenance() {
 			n.clocks.takeSample(runtime, current.Target.MemberIndex)
 			n.startTask(&n.reclamation.isRunning, "reclamation", n.reclaimIfDue)
 		}
+		if current.State == wire.StateServing && n.replica.Store.Table().Stats().ExpiringCount > 0 {
+			n.startTask(&n.expiry.isRunning, "expiry", n.runExpiry)
+		}
 		if current.State == wire.StateServing && n.replica.RetainsVoidRecords() {
 			n.startTask(&isFreeing, "free void records", n.freeVoidRecords)
 		}

@@ -70,6 +70,7 @@ type Node struct {
 	peers       [quorum.MemberCount]peerState
 	repair      repairState
 	reclamation reclamationState
+	expiry      clientTask
 	clocks      clockSampler
 	hotNames    hotNameSampler
 	// finishedStores holds the stores of the current commit. It belongs to the commit task.
@@ -159,6 +160,7 @@ func (n *Node) Close() error {
 	n.changes.Wake()
 	n.pool.Close()
 	n.reclamation.stop()
+	n.expiry.stop()
 	n.link.Close()
 	n.lifecycleEnded.Wait(platform.NoTimeout)
 	return n.replica.Store.Close()

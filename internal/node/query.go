@@ -58,6 +58,13 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		}
 		n.hotNames.sample(scratch.queries[:count], snapshot.Directory, n.config.Runtime)
 	}
+	if r.header.Flags&wire.FlagKnowsExpiry == 0 {
+		var hiddenCount int
+		scratch.answers, hiddenCount = wire.HideExpiry(scratch.answers)
+		if hiddenCount > 0 && hiddenCount == entryCount { // Only a refusal can tell the client the reason.
+			return wire.ErrExpiryUnknown
+		}
+	}
 	n.queryFrameCount.Add(1)
 	n.queryCount.Add(uint64(entryCount))
 	isMirrored := n.mirror != nil && relay.IsRelayed(r.conn)

@@ -26,10 +26,8 @@ type ReclamationConfig struct {
 
 // reclamationState schedules the automatic cycles of a node.
 type reclamationState struct {
-	isRunning  atomic.Bool
+	clientTask
 	cycleCount atomic.Uint64
-	// client is the coordinator of the running cycle.
-	client atomic.Pointer[coordinator.Coordinator]
 
 	// The remaining fields belong to the task that has set isRunning.
 
@@ -37,13 +35,6 @@ type reclamationState struct {
 	dueTime      time.Duration
 	thresholdSum uint64
 	backoff      time.Duration
-}
-
-// stop ends the running cycle.
-func (s *reclamationState) stop() {
-	if client := s.client.Swap(nil); client != nil {
-		client.Close()
-	}
 }
 
 // reclaimIfDue runs a cycle on the shards of the node's group if the local table calls for one. Any member may do so,
@@ -125,17 +116,10 @@ func listReclaimableShards(current *replica.Snapshot) (shards []int, thresholdSu
 
 func (n *Node) runCycle(current *replica.Snapshot, shards []int, minAge time.Duration, bound uint64) error {
 	ctx, startTime := context.Background(), n.config.Runtime.Now()
-	client, err := coordinator.Connect(ctx, coordinator.Config{
-		Runtime: n.config.Runtime, Network: n.config.Network, Seeds: current.Group.Addresses(),
-		Timeout: reclamationTimeout,
-	})
+	defer n.reclamation.stop()
+	client, err := n.reclamation.connect(n, coordinator.Config{Timeout: reclamationTimeout})
 	if err != nil {
 		return err
-	}
-	n.reclamation.client.Store(client)
-	defer n.reclamation.stop()
-	if n.isClosed.Load() {
-		return register.ErrClosed
 	}
 	result, err := reclaimer.Run(ctx, client, reclaimer.Options{
 		Group: current.Target.Group, Shards: shards, MinAge: minAge, FenceDelay: n.config.Reclamation.FenceDelay,

@@ -47,7 +47,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
 		GroupManifest: current.Metadata.Group, Failure: n.describeFailure(),
 		ReplacedAddress: current.Metadata.ReplacedAddress, ReplacedHost: current.Metadata.ReplacedHost,
-		RelayPort: n.config.Relay.Port, Seal: current.Metadata.Seal, SupportsRebuild: true,
+		RelayPort: n.config.Relay.Port, Seal: current.Metadata.Seal, SupportsRebuild: true, SupportsExpiry: true,
 
 		IsNearLimit: store.IsNearLimit(), RecordCount: stats.RecordCount, TombstoneCount: stats.TombstoneCount,
 		MemoryBytes: stats.MemoryBytes, MirrorBytes: n.countMirrorBytes(), DiskBytes: stats.DiskBytes,
@@ -60,6 +60,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		RepairedRecordCount:     n.repairedRecordCount.Load(),
 		ReclaimedTombstoneCount: stats.ReclaimedTombstoneCount, ReclamationCycleCount: n.reclamation.cycleCount.Load(),
 		RecordBytes: store.Table().Stats().RecordBytes, RecoveryReceivedBytes: n.recoveryReceivedBytes.Load(),
+		ExpiringCount:    store.Table().Stats().ExpiringCount,
 		ClockSamples:     n.clocks.listSamples(n.config.Runtime.Now()),
 		RecoveryProgress: 1 + n.replica.CountPeerCommits(), MaxMemoryBytes: n.config.Storage.MaxMemoryBytes,
 	}

@@ -25,6 +25,11 @@ func (n *Node) handleTransfer(call transferCall) error {
 		return err
 	}
 	*buffer = payload
+	if call.header.Flags&wire.FlagKnowsExpiry == 0 && !call.message.IsSummary {
+		if err := checkChunkLacksExpiry(payload, call.message); err != nil {
+			return err
+		}
+	}
 	reply.StoreDelay = n.storeLatency.getExcess(n.config.Runtime.Now())
 	reply.StoreRate = n.repair.countRecentStores()
 	body, _ := chunkBufferPool.Get().(*[]byte)
@@ -32,6 +37,16 @@ func (n *Node) handleTransfer(call transferCall) error {
 	*body = wire.AppendControl((*body)[:0], reply, payload)
 	call.reply(call.snapshot, wire.StatusOK, *body)
 	return nil
+}
+
+// checkChunkLacksExpiry fails unless a release without R33 may receive payload, the reply to request.
+func checkChunkLacksExpiry(payload []byte, request wire.TransferRequest) (err error) {
+	if request.IsReplication && !request.IncludesVoid {
+		if payload, _, err = wire.ParseChunk(payload); err != nil {
+			return err
+		}
+	}
+	return wire.CheckRecordsLackExpiry(payload)
 }
 
 func (n *Node) appendChunk(buffer []byte, call transferCall) (payload []byte, reply wire.TransferReply, err error) {

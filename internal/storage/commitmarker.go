@@ -13,6 +13,8 @@ type markerContent struct {
 	sequence, segmentGeneration uint64
 	log                         logMark
 	progress                    markedProgress
+	// hasSeenExpiry selects expiryFormatVersion.
+	hasSeenExpiry bool
 }
 
 const commitMarkerPayloadBytes = 48
@@ -81,7 +83,11 @@ func (m *commitMarker) writeContent(directory *dataDirectory, content markerCont
 	payload := appendUint64s(make([]byte, 0, commitMarkerPayloadBytes),
 		content.sequence, content.segmentGeneration, content.log.generation, content.log.sequence,
 		content.progress.logSequence, content.progress.startSequence)
-	fillEnvelope(m.buffer, commitMarkerMagic, FormatVersion, payload)
+	version := uint32(FormatVersion)
+	if content.hasSeenExpiry {
+		version = expiryFormatVersion
+	}
+	fillEnvelope(m.buffer, commitMarkerMagic, version, payload)
 	return m.file.WriteDurably(m.buffer, 0)
 }
 

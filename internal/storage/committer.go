@@ -71,6 +71,7 @@ func (c *committer) resetMarker() error {
 
 func (c *committer) writeMarker(sequence uint64, mark logMark) error {
 	content := markerContent{sequence: sequence, log: mark, progress: c.progress}
+	content.hasSeenExpiry = c.store.table.HasSeenExpiry()
 	if c.active != nil {
 		content.segmentGeneration = c.active.generation
 	}

@@ -17,6 +17,9 @@ const (
 	oldestFormatVersion = 1
 	// attachedFormatVersion is that of a manifest that names a host log, which releases up to 0.4.0 would not replay.
 	attachedFormatVersion = 3
+	// expiryFormatVersion is that of the commit marker of segments with deadlines, which those releases would take for
+	// damage (R33).
+	expiryFormatVersion = 3
 )
 
 // An envelope wraps the manifest, the metadata, the commit marker and each segment header. Its layout is the same in
@@ -83,8 +86,11 @@ func decodeEnvelope(magic string, envelope []byte) ([]byte, error) {
 		return nil, errCorrupt
 	}
 	newestVersion := uint32(FormatVersion)
-	if magic == manifestMagic {
+	switch magic {
+	case manifestMagic:
 		newestVersion = attachedFormatVersion
+	case commitMarkerMagic:
+		newestVersion = expiryFormatVersion
 	}
 	if version := getFormatVersion(envelope); version < oldestFormatVersion || version > newestVersion {
 		return nil, fmt.Errorf("%w %d, expected %d to %d",

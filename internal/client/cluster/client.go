@@ -30,6 +30,7 @@ type Client struct {
 	mutex         sync.Mutex
 	isFollowing   bool                               // See SetFollowing.
 	health        map[directory.GroupID]health.Group // It covers the requests with IsHedged.
+	expiryCheck   expiryCheck
 }
 
 // NewClient returns a Client that starts from the directory initial.

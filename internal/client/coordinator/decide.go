@@ -89,6 +89,12 @@ func (d *decider) admitWrite(s *section, t *task) abd.Action {
 	if t.isTooLate(d.now) {
 		return t.operation.Fail(ErrAbandoned)
 	}
+	if !d.routes.isExpiryEnabled && t.operation.IsExpiringWrite() {
+		if err := d.client.EnableExpiry(); err != nil {
+			return t.operation.Fail(err)
+		}
+		return abd.ActionSyncDirectory
+	}
 	action := t.startWrite(&d.writer, &s.round)
 	t.valueLength = int32(t.operation.StoredValueLength())
 	return action

@@ -65,6 +65,9 @@ func (t *memberTable) initializeRequest(r *request, phase abd.Phase, sequence ui
 	if t.isBulk || (t.config.IsBackground && phase == abd.PhaseStore) {
 		r.flags = wire.FlagBulk
 	}
+	if phase != abd.PhaseStore {
+		r.flags |= wire.FlagKnowsExpiry
+	}
 }
 
 // isRelayable reports whether a request with bodyBytes takes a relay where there is one.

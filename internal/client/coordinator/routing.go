@@ -17,6 +17,7 @@ type routingTable struct {
 	groups []*groupDescription
 	// A loop refuses new operations for a group at groupLimitBytes, and therefore all of them at totalLimitBytes.
 	groupLimitBytes, totalLimitBytes int
+	isExpiryEnabled                  bool
 }
 
 // route is one placement. Shards with equal placements share it.
@@ -68,7 +69,7 @@ func (t *routingTable) update(current *directory.Directory) *routingTable {
 		}
 		byShard[shard] = shared
 	}
-	next.byHash = directory.NewShardMap(byShard)
+	next.byHash, next.isExpiryEnabled = directory.NewShardMap(byShard), current.IsExpiryEnabled()
 	next.groupLimitBytes = min(max(maxQueuedBytes/len(owners), minGroupQueuedBytes), maxGroupQueuedBytes)
 	next.totalLimitBytes = len(owners) * next.groupLimitBytes
 	return next

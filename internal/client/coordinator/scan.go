@@ -11,6 +11,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -106,7 +107,7 @@ func (c *Coordinator) probeGroups(ctx context.Context, groups []directory.GroupI
 			probes = append(probes, transfer.Entry{Record: register.AppendRecord(nil, name, register.Tag{}, 0, nil)})
 		}
 	}
-	_, err := c.confirmEntries(ctx, probes, true)
+	_, err := c.confirmEntries(ctx, probes, KindExists)
 	return err
 }
 
@@ -145,6 +146,10 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 		return transfer.Chunk{LastHash: request.Hashes.Last}, nil
 	}
 	request.Hashes = matching
+	kind := KindGet
+	if request.OmitValues {
+		kind = KindExists
+	}
 	for startTime := c.config.Runtime.Now(); ; {
 		current := c.client.Directory()
 		shard := current.GetShard(request.Hashes.First)
@@ -155,7 +160,8 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 			continue
 		}
 		if err == nil {
-			chunk.Entries, err = c.confirmEntries(ctx, chunk.Entries, request.OmitValues)
+			c.markOverdueEntries(chunk)
+			chunk.Entries, err = c.confirmEntries(ctx, chunk.Entries, kind)
 		}
 		if !errors.Is(err, register.ErrOverloaded) {
 			return chunk, err
@@ -168,16 +174,30 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 	}
 }
 
-// confirmEntries replaces each entry that is not confirmed with the result of a Get.
-func (c *Coordinator) confirmEntries(
-	ctx context.Context, entries []transfer.Entry, omitValues bool,
-) ([]transfer.Entry, error) {
+// markOverdueEntries leaves the values that a Get may expire to a Get (R33).
+func (c *Coordinator) markOverdueEntries(chunk transfer.Chunk) {
+	clock := max(chunk.LowestClock, min(platform.ReadUnixMicroseconds(c.config.Runtime), chunk.HighestClock))
+	for index := range chunk.Entries {
+		if entry := &chunk.Entries[index]; entry.Record.IsExpiring() && entry.Record.Deadline() <= clock {
+			entry.IsConfirmed = false
+		}
+	}
+}
+
+// FinalizeTombstones replaces provisional tombstones with final ones (R33). It returns what the names then hold, read
+// linearizably and without values.
+func (c *Coordinator) FinalizeTombstones(ctx context.Context, provisional []register.Record) ([]transfer.Entry, error) {
+	entries := make([]transfer.Entry, len(provisional))
+	for index, record := range provisional {
+		entries[index].Record = record
+	}
+	return c.confirmEntries(ctx, entries, abd.KindFinalize)
+}
+
+// confirmEntries replaces each entry that is not confirmed with the result of a read of kind.
+func (c *Coordinator) confirmEntries(ctx context.Context, entries []transfer.Entry, kind Kind) ([]transfer.Entry, error) {
 	signal := c.config.Runtime.NewSignal()
 	call, confirmed := Call{Done: signal.Notify}, entries[:0]
-	kind := KindGet
-	if omitValues {
-		kind = KindExists
-	}
 	for _, entry := range entries {
 		if entry.IsConfirmed {
 			confirmed = append(confirmed, entry)
@@ -195,7 +215,7 @@ func (c *Coordinator) confirmEntries(
 		if operation.Err != nil {
 			return nil, errors.Join(operation.Err, ctx.Err())
 		}
-		if omitValues {
+		if kind != KindGet {
 			operation.Value = nil
 		}
 		if record := operation.EncodeResult(); !record.Tag().IsZero() {

@@ -2,6 +2,7 @@ package reclaimer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/pacing"
@@ -17,6 +18,8 @@ const (
 	// therefore leave it at least 16 MB/s, until a step takes maxConcurrentChunks times chunkInterval.
 	chunkInterval       = 4 * time.Millisecond
 	maxConcurrentChunks = 16
+	// finalizedBatchLength tombstones are about three chunks.
+	finalizedBatchLength = wire.MaxBatchEntries
 )
 
 // scanStep describes the previous call of ReadChunk.
@@ -60,6 +63,20 @@ func (r *reclaimer) ReadChunk(hashes register.HashRange) (records []register.Rec
 		r.OnScan(r.Directory().GetShard(total.lastHash) - firstShard)
 	}
 	return total.records, total.lastHash, nil
+}
+
+// FinalizeTombstones implements reclamation.Cluster. It writes at most finalizedBatchLength tombstones at a time.
+func (r *reclaimer) FinalizeTombstones(provisional []register.Record) (records []register.Record, _ error) {
+	for batch := range slices.Chunk(provisional, finalizedBatchLength) {
+		entries, err := r.coordinator.FinalizeTombstones(r.ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			records = append(records, entry.Record)
+		}
+	}
+	return records, nil
 }
 
 // readRange reads chunks of maxBytes from the start of hashes until they cover requiredHash.

@@ -5,6 +5,7 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -29,6 +30,8 @@ type Chunk struct {
 	LastHash uint64
 	// StoreDelay is the highest wire.TransferReply.StoreDelay of the members that were read.
 	StoreDelay time.Duration
+	// LowestClock and HighestClock are the extremes of those members' clocks, in Unix microseconds.
+	LowestClock, HighestClock uint64
 }
 
 // ReadChunk reads the start of request.Hashes from a quorum of every group of placement, which each shard in that range
@@ -38,7 +41,7 @@ func ReadChunk(
 	timeout time.Duration,
 ) (Chunk, error) {
 	request.Fingerprint = placement.Fingerprint
-	chunk := Chunk{LastHash: request.Hashes.Last}
+	chunk := Chunk{LastHash: request.Hashes.Last, LowestClock: math.MaxUint64}
 	var payloads replyPayloads
 	for _, group := range placement.Groups {
 		replies, err := cluster.Gather(ctx, client, cluster.Request[rpc.Reply[wire.TransferReply]]{
@@ -55,6 +58,7 @@ func ReadChunk(
 		for _, reply := range replies[:quorum.Size] {
 			chunk.LastHash = min(chunk.LastHash, reply.Message.LastHash)
 			chunk.StoreDelay = max(chunk.StoreDelay, reply.Message.StoreDelay)
+			chunk.LowestClock, chunk.HighestClock = min(chunk.LowestClock, reply.Clock), max(chunk.HighestClock, reply.Clock)
 			payloads = append(payloads, reply.Payload)
 		}
 	}

@@ -36,6 +36,11 @@ func (r senderHandler) answerFromMirror(
 	if answered == 0 {
 		return false
 	}
+	if request.Flags&wire.FlagKnowsExpiry == 0 {
+		if _, hiddenCount := wire.HideExpiry(answers); hiddenCount > 0 {
+			return false
+		}
+	}
 	sender.sendReply(&wire.ReplyHeader{
 		Kind: request.Kind, Flags: wire.FlagExpectedStamp, Status: wire.StatusOK, ID: request.ID,
 		Clock: platform.ReadUnixMicroseconds(r.runtime),

@@ -13,12 +13,12 @@ func ExpireAfter(ttlMicroseconds uint64) Expiry { return -ExpireAt(max(ttlMicros
 // above register.MaxDeadline is lowered to that.
 func ExpireAt(deadline uint64) Expiry { return Expiry(min(deadline, register.MaxDeadline)) }
 
-// isTTL reports whether e has yet to be converted to a deadline.
-func (e Expiry) isTTL() bool { return e < 0 }
+// IsTTL reports whether e has yet to be converted to a deadline.
+func (e Expiry) IsTTL() bool { return e < 0 }
 
-// countFrom converts a TTL to the deadline that is that long after startTime. It leaves a deadline unchanged.
-func (e Expiry) countFrom(startTime uint64) Expiry {
-	if !e.isTTL() {
+// CountFrom converts a TTL to the deadline that is that long after startTime. It leaves a deadline unchanged.
+func (e Expiry) CountFrom(startTime uint64) Expiry {
+	if !e.IsTTL() {
 		return e
 	}
 	return ExpireAt(min(startTime, register.MaxDeadline) + uint64(-e))
@@ -54,7 +54,7 @@ func (o *Operation) resolveTTL(round *Round, isFinal bool) (action Action, isRes
 	if clocks.thirdLowest > clocks.thirdHighest+maxClockLead && !o.hasAllClocks(round, isFinal) {
 		return o.repeatQuery(isFinal), false
 	}
-	o.Expiry = o.Expiry.countFrom(clocks.thirdLowest)
+	o.Expiry = o.Expiry.CountFrom(clocks.thirdLowest)
 	return ActionNone, true
 }
 
@@ -78,7 +78,7 @@ func (r *Round) isOverdue(deadline uint64) bool {
 	return deadline != 0 && r.getClocks().thirdHighest >= deadline
 }
 
-// expireIfDue follows the last query result of a read or a Create. It replaces the selected value with the tombstone of
+// expireIfDue follows the last query result of a read, a Create or a Delete. It replaces the selected value with the tombstone of
 // its expiry if the query began after three clocks had reached its deadline. If isDecided is false, action continues
 // the query phase.
 //

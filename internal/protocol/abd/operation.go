@@ -41,8 +41,8 @@ const (
 func (k Kind) IsRead() bool { return k < KindPut }
 
 // expiresValues reports whether operations of this kind perform the expiry of an overdue value that they select (R33).
-// The results of the others do not depend on whether that value exists.
-func (k Kind) expiresValues() bool { return k.IsRead() || k == KindCreate }
+// The others promise no result that depends on whether that value exists.
+func (k Kind) expiresValues() bool { return k.IsRead() || k == KindCreate || k == KindDelete }
 
 // IsOverwrite reports whether operations of this kind take their version from the time at which they run (R2).
 func (k Kind) IsOverwrite() bool { return k == KindPut || k == KindDelete }
@@ -204,7 +204,7 @@ func (o *Operation) Start(wallClock uint64, hasher register.Hasher) Action {
 		o.Timestamp = wallClock
 	}
 	if o.Kind == KindPutAt || o.Kind == KindRestore {
-		o.Expiry = o.Expiry.countFrom(o.Timestamp)
+		o.Expiry = o.Expiry.CountFrom(o.Timestamp)
 		o.valueHash = hashValue(o.Value, uint64(o.Expiry))
 	}
 	return ActionSend

@@ -34,7 +34,7 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 			return o.requestClocks(isFinal)
 		}
 	}
-	if o.Expiry.isTTL() {
+	if o.Expiry.IsTTL() {
 		if action, isResolved := o.resolveTTL(result.round, isFinal); !isResolved {
 			return action
 		}

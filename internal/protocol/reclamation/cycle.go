@@ -30,6 +30,9 @@ type Cluster interface {
 	Directory() *directory.Directory
 	// ReadChunk reads, by R27, every name with a hash from hashes.First to lastHash. The records have no values.
 	ReadChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error)
+	// FinalizeTombstones replaces the provisional tombstones with final ones (R33), and returns the records of their
+	// names as ReadChunk would.
+	FinalizeTombstones(provisional []register.Record) ([]register.Record, error)
 	// StoreThresholds stores registers of one kind at a quorum of each of groups.
 	StoreThresholds(registers []directory.Register, groups []directory.GroupID) error
 }
@@ -147,7 +150,7 @@ func (c *cycle) run(shards []int) (remaining []int, err error) {
 // rememberTombstones is the first scan. It returns the number of shards that it covered.
 func (c *cycle) rememberTombstones(shards []int) (scannedCount int, err error) {
 	isFull := func() bool { return len(c.remembered) >= maxRememberedCount }
-	return c.scanTombstones(shards, isFull, func(shard int, tombstone register.Record) {
+	return c.scanTombstones(shards, c.readFinalizedChunk, isFull, func(shard int, tombstone register.Record) {
 		if tombstone.Mark() >= c.bound {
 			c.result.RecentCount++
 			return
@@ -156,6 +159,27 @@ func (c *cycle) rememberTombstones(shards []int) (scannedCount int, err error) {
 		c.counts[c.getBlock(shard)]++
 		c.threshold = max(c.threshold, tombstone.Mark()+1)
 	})
+}
+
+// readFinalizedChunk is Cluster.ReadChunk for the first scan. Expiries store tombstones with old marks at any time, and
+// each would stop the second scan. They are therefore provisional, and only the first scan makes them final (R33).
+func (c *cycle) readFinalizedChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error) {
+	if records, lastHash, err = c.cluster.ReadChunk(hashes); err != nil {
+		return nil, 0, err
+	}
+	var provisional []register.Record
+	records = slices.DeleteFunc(records, func(record register.Record) bool {
+		isDue := record.IsProvisional() && record.Mark() < c.bound
+		if isDue {
+			provisional = append(provisional, record)
+		}
+		return isDue
+	})
+	if len(provisional) == 0 {
+		return records, lastHash, nil
+	}
+	finalized, err := c.cluster.FinalizeTombstones(provisional)
+	return append(records, finalized...), lastHash, err
 }
 
 // selectShards returns the scanned shards whose thresholds the cycle raises.
@@ -198,7 +222,8 @@ func (c *cycle) getBlock(shard int) int {
 // markValues is the second scan. It returns the shards that may be swept.
 func (c *cycle) markValues(shards []int) ([]int, error) {
 	isStopped := make(map[int]bool)
-	_, err := c.scanTombstones(shards, func() bool { return false }, func(shard int, tombstone register.Record) {
+	isFull := func() bool { return false }
+	_, err := c.scanTombstones(shards, c.cluster.ReadChunk, isFull, func(shard int, tombstone register.Record) {
 		if _, isRemembered := c.remembered[hashTombstone(tombstone)]; !isRemembered && tombstone.Mark() < c.threshold {
 			isStopped[c.getBlock(shard)] = true
 		}
@@ -212,13 +237,14 @@ func hashTombstone(tombstone register.Record) uint64 { return xxhash.Sum64(tombs
 // scanTombstones reads shards and visits their tombstones. Once shouldEnd returns true, it only completes the current
 // shard. It returns the number of shards that it covered.
 func (c *cycle) scanTombstones(
-	shards []int, shouldEnd func() bool, visit func(shard int, tombstone register.Record),
+	shards []int, readChunk func(register.HashRange) ([]register.Record, uint64, error), shouldEnd func() bool,
+	visit func(shard int, tombstone register.Record),
 ) (scannedCount int, err error) {
 	layout := c.cluster.Directory()
 	for _, run := range splitIntoRuns(shards) {
 		hashes := layout.GetHashRange(run.firstShard, run.lastShard)
 		for isComplete := false; !isComplete; {
-			records, lastHash, err := c.cluster.ReadChunk(hashes)
+			records, lastHash, err := readChunk(hashes)
 			if err != nil {
 				return 0, err
 			}

@@ -35,6 +35,15 @@ func (c *quietCluster) ReadChunk(hashes register.HashRange) (records []register.
 	return records, lastHash, nil
 }
 
+func (c *quietCluster) FinalizeTombstones(provisional []register.Record) (final []register.Record, _ error) {
+	for _, record := range provisional {
+		version := register.Version{Tag: record.Tag().Successor(), Mark: record.Mark()}
+		final = append(final, register.AppendMarkedRecord(nil, record.Name(), version, register.FlagTombstone, nil))
+	}
+	c.table.Merge(slices.Concat(final...), 0)
+	return final, nil
+}
+
 func (c *quietCluster) StoreThresholds(registers []directory.Register, _ []directory.GroupID) error {
 	parsed, err := directory.ParseRegisters(directory.AppendRegisters(nil, registers))
 	c.directory = c.directory.Merge(parsed)

@@ -54,12 +54,5 @@ func (m *member) findRecord(name string) register.Record {
 }
 
 func (m *member) answerQuery(name string) wire.Answer {
-	switch record := m.findRecord(name); {
-	case record == nil:
-		return wire.AppendAnswer(nil, register.Version{}, 0, nil)
-	case record.IsTombstone():
-		return wire.AppendAnswer(nil, record.Version(), 0, nil)
-	default:
-		return wire.AppendAnswer(nil, record.Version(), wire.AnswerExists|wire.AnswerHasValue, record.Value())
-	}
+	return wire.AppendRecordAnswer(nil, m.findRecord(name), wire.AnswerHasValue)
 }

@@ -207,7 +207,7 @@ func (t *task) ReadChunk(hashes register.HashRange) ([]register.Record, uint64, 
 	records, isConfirmed, err := t.listRecords()
 	for index := 0; index < len(records) && err == nil; index++ {
 		if !isConfirmed[index] {
-			records[index], err = t.readRecord(string(records[index].Name()))
+			records[index], err = t.readRecord(abd.KindGet, string(records[index].Name()))
 		}
 	}
 	if err != nil {
@@ -217,8 +217,16 @@ func (t *task) ReadChunk(hashes register.HashRange) ([]register.Record, uint64, 
 		func(record register.Record) bool { return record.Tag().IsZero() }), hashes.Last, nil
 }
 
-func (t *task) readRecord(name string) (register.Record, error) {
-	get := abd.Operation{Kind: abd.KindGet, Name: name}
+func (t *task) FinalizeTombstones(provisional []register.Record) ([]register.Record, error) {
+	record, err := t.readRecord(abd.KindFinalize, string(provisional[0].Name()))
+	if record.Tag().IsZero() {
+		return nil, err
+	}
+	return []register.Record{record}, err
+}
+
+func (t *task) readRecord(kind abd.Kind, name string) (register.Record, error) {
+	get := abd.Operation{Kind: kind, Name: name}
 	if scheduled := t.delivery; name == otherName { // The schedules count only the phases of testName.
 		defer func() { t.delivery = scheduled }()
 		t.delivery.groupIndex, t.delivery.isUnlimited = anyGroup, true

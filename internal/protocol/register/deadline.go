@@ -21,6 +21,9 @@ func (r Record) IsExpiring() bool { return r.Flags()&FlagExpiring != 0 }
 // IsProvisional reports whether r is the tombstone of an expiry, which reclamation treats as a value (R33).
 func (r Record) IsProvisional() bool { return r.IsTombstone() && r.Tag().IsOdd() }
 
+// DependsOnExpiry reports whether releases up to 0.4.0, which lack R33, would misread r.
+func (r Record) DependsOnExpiry() bool { return r.IsExpiring() || r.IsProvisional() }
+
 // Deadline returns the time in Unix microseconds from which the value may expire, or 0 if it never does (R33).
 func (r Record) Deadline() uint64 {
 	if !r.IsExpiring() {

@@ -53,6 +53,8 @@ type NodeStatus struct {
 	Seal Seal `json:"seal,omitzero"`
 	// SupportsRebuild is false up to release 0.4.0.
 	SupportsRebuild bool `json:"supports_rebuild,omitempty"`
+	// SupportsExpiry is false up to release 0.4.0 (R33).
+	SupportsExpiry bool `json:"supports_expiry,omitempty"`
 	// HasData reports that the disk has belonged to a group, even if the node has lost its identity.
 	HasData       bool                    `json:"has_data"`
 	GroupManifest directory.GroupManifest `json:"group_manifest,omitzero"`
@@ -84,6 +86,8 @@ type NodeStatus struct {
 	RefusalCount         uint64        `json:"refusal_count"`
 	QueueDropCount       uint64        `json:"queue_drop_count"`
 	RepairedRecordCount  uint64        `json:"repaired_record_count"`
+	// ExpiringCount is the part of RecordCount that has a deadline.
+	ExpiringCount int64 `json:"expiring_count,omitempty"`
 	// ReclamationCycleCount counts the cycles that this node has completed (R29). ReclaimedTombstoneCount counts the
 	// tombstones that it has removed, whoever ran their cycle.
 	ReclamationCycleCount   uint64 `json:"reclamation_cycle_count"`

@@ -163,6 +163,10 @@ func (t *Table) tryOverwrite(target *lookup, record register.Record, generation 
 		!bytes.Equal(stored.Name(), record.Name()) || stored.Mark() >= record.Counter() || t.isVoid(record, hash) {
 		return false
 	}
+	// The bound covers the deadline of a stored value that is not void, so a refresh need not load it.
+	if record.IsExpiring() && (record.Deadline() < stored.Deadline() || t.isVoid(stored, hash)) {
+		t.lowerDeadline(hash, record.Deadline())
+	}
 	t.stats.RecordBytes += int64(len(record) - len(register.FirstRecord(stored)))
 	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
 	t.generations.setGeneration(target.found, len(stored), generation)

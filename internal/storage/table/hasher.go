@@ -39,5 +39,8 @@ func (t *Table) reindexPartition(previous *partition) {
 		if !record.IsSystem() {
 			t.addDigest(owner, computeDigest(occupied.hash, record))
 		}
+		if record.IsExpiring() {
+			t.lowerDeadline(occupied.hash, record.Deadline())
+		}
 	}
 }

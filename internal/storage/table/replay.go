@@ -14,16 +14,22 @@ import (
 // MayCombine reports whether the batch of records needs VisitCombined, which is false for current writes. The task that
 // writes the log calls it for every batch, in order. It does not need the earlier batches to have been merged.
 func (t *Table) MayCombine(records []byte) bool {
-	lowestMark := uint64(math.MaxUint64)
+	lowestMark, hasSeenExpiry := uint64(math.MaxUint64), false
 	for len(records) > 0 {
 		var record register.Record
 		record, records = cutRecord(records)
-		if record.IsMarked() {
-			t.highestRaisedMark = max(t.highestRaisedMark, record.Mark())
+		if record.Flags() != 0 {
+			hasSeenExpiry = hasSeenExpiry || record.DependsOnExpiry()
+			if record.IsMarked() {
+				t.highestRaisedMark = max(t.highestRaisedMark, record.Mark())
+			}
 		}
 		if !record.IsSystem() {
 			lowestMark = min(lowestMark, record.Mark())
 		}
+	}
+	if hasSeenExpiry {
+		t.hasSeenExpiry.Store(true)
 	}
 	return lowestMark <= t.highestRaisedMark && t.highestRaisedMark > 0 || len(t.unloggedRecords) > 0
 }

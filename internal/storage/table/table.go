@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -34,6 +35,8 @@ type Key struct {
 type Stats struct {
 	// RecordCount counts the user names that exist, and TombstoneCount the deleted ones.
 	RecordCount, TombstoneCount int64
+	// ExpiringCount is the part of RecordCount that has a deadline.
+	ExpiringCount int64
 	// ReclaimedTombstoneCount counts the tombstones that DropVoid has removed.
 	ReclaimedTombstoneCount int64
 	// RecordBytes is the encoded size of all records, system records included.
@@ -69,6 +72,9 @@ type Table struct {
 	observation observation
 	// droppedBytes is the result of CountDroppedBytes.
 	droppedBytes int64
+	// deadlines is nil until the first expiring value. VisitOverdue changes it under RLock.
+	deadlines     *Deadlines
+	hasSeenExpiry atomic.Bool
 
 	// The remaining fields belong to the task that replays or writes the log.
 
@@ -203,6 +209,9 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	t.generations.setGeneration(found, len(cell), generation)
 	copy(cell, record)
 	t.countRecord(owner, hash, record, 1)
+	if record.IsExpiring() {
+		t.lowerDeadline(hash, record.Deadline())
+	}
 	t.notifyObserver(record, hash)
 }
 
@@ -253,6 +262,9 @@ func (t *Table) countRecord(owner *partition, hash uint64, record register.Recor
 		t.stats.TombstoneCount += sign
 	default:
 		t.stats.RecordCount += sign
+		if record.IsExpiring() {
+			t.stats.ExpiringCount += sign
+		}
 	}
 	t.addDigest(owner, uint64(sign)*computeDigest(hash, record))
 }

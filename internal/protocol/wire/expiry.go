@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+// FlagKnowsExpiry, in a request, reports that its sender follows R33. It has the bit of a flag that only replies use,
+// and releases up to 0.4.0 neither set nor read it.
+const FlagKnowsExpiry = FlagHasCapacity
+
+// ErrExpiryUnknown refuses a request without FlagKnowsExpiry, whose sender could store a value without its deadline, or
+// sweep a provisional tombstone.
+var ErrExpiryUnknown = StatusRefused.Refuse("a record has a TTL or has expired, which needs a release after 0.4.0")
+
+// HideExpiry returns the valid answers for a request without FlagKnowsExpiry. Those that depend on R33 do not count,
+// as after a placement mismatch, so that the other names of the request stay available.
+func HideExpiry(answers []byte) (visible []byte, hiddenCount int) {
+	visible = answers
+	for offset := 0; offset < len(answers); {
+		answer := Answer(answers[offset:])
+		answer = answer[:getAnswerSize(answer)]
+		switch {
+		case answer.Has(AnswerHasDeadline) || (!answer.Has(AnswerExists) && answer.Tag().IsOdd()):
+			if hiddenCount == 0 {
+				visible = answers[:offset:offset] // The next append copies it.
+			}
+			visible = AppendAnswer(visible, register.Version{}, AnswerMismatch, nil)
+			hiddenCount++
+		case hiddenCount > 0:
+			visible = append(visible, answer...)
+		}
+		offset += len(answer)
+	}
+	return visible, hiddenCount
+}
+
+// CheckRecordsLackExpiry returns ErrExpiryUnknown if one of the valid records depends on R33.
+func CheckRecordsLackExpiry(records []byte) error {
+	for record := range register.Records(records) {
+		if record.DependsOnExpiry() {
+			return ErrExpiryUnknown
+		}
+	}
+	return nil
+}
