@@ -77,12 +77,13 @@ func (r *retrier) retrySection(set *hostSet, s *section) {
 			return
 		}
 	}
-	s.bypassFailedRelays()
+	hasBypass := s.bypassFailedRelays()
 	if r.now-s.sendTime >= resendInterval {
 		s.sendBarriers()
 	}
 	hedgeTime := s.computeHedgeTime()
-	if r.now >= hedgeTime {
+	// The members of an earlier hedge may be paused, and the waits for a bypassBudget have multiplied retryDelay.
+	if r.now >= hedgeTime || (hasBypass && s.isHedged) {
 		r.sender.hedge(s)
 		hedgeTime = never
 	}
@@ -99,14 +100,16 @@ func (s *section) isRelayLate(receiver *member) bool {
 
 // bypassFailedRelays stops waiting for the members behind a silent relay, so that the next hedge goes to their own
 // addresses. Only a section that lacks a quorum does so, because direct frames would add to the load of a late relay.
-func (s *section) bypassFailedRelays() {
+func (s *section) bypassFailedRelays() (hasBypass bool) {
 	for memberIndex := range (s.outstanding & s.relayed).All() {
 		if receiver := s.getMember(memberIndex); !receiver.route.isUsable ||
 			(receiver.hasRelayFailed() && !s.postponeBypass(receiver)) {
 			receiver.route.isUsable = false
 			s.outstanding &^= quorum.SetOf(memberIndex)
+			hasBypass = true
 		}
 	}
+	return hasBypass
 }
 
 // refreshIfDue asks other nodes for the directory if s is old. An outage outlasts the sections of calls with short

@@ -79,3 +79,18 @@ func (s *schedule) checkRelayOutage(victims []*relayProcess, begin, end func(*re
 	}
 	expectRelayedRequests("after")
 }
+
+func TestBypassOfPausedRelaysDoesNotAwaitPausedMembers(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.relayCount = quorum.MemberCount
+	for seed := range uint64(30) {
+		runSeed(t, seed, config, func(s *schedule) {
+			s.formCluster(2)
+			for _, members := range s.groups {
+				applyToAll(func(m *machine) { m.host.Pause() }, members[:2]...)
+			}
+			s.checkRelayOutage(s.relays, func(p *relayProcess) { p.host.Pause() }, func(p *relayProcess) { p.host.Resume() })
+		})
+	}
+}
