@@ -177,7 +177,10 @@ func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest 
 	if n.Snapshot().State != wire.StateServing {
 		return
 	}
-	if observationCount, _ := n.repair.refusal.startComparison(); tableDigest == n.getTableDigest() {
+	observationCount, _ := n.repair.refusal.startComparison()
+	areTablesEqual := tableDigest == n.getTableDigest()
+	n.repair.deferrals[memberIndex].recordHeartbeat(n.config.Runtime, tableDigest, areTablesEqual)
+	if areTablesEqual {
 		n.repair.refusal.recordMerge(memberIndex, observationCount)
 	} else {
 		n.scheduleRepair(memberIndex)

@@ -67,6 +67,9 @@ const (
 const (
 	// repairSampleInterval finds missed stores within 3 s. A sample takes about 3 ms of CPU time in total.
 	repairSampleInterval = 2 * heartbeatInterval
+	// maxHeartbeatGap is the longest time between two heartbeats of members whose tables differ, unless one has an
+	// outage.
+	maxHeartbeatGap = 2 * heartbeatInterval
 	// minRepairDeferral is the time in which the reference workload rewrites every record.
 	minRepairDeferral = 4 * time.Second
 	// minRepairPause follows each chunk. It limits the two tasks of a repair to about 25 MB/s.

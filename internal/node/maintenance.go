@@ -37,11 +37,11 @@ func (n *Node) runMaintenance() {
 	var monitor groupMonitor
 	schedule := gossipSchedule{interval: minGossipInterval}
 	schedule.dueTime = runtime.Now() + platform.AddJitter(runtime, minGossipInterval)
-	for n.waitForMaintenance() {
+	for isDue := n.waitForRandomPhase(); isDue; isDue = n.waitForMaintenance() {
 		current, now := n.Snapshot(), runtime.Now()
 		n.hotNames.rotate(now)
 		n.replica.LimitMirror()
-		n.repair.recordStoreCount(runtime, n.storeCount.Load())
+		n.repair.recordStoreCount(n.storeCount.Load())
 		if err := n.replica.Store.Err(); err != nil {
 			n.config.Logger.Error("node has failed and must be restarted", "error", err)
 			return
@@ -75,16 +75,21 @@ func (n *Node) runMaintenance() {
 	}
 }
 
-// waitForMaintenance returns false after Close. It adds a random delay after a pause, because nodes that resume together
-// would otherwise run their periodic tasks at the same instant from then on.
+// waitForMaintenance returns false after Close.
 func (n *Node) waitForMaintenance() (isDue bool) {
 	runtime := n.config.Runtime
 	startTime := runtime.Now()
 	if n.closeSignal.Wait(heartbeatInterval) {
 		return false
 	}
-	wasPaused := runtime.Now()-startTime > 2*heartbeatInterval
-	return !wasPaused || !n.closeSignal.Wait(time.Duration(runtime.Random()%uint64(heartbeatInterval)))
+	wasPaused := runtime.Now()-startTime > maxHeartbeatGap
+	return !wasPaused || n.waitForRandomPhase()
+}
+
+// waitForRandomPhase follows a start or a pause. Nodes that start or resume together would otherwise run their periodic
+// tasks at the same instant from then on. It returns false after Close.
+func (n *Node) waitForRandomPhase() (isDue bool) {
+	return !n.closeSignal.Wait(time.Duration(n.config.Runtime.Random() % uint64(heartbeatInterval)))
 }
 
 // startTask runs task in the background, unless isRunning shows that its previous run has not ended.

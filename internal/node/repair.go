@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,19 +23,11 @@ type repairState struct {
 	refusal        refusalState
 	// lastStoreCount and previousStoreCount are Node.storeCount at the last two heartbeat intervals.
 	lastStoreCount, previousStoreCount atomic.Uint64
-	// lastRecordTime is the time of the last recordStoreCount. No sample is taken before resumeTime.
-	lastRecordTime, resumeTime atomic.Int64
+	deferrals                          [quorum.MemberCount]repairDeferral
 }
 
-// recordStoreCount is called once per heartbeat interval. It defers sampling if the node has just started, has been
-// paused or has had no stores. Many nodes return from such an outage together, and stores may overwrite what they have
-// missed.
-func (s *repairState) recordStoreCount(runtime platform.Runtime, storeCount uint64) {
-	now := runtime.Now()
-	if s.wasPaused(now) || storeCount == s.previousStoreCount.Load() {
-		s.resumeTime.Store(int64(now + minRepairDeferral + platform.AddJitter(runtime, heartbeatInterval)))
-	}
-	s.lastRecordTime.Store(int64(now))
+// recordStoreCount is called once per heartbeat interval.
+func (s *repairState) recordStoreCount(storeCount uint64) {
 	s.previousStoreCount.Store(s.lastStoreCount.Swap(storeCount))
 }
 
@@ -44,12 +37,37 @@ func (s *repairState) countRecentStores() uint64 {
 	return s.lastStoreCount.Load() - previousCount
 }
 
-func (s *repairState) wasPaused(now time.Duration) bool {
-	return now-time.Duration(s.lastRecordTime.Load()) > 2*heartbeatInterval
+// repairDeferral suspends the repair from one peer during and after a gap in their heartbeats, as when either has been
+// stopped, paused or cut off. Many nodes return from such an outage together, and stores may overwrite what they have
+// missed (journal/background-work.md).
+type repairDeferral struct {
+	mutex sync.Mutex
+	// A heartbeat after heartbeatDeadline follows an outage, and sets endTime.
+	heartbeatDeadline, endTime time.Duration
+	// tableDigest is the peer's at the last heartbeat. isTableChanging reports that it differs from the previous one.
+	tableDigest     uint64
+	isTableChanging bool
 }
 
-func (s *repairState) isDeferred(now time.Duration) bool {
-	return s.wasPaused(now) || now < time.Duration(s.resumeTime.Load())
+func (d *repairDeferral) recordHeartbeat(runtime platform.Runtime, tableDigest uint64, areTablesEqual bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := runtime.Now()
+	if now > d.heartbeatDeadline {
+		d.endTime = now + minRepairDeferral + platform.AddJitter(runtime, heartbeatInterval)
+	}
+	d.heartbeatDeadline = now + maxHeartbeatGap
+	if areTablesEqual {
+		d.heartbeatDeadline = now + servingTimeout
+	}
+	d.tableDigest, d.isTableChanging = tableDigest, tableDigest != d.tableDigest
+}
+
+// isActive reports whether repair has to wait for a later heartbeat. Two idle members do not wait for endTime.
+func (d *repairDeferral) isActive(now time.Duration, hasStores bool) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return now > d.heartbeatDeadline || (now < d.endTime && (hasStores || d.isTableChanging))
 }
 
 func (n *Node) getTableDigest() uint64 {
@@ -73,10 +91,11 @@ func (n *Node) runRepair() error {
 	for n.repair.differingPeers.Load() != 0 {
 		for memberIndex := range quorum.MemberCount {
 			member := uint32(quorum.SetOf(memberIndex))
-			if n.repair.differingPeers.And(^member)&member == 0 {
-				continue
-			}
 			startTime, hasStores := runtime.Now(), n.hasRecentStores()
+			if n.repair.differingPeers.And(^member)&member == 0 ||
+				n.repair.deferrals[memberIndex].isActive(startTime, hasStores) {
+				continue // The next heartbeat that shows a difference schedules the peer again.
+			}
 			switch err := n.repairFrom(memberIndex, hasStores); {
 			case err != nil:
 				n.config.Logger.Debug("repair failed", "member_index", memberIndex, "error", err)
@@ -117,9 +136,6 @@ func (n *Node) repairFrom(memberIndex int, hasStores bool) error {
 			platform.Sleep(runtime, max(pacing.ComputeBackgroundPause(delay), minRepairPause))
 		}
 		return reply, err
-	}
-	if hasStores && n.repair.isDeferred(runtime.Now()) {
-		return nil // The next heartbeat schedules the peer again.
 	}
 	observationCount, needsWholeTable := n.repair.refusal.startComparison()
 	if hasStores && !needsWholeTable {

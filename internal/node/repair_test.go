@@ -2,35 +2,45 @@ package node
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-func TestSamplingIsDeferredOnlyAfterAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var state repairState
-		var storeCount uint64
-		runtime := platform.System{}
-		runIntervals := func(intervalCount int, storesPerInterval uint64) {
-			for range intervalCount {
-				time.Sleep(heartbeatInterval)
-				storeCount += storesPerInterval
-				state.recordStoreCount(runtime, storeCount)
-			}
+type manualClock struct {
+	platform.System
+	now time.Duration
+}
+
+func (c *manualClock) Now() time.Duration { return c.now }
+
+func TestRepairIsDeferredOnlyAfterAnOutageUnderLoad(t *testing.T) {
+	var deferral repairDeferral
+	var tableDigest uint64
+	runtime := &manualClock{}
+	runHeartbeats := func(heartbeatCount int, changesPerInterval uint64) {
+		for range heartbeatCount {
+			runtime.now += heartbeatInterval
+			tableDigest += changesPerInterval
+			deferral.recordHeartbeat(runtime, tableDigest, false)
 		}
-		expectDeferral := func(event string) {
-			for _, expected := range []bool{true, true, false} {
-				if actual := state.isDeferred(runtime.Now()); actual != expected {
-					t.Errorf("isDeferred after %s and %d stores = %t, expected %t", event, storeCount, actual, expected)
-				}
-				runIntervals(4, 1)
-			}
+	}
+	expectActive := func(event string, hasStores, expected bool) {
+		t.Helper()
+		if actual := deferral.isActive(runtime.Now(), hasStores); actual != expected {
+			t.Errorf("isActive(hasStores=%t) %s = %t, expected %t", hasStores, event, actual, expected)
 		}
-		runIntervals(2, 0)
-		expectDeferral("two intervals without stores")
-		time.Sleep(3 * heartbeatInterval)
-		expectDeferral("a pause")
-	})
+	}
+	for _, outage := range []string{"the start", "a gap"} {
+		runHeartbeats(5, 1)
+		expectActive("4 s after "+outage, true, true)
+		expectActive("4 s after "+outage+", while the peer's table changes", false, true)
+		runHeartbeats(2, 1)
+		expectActive("6 s after "+outage, true, false)
+		runtime.now += 3 * heartbeatInterval
+		expectActive("during a gap", true, true)
+	}
+	runHeartbeats(1, 0)
+	expectActive("after a gap, while the peer's table is constant", true, true)
+	expectActive("after a gap, while the peer's table is constant", false, false)
 }

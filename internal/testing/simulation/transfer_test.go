@@ -224,3 +224,39 @@ func TestRepairUnderLoadIsCheapUntilStoresAreMissed(t *testing.T) {
 		s.finishLoad(running)
 	})
 }
+
+func TestRepairWaitsForStoresToOverwriteWhatAnOutageHasMissed(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		isolated, writer := s.machines[0], s.connectClient()
+		running := s.startLoad(writer, 10*time.Millisecond)
+		s.RunFor(10 * time.Second)
+		peers := s.machines[1:]
+		rules := []*network.Rule{
+			s.holdPackets(isFrom(listAddresses(peers)...), isTo(isolated)),
+			s.holdPackets(isFrom(isolated.address), isTo(peers...)),
+		}
+		stores := s.holdPackets(isFrom(writer.Address), isTo(isolated))
+		s.runOperation(writer, coordinator.KindPut, testName)
+		s.RunFor(7 * time.Second)
+
+		// Heartbeats resume before the stores do.
+		transferCount, recordCount := 0, peers[0].node.Status().RecordCount
+		s.network.OnArrival = func(packet *network.Packet) {
+			isOfIsolated := packet.Source == isolated.address || packet.Destination == isolated.address
+			if isOfIsolated && getFrameKind(packet) == wire.Transfer.Kind {
+				transferCount++
+			}
+		}
+		for _, rule := range rules {
+			rule.Release()
+		}
+		s.RunFor(settleDuration)
+		transferCount = 0 // These requests preceded the outage.
+		if s.RunFor(3 * time.Second); transferCount > 0 {
+			s.t.Errorf("%d frames of transfers within 3 s of the outage, expected 0", transferCount)
+		}
+		s.waitUntil("the missed record", func() bool { return isolated.node.Status().RecordCount == recordCount })
+		stores.Discard()
+		s.finishLoad(running)
+	})
+}
