@@ -19,6 +19,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/scanner"
+	"github.com/korimo/quoreg/internal/client/watch"
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
@@ -71,6 +72,7 @@ type (
 // share one. The caller owns every returned value, and may reuse a passed value as soon as the call returns.
 type Client struct {
 	coordinator *coordinator.Coordinator
+	watches     *watch.Engine
 	timeout     time.Duration
 	// usualValueBytes is the length of the longest small value of the last GetMany.
 	usualValueBytes atomic.Int64
@@ -103,7 +105,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	connected := coordinator.New(client, coordinator.Config{
 		Runtime: platform.System{}, Network: network, Zone: config.Zone, Timeout: timeout, Logger: config.Logger,
 	})
-	return &Client{coordinator: connected, timeout: timeout}, nil
+	return &Client{coordinator: connected, watches: watch.NewEngine(connected, watch.Config{}), timeout: timeout}, nil
 }
 
 // normalizeSeeds returns a copy of seeds in canonical form, without the blank elements that splitting a list leaves.
@@ -244,6 +246,7 @@ func (c *Client) Stats() Stats { return c.coordinator.Stats() }
 
 // Close closes the connections, and fails the current and all later calls with ErrClosed.
 func (c *Client) Close() error {
+	c.watches.Close()
 	c.coordinator.Close()
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/node/subscription"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -52,7 +53,8 @@ type Node struct {
 	pool    *rpc.Pool
 	link    *relay.Link
 	// mirror is nil without a relay.
-	mirror *mirror.Writer
+	mirror        *mirror.Writer
+	subscriptions *subscription.Service
 
 	// changes carries requests to the lifecycle task, and also wakes it when the state changes.
 	changes            *platform.Inbox[pendingChange]
@@ -103,8 +105,8 @@ func Open(config Config) (*Node, error) {
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout, n.pool.OnRebuilt = peerIdleTimeout, n.handleSuccessor
 	n.openMirror()
-	n.link = n.newRelayLink()
-	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.flushStoreReplies
+	n.link, n.subscriptions = n.newRelayLink(), subscription.NewService(runtime, n.checkServing)
+	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.finishCommit
 	config.Storage.CountHostNodes = n.countHostNodes
 	if config.Relay.Address != "" && config.Relay.Events != nil {
 		config.Storage.HostLog.Memory, config.Storage.HostLog.RequestCycle = config.Relay.Memory, n.link.RequestCycle
@@ -119,6 +121,7 @@ func Open(config Config) (*Node, error) {
 		n.closeMirror()
 		return nil, err
 	}
+	n.subscriptions.SetReplica(n.replica)
 	if stored := n.replica.Directory(); stored != nil {
 		n.discovery.startDigest = stored.Digest()
 	}
@@ -136,6 +139,13 @@ func Open(config Config) (*Node, error) {
 func (n *Node) handleStateChange() {
 	n.changes.Wake()
 	n.link.AnnounceIdentity()
+	n.subscriptions.CheckSnapshot()
+}
+
+// finishCommit follows the callbacks of each commit.
+func (n *Node) finishCommit() {
+	n.flushStoreReplies()
+	n.subscriptions.CheckSnapshot()
 }
 
 // Drain makes the node refuse further queries and stores, and waits for the accepted ones to be answered.
@@ -156,6 +166,7 @@ func (n *Node) Close() error {
 	n.isDraining.Store(true)
 	n.closeMirror()
 	n.replica.Store.StopRetries()
+	n.subscriptions.Close()
 	n.closeSignal.Notify()
 	n.changes.Wake()
 	n.pool.Close()

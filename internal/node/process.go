@@ -18,7 +18,7 @@ type restartState struct {
 
 // instance is the Node of a Process, or what remains of it until the next one has opened.
 type instance interface {
-	HandleFrame(conn platform.Conn, frame []byte) error
+	platform.Handler
 	Snapshot() *replica.Snapshot
 	Status() wire.NodeStatus
 	GetStoreLatencies() histogram.Snapshot
@@ -126,8 +126,10 @@ func (p *Process) HandleFrame(conn platform.Conn, frame []byte) error {
 	return p.getInstance().HandleFrame(conn, frame)
 }
 
-// HandleClose implements platform.Handler. A node keeps no state per connection.
-func (p *Process) HandleClose(platform.Conn, error) {}
+// HandleClose implements platform.Handler.
+func (p *Process) HandleClose(conn platform.Conn, cause error) {
+	p.getInstance().HandleClose(conn, cause)
+}
 
 // Snapshot is Node.Snapshot.
 func (p *Process) Snapshot() *replica.Snapshot { return p.getInstance().Snapshot() }
@@ -180,6 +182,8 @@ func (c *closedNode) HandleFrame(conn platform.Conn, frame []byte) error {
 	conn.Flush()
 	return nil
 }
+
+func (c *closedNode) HandleClose(platform.Conn, error) {}
 
 func (c *closedNode) Snapshot() *replica.Snapshot { return c.snapshot }
 

@@ -44,8 +44,8 @@ func (n *Node) HandleFrame(conn platform.Conn, frame []byte) error {
 	return err
 }
 
-// HandleClose implements platform.Handler. A node keeps no state per connection.
-func (n *Node) HandleClose(platform.Conn, error) {}
+// HandleClose implements platform.Handler.
+func (n *Node) HandleClose(conn platform.Conn, _ error) { n.subscriptions.HandleClose(conn) }
 
 // checkTarget applies R14.
 func (n *Node) checkTarget(header wire.RequestHeader) error {
@@ -73,6 +73,8 @@ func (n *Node) handleRequest(r request, body []byte) error {
 		return n.handleQuery(r, body)
 	case wire.KindStore:
 		return n.handleStore(r, body)
+	case wire.KindWatch:
+		return n.subscriptions.HandleRequest(r.conn, r.header, body)
 	case wire.GetStatus.Kind:
 		return handleControl(r, body, wire.GetStatus, n.handleGetStatus)
 	case wire.GetManifest.Kind:

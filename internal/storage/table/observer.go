@@ -17,10 +17,22 @@ type Observer interface {
 type observation struct {
 	records [chunkLength]register.Record
 	hashes  [chunkLength]uint64
+	// handleChanges is nil unless SetChangeHandler has set it.
+	handleChanges func(records []register.Record)
 }
 
 // SetObserver makes the table pass its changes to observer. The caller has not started concurrent use of the table.
 func (t *Table) SetObserver(observer Observer) { t.observer = observer }
+
+// SetChangeHandler makes the table call handleChanges, unless it is nil, under the rules of Observer.Update. It takes
+// the lock, so each change either is visible when it returns or reaches handleChanges.
+func (t *Table) SetChangeHandler(handleChanges func(records []register.Record)) {
+	t.mutex.Lock()
+	defer t.unlock()
+	t.observation.handleChanges = handleChanges
+}
+
+func (t *Table) isObserved() bool { return t.observer != nil || t.observation.handleChanges != nil }
 
 // announceToObserver precedes the merge of the records of lookups.
 func (t *Table) announceToObserver(lookups []lookup) {
@@ -34,15 +46,21 @@ func (t *Table) announceToObserver(lookups []lookup) {
 
 // notifyObserverOfOverwrites follows the overwrite of the cells of a prefix of the announced lookups.
 func (t *Table) notifyObserverOfOverwrites(records []register.Record) {
-	if t.observer != nil && len(records) > 0 {
-		observed := t.observation.records[:copy(t.observation.records[:], records)]
-		t.observer.Update(observed, t.observation.hashes[:len(records)])
-		clear(observed)
+	if !t.isObserved() || len(records) == 0 {
+		return
 	}
+	observed := t.observation.records[:copy(t.observation.records[:], records)]
+	if t.observer != nil {
+		t.observer.Update(observed, t.observation.hashes[:len(records)])
+	}
+	if t.observation.handleChanges != nil {
+		t.observation.handleChanges(observed)
+	}
+	clear(observed)
 }
 
 func (t *Table) notifyObserver(record register.Record, hash uint64) {
-	if t.observer != nil && !record.IsSystem() {
+	if t.isObserved() && !record.IsSystem() {
 		t.observation.hashes[0] = hash
 		t.notifyObserverOfOverwrites([]register.Record{record})
 	}

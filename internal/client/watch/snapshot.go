@@ -1,0 +1,212 @@
+package watch
+
+import "slices"
+
+// snapshot is the current state of the selectors of one Add. It reads each of their names once, after the Add.
+type snapshot struct {
+	// remainingCount counts its walks and its waiters.
+	remainingCount int
+	// markerCount is the number of EventSynced that end it. It includes those of the snapshots that it has replaced.
+	markerCount int
+	isReplaced  bool
+}
+
+// waiter is one name of a snapshot.
+type waiter struct {
+	snapshot     *snapshot
+	subscription *subscription
+	entry        *entry
+}
+
+func (w waiter) isObsolete() bool { return w.snapshot.isReplaced || w.subscription.topic == nil }
+
+// walk collects the entries of a prefix, for each shard once its groups have listed them.
+type walk struct {
+	snapshot     *snapshot
+	subscription *subscription
+	// isPending has an element for each shard of the topic. pendingCount of them are set.
+	isPending    []bool
+	pendingCount int
+	nextIndex    int
+}
+
+// feed is the state of the snapshots of one watcher. It belongs to the engine's task.
+type feed struct {
+	snapshots fifo[*snapshot]
+	walks     []*walk
+	// backlog holds the waiters that have no read yet. At most window others have one.
+	backlog              fifo[waiter]
+	readingCount, window int
+	// These report that the watcher is in feeder.active or in feeder.blocked.
+	isActive, isBlocked bool
+}
+
+// feeder advances the snapshots at the pace of their consumers.
+type feeder struct {
+	*taskContext
+	reader    *reader
+	publisher *publisher
+	// active holds the watchers that may be able to continue, and blocked those that await a listing.
+	active  fifo[*Watcher]
+	blocked []*Watcher
+	// scannedCount is the work of this iteration.
+	scannedCount int
+}
+
+// startSnapshot delivers the current state of subscriptions, all of which w has, between two markers.
+func (f *feeder) startSnapshot(w *Watcher, subscriptions []*subscription) *snapshot {
+	f.sequence++
+	started := &snapshot{remainingCount: len(subscriptions), markerCount: 1}
+	for _, current := range subscriptions {
+		current.startSequence = f.sequence
+		shared := current.topic
+		if !shared.IsPrefix {
+			w.backlog.push(waiter{started, current, f.reader.getEntry(f.reader.makeLookup(shared.Name), shared.Name)})
+			continue
+		}
+		shardCount := shared.lastShard - shared.firstShard + 1
+		current.walk = &walk{
+			snapshot: started, subscription: current, isPending: slices.Repeat([]bool{true}, shardCount),
+			pendingCount: shardCount,
+		}
+		w.walks = append(w.walks, current.walk)
+		shared.requestBarrier(f.sequence)
+	}
+	w.snapshots.push(started)
+	f.publisher.stageDelivery(w, delivery{version: snapshotMarker})
+	f.activateWatcher(w)
+	return started
+}
+
+// restartSnapshots replaces the snapshots of w with one of all its subscriptions.
+func (f *feeder) restartSnapshots(w *Watcher) {
+	markerCount := 0
+	for w.snapshots.len() > 0 {
+		replaced := w.snapshots.pop()
+		replaced.isReplaced, markerCount = true, markerCount+replaced.markerCount
+	}
+	w.walks, w.backlog = nil, fifo[waiter]{}
+	f.startSnapshot(w, w.listSubscriptions()).markerCount += markerCount
+}
+
+func (f *feeder) activateWatcher(w *Watcher) {
+	if !w.isActive {
+		w.isActive = true
+		f.active.push(w)
+	}
+}
+
+// unblockWatchers follows a change of the listed barriers.
+func (f *feeder) unblockWatchers() {
+	for _, w := range f.blocked {
+		w.isBlocked = false
+		f.activateWatcher(w)
+	}
+	f.blocked = nil
+}
+
+// finishWaiter passes the result of its read to ended. result is nil if the read has failed.
+func (f *feeder) finishWaiter(ended waiter, result *version) {
+	w := ended.subscription.watcher
+	w.readingCount--
+	f.activateWatcher(w)
+	switch {
+	case ended.isObsolete():
+	case result == nil:
+		w.backlog.push(ended)
+		return
+	case result.kind == EventPut && ended.entry.changeSequence < ended.subscription.startSequence:
+		w.window = max(snapshotBytes/result.countBytes(), 1)
+		if !f.publisher.hasRoom(w, maxSnapshotBytes) {
+			w.backlog.push(ended)
+			return
+		}
+		f.publisher.stageDelivery(w, delivery{ended.subscription, result})
+	}
+	ended.snapshot.remainingCount--
+}
+
+// feedWatchers requests the next reads of the active watchers, and ends their complete snapshots.
+func (f *feeder) feedWatchers() {
+	f.scannedCount = 0
+	for remainingCount := f.active.len(); remainingCount > 0 && f.scannedCount < maxScannedCount; remainingCount-- {
+		w := f.active.pop()
+		w.isActive = false
+		f.feedWatcher(w)
+		for w.snapshots.len() > 0 && (*w.snapshots.peek(0)).remainingCount == 0 {
+			for range w.snapshots.pop().markerCount {
+				f.publisher.stageDelivery(w, delivery{version: syncedMarker})
+			}
+		}
+	}
+	if f.active.len() > 0 {
+		f.wakeAt(f.now)
+	}
+}
+
+func (f *feeder) feedWatcher(w *Watcher) {
+	if w.backlog.len() == 0 && len(w.walks) == 0 {
+		return
+	}
+	w.needsRoom.Store(true) // It precedes the check, so that a concurrent Take is not missed.
+	if !f.publisher.hasRoom(w, snapshotBytes) {
+		return
+	}
+	w.needsRoom.Store(false)
+	w.walks = slices.DeleteFunc(w.walks, func(current *walk) bool { return f.advanceWalk(w, current) })
+	isInterrupted := !f.canCollect(w)
+	for ; w.backlog.len() > 0 && w.readingCount < w.window; f.scannedCount++ {
+		if next := w.backlog.pop(); next.isObsolete() || next.entry.has(flagRemoved) {
+			next.snapshot.remainingCount--
+		} else {
+			w.readingCount++
+			f.reader.addWaiter(next)
+		}
+	}
+	switch {
+	case len(w.walks) == 0:
+	case isInterrupted && w.readingCount < w.window:
+		f.activateWatcher(w)
+	case !w.isBlocked:
+		w.isBlocked, f.blocked = true, append(f.blocked, w)
+	}
+}
+
+func (f *feeder) canCollect(w *Watcher) bool {
+	return w.backlog.len() < w.window && f.scannedCount < maxScannedCount
+}
+
+// advanceWalk collects the listed shards of current until w has a window of waiters.
+func (f *feeder) advanceWalk(w *Watcher, current *walk) (hasEnded bool) {
+	owner := current.subscription
+	for range current.isPending {
+		if owner.topic == nil || current.pendingCount == 0 || !f.canCollect(w) {
+			break
+		}
+		index := current.nextIndex
+		current.nextIndex = (index + 1) % len(current.isPending)
+		shard, barrier := owner.topic.firstShard+index, max(owner.startSequence, owner.topic.barrier)
+		if current.isPending[index] && f.reader.groups.hasListed(shard, barrier) {
+			current.isPending[index] = false
+			current.pendingCount--
+			f.collectShard(current, shard)
+		}
+	}
+	hasEnded = owner.topic == nil || current.pendingCount == 0
+	if hasEnded {
+		owner.walk = nil
+		current.snapshot.remainingCount--
+	}
+	return hasEnded
+}
+
+func (f *feeder) collectShard(current *walk, shard int) {
+	owner := current.subscription
+	f.scannedCount += 1 + f.reader.table.shards[shard].entryCount
+	for candidate := range f.reader.table.entries(shard) {
+		if owner.selector.Matches(candidate.name) {
+			owner.watcher.backlog.push(waiter{current.snapshot, owner, candidate})
+			current.snapshot.remainingCount++
+		}
+	}
+}
