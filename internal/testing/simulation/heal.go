@@ -123,6 +123,7 @@ func (r *run) restoreGroups() {
 		}
 	}
 	if r.awaitProgress("every member to serve", hasRecovered) && len(r.operator.lostGroups) > 0 {
+		r.settleWatchers()
 		r.acceptDataLoss(r.operator.lostGroups)
 	}
 }

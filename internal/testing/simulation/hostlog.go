@@ -88,7 +88,7 @@ func (p *relayProcess) newLogWriter() *hostlog.Writer {
 			nodeFileSystem, _ := c.findMachine(name).disk.MountProcess(nil)
 			return storage.NewDirectoryCheck(nodeFileSystem, dataDirectory)
 		},
-		MinFileBytes:   logFileBytes, MaxBytes: c.config.log.maxFileCount * logFileBytes,
+		MinFileBytes: logFileBytes, MaxBytes: c.config.log.maxFileCount * logFileBytes,
 		GracePeriod: c.config.log.gracePeriod, Logger: c.newLogger(p.address),
 	})
 }

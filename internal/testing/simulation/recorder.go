@@ -30,7 +30,8 @@ type operation struct {
 	clientID int
 	kind     coordinator.Kind
 	name     string
-	isScan   bool
+	// isScan is also set if isWatch is: no client has submitted the operation.
+	isScan, isWatch bool
 	// paddingBytes lengthens the value of a Put or PutAt.
 	paddingBytes int
 	// timestamp is the version of a PutAt or DeleteAt.
@@ -97,6 +98,8 @@ func (o *operation) String() string {
 		description += fmt.Sprintf(" timestamp=%d", o.timestamp)
 	}
 	switch {
+	case o.isWatch:
+		return description + " in a watch"
 	case o.isScan:
 		return description + " in a scan"
 	case o.location != nil:

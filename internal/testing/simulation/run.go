@@ -50,6 +50,7 @@ type run struct {
 
 	clockSteps clockSteps
 	operator   operator
+	watches    watchLoad
 	isHealed   bool
 	// isOver skips the remaining phases.
 	isOver bool
@@ -72,6 +73,7 @@ func newRun(seed uint64, trace io.Writer) *run {
 		r.counts["cluster: hash tags"]++
 		r.config.usesHashTags, r.config.shardCount = true, 1<<bits.Len(uint(r.config.shardCount-1))
 	}
+	r.watches.isEnabled = seed%watchSeedInterval == 2
 	r.drawNames("driver/")
 	r.drawFaults()
 	return r
@@ -197,6 +199,7 @@ func (r *run) runWithFaults() {
 	for r.Err() == nil && r.recorder.successCount < MinOperationCount &&
 		r.counts[operationCountName] < maxOperationCount && r.awaitClient() {
 		r.startRandomCall()
+		r.drawWatchAction()
 		r.RunFor(r.drawCallInterval())
 		if r.DrawBool(r.reclaimProbability) {
 			r.injectFault(reclaimAction)
@@ -242,6 +245,7 @@ func (r *run) countOutcomes() {
 	}
 	for _, counted := range r.recorder.operations {
 		switch {
+		case counted.isWatch:
 		case counted.isScan:
 			r.counts["outcome: name read by Scan"]++
 		case errors.Is(counted.err, register.ErrSuperseded):

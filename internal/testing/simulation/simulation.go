@@ -39,9 +39,10 @@ func Run(seed uint64, trace io.Writer) Result {
 	r := newRun(seed, trace)
 	defer r.Close()
 	for _, runPhase := range []func(){
-		r.formCluster, r.runWithFaults, r.healFaults, r.restoreGroups, r.checkNoWriteIsLost,
+		r.formCluster, r.runWithFaults, r.healFaults, r.restoreGroups, r.checkWatchersAreComplete,
+		r.checkNoWriteIsLost,
 		r.checkLimitsRefuseOnlyGrowth, r.finishCommands, r.checkClockStepsHaveNoLastingEffect,
-		r.checkEveryOperationFinishes, r.checkReplicasConverge,
+		r.checkEveryOperationFinishes, r.checkWatchersAreComplete, r.checkReplicasConverge,
 	} {
 		if r.Err() == nil && !r.isOver {
 			runPhase()
