@@ -41,6 +41,8 @@ func (p *publisher) publishDeliveries() {
 	maxBytes := p.config.MaxPendingBytes
 	for _, w := range p.watchers {
 		w.mutex.Lock()
+		// The new deliveries do not count, so that no burst ends a consumer that has taken the previous ones.
+		pendingBytes := w.queue.pendingBytes.Load()
 		if w.err == nil {
 			w.queue.appendDeliveries(w.staged, w.stagedBytes, maxBytes, p.now)
 		}
@@ -51,7 +53,7 @@ func (p *publisher) publishDeliveries() {
 			w.staged = nil
 		}
 		w.staging = staging{staged: w.staged[:0]}
-		if pendingBytes := w.queue.pendingBytes.Load(); pendingBytes > int64(maxBytes) {
+		if pendingBytes > int64(maxBytes) {
 			w.fail(fmt.Errorf("%w: the consumer is too slow: the latest versions of its changed names have %d bytes, "+
 				"the limit is %d", ErrLimit, pendingBytes, maxBytes))
 		} else {

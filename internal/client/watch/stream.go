@@ -79,6 +79,9 @@ func (s *stream) handleFrame(frame []byte, now time.Duration) (hints []byte, err
 			s.queueCommand(wire.WatchCommand{Action: wire.WatchSubscribe, Selector: key})
 		}
 	}
+	if header.ID > 1 && reply.PlacementDigest != s.placementDigest {
+		s.syncTime = 0 // The last exchange has preceded this placement.
+	}
 	if state := (memberState{header.Stamp, reply.Barrier, reply.PlacementDigest}); state != s.memberState {
 		s.memberState, s.group.isChanged = state, true
 	}

@@ -323,7 +323,7 @@ func TestWatchDeliversCreateBelowReclaimedDeletion(t *testing.T) {
 		queries := s.holdPackets(isFrom(engine.client.Address), isQuery)
 		s.reclaimTombstones()
 
-		s.holdPackets(hasKind(wire.KindStore), isTo(d, e))
+		s.holdPackets(isFrom(writer.Address), hasKind(wire.KindStore), isTo(d, e))
 		stores := s.holdPackets(hasKind(wire.KindStore), isTo(b, c))
 		writer.timeout = livenessTimeout / 2
 		create := writer.startOperation(coordinator.KindCreate, testName)

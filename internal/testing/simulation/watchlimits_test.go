@@ -55,6 +55,7 @@ func TestPausedWatchClientDelaysNoWriteAndMissesNone(t *testing.T) {
 		w := s.syncWatcher(engine, allNames)
 		engine.client.Pause()
 		s.putNames(writer, strings.Repeat("x", register.MaxNameBytes-4), 2200, 0)
+		s.RunFor(settleDuration)
 		engine.client.Resume()
 		s.expectComplete(w, 3*time.Second)
 		if stats := engine.Stats(); stats.StreamRestartCount != quorum.MemberCount {
@@ -97,7 +98,9 @@ func TestWatchSnapshotMayExceedLimitButChangesMayNot(t *testing.T) {
 		slow.pause()
 		slow.expectsError = true
 		s.putNames(writer, "driver/", nameCount, valueBytes)
-		s.expectComplete(fast, time.Second)
+		s.RunFor(eventDelay)
+		s.putNames(writer, "driver/", 1, 0)
+		s.expectComplete(fast, eventDelay)
 		s.expectWatchError(slow, watch.ErrLimit, "the limit is 4194304")
 	})
 }
