@@ -15,6 +15,7 @@ var frameKindNames = map[wire.Kind]string{
 	wire.Transfer.Kind: "transfer",
 	wire.Move.Kind:     "move",
 	wire.Forward.Kind:  "forward",
+	wire.KindWatch:     "watch",
 	wire.KindHostQuery: "host query", wire.KindHostStore: "host store",
 }
 
