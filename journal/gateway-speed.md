@@ -73,6 +73,8 @@ ran on the machine. The builds precede the two corrections of the previous secti
 | Values of 16 KiB | 4 | 11.9 (9.3–13.4) | 11.9 (10.1–12.9) |
 | Values of 1 MiB | 4 | 0.31 (0.22–0.43) | 0.36 (0.22–0.40) |
 
+Those callers saturate the gateway. Below saturation, large values were slower with the reactor (`large-values.md`).
+
 On a machine that is short of cores, one thread gets a smaller share than several. At full size with 9 or more cores of other load, gateways with the final rules took 0.73 to 0.85 cores
 against 0.97 and 1.17 without a reactor, but their read time was 5.0 to 5.4 ms against 4.0, and their input stage had a p99 of 7 to 9 ms against 4.
 

@@ -130,4 +130,6 @@ Medians of three alternating runs of d17c174 on an EPYC, p50 in ms for reads / w
 | The same through a Go client | 1.2 / 3.3 | 1.1 / 3.1 |
 | Five nodes on two cores, 60,000 operations/s | 1.8 / 3.9 | 1.5 / 3.5 |
 | Values of 16 KiB, 16,000 operations/s | 7.3 / 17 | 5.9 / 16, with a read p99 of 18 instead of 12 |
-| Values of 1 MiB, 200 operations/s | 5.9 / 11 | **8.4 / 13**; the cause is not known |
+| Values of 1 MiB, 200 operations/s | 5.9 / 11 | **8.4 / 13** |
+
+The gateway's reactor caused both regressions. `large-values.md` has the fixes, after which both loads are faster than in 0.4.0.
