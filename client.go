@@ -5,7 +5,6 @@
 package quoreg
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -45,20 +44,6 @@ type Config struct {
 	Zone string
 	// Logger, if set, gets a record when a replica becomes slow or recovers.
 	Logger *slog.Logger
-}
-
-// Result is the outcome of reading one name.
-type Result struct {
-	Value []byte
-	Err   error
-}
-
-// Entry is a name with its value.
-type Entry struct {
-	Name  string
-	Value []byte
-	// Timestamp, unless zero, makes PutMany write the entry as PutAt does. Scan leaves it zero.
-	Timestamp time.Time
 }
 
 type (
@@ -127,8 +112,14 @@ func normalizeSeeds(seeds []string) (addresses []string, err error) {
 func (c *Client) Get(ctx context.Context, name string) ([]byte, error) {
 	request := c.runOne(ctx, coordinator.KindGet, name, nil)
 	defer request.release()
-	result := getResult(&request.Operations[0])
-	return result.Value, result.Err
+	return getValue(&request.Operations[0])
+}
+
+// GetEntry is Get with the Version and the Deadline of the value.
+func (c *Client) GetEntry(ctx context.Context, name string) (Entry, error) {
+	request := c.runOne(ctx, coordinator.KindGet, name, nil)
+	defer request.release()
+	return getEntry(&request.Operations[0])
 }
 
 // GetMany reads names concurrently and returns their results in order. It is not a snapshot.
@@ -151,7 +142,7 @@ func (c *Client) GetMany(ctx context.Context, names []string) []Result {
 	results := make([]Result, len(names))
 	longestValueBytes := 0
 	for index := range results {
-		results[index] = getResult(&request.Operations[index])
+		results[index].setFrom(&request.Operations[index])
 		if length := len(results[index].Value); length <= maxBlockValueBytes {
 			longestValueBytes = max(longestValueBytes, length)
 		}
@@ -162,9 +153,22 @@ func (c *Client) GetMany(ctx context.Context, names []string) []Result {
 	return results
 }
 
-// Put sets the value of name, which it creates if absent.
+// Put sets the value of name, which it creates if absent. The value does not expire; PutEntry can give it a TTL.
 func (c *Client) Put(ctx context.Context, name string, value []byte) error {
 	return c.write(ctx, coordinator.KindPut, name, value)
+}
+
+// PutEntry is Put, or PutAt if entry has a Timestamp, for a value that may have a TTL or a Deadline. A value that has
+// expired is absent, as after a Delete. Its expiry never removes a later write.
+func (c *Client) PutEntry(ctx context.Context, entry Entry) error {
+	if err := entry.validate(); err != nil {
+		return err
+	}
+	request := acquireRequest(1)
+	defer request.release()
+	request.addEntry(&entry)
+	c.run(ctx, request)
+	return request.Operations[0].Err
 }
 
 // PutAt sets the value of name unless name holds a later version, in which case it returns ErrSuperseded. A Put or
@@ -194,12 +198,6 @@ func (c *Client) writeAt(
 	return request.Operations[0].Err
 }
 
-// convertTimestamp returns Unix microseconds. It clamps the times that would overflow, all of which are invalid.
-func convertTimestamp(timestamp time.Time) uint64 {
-	const maxSeconds = 1 << 42
-	return uint64(min(max(timestamp.Unix(), 0), maxSeconds))*1e6 + uint64(timestamp.Nanosecond())/1e3
-}
-
 // Create gives name an empty value if it is absent. It never overwrites a value, and cannot report who was first.
 func (c *Client) Create(ctx context.Context, name string) error {
 	return c.write(ctx, coordinator.KindCreate, name, nil)
@@ -214,7 +212,7 @@ func (c *Client) Delete(ctx context.Context, name string) error {
 func (c *Client) Lookup(ctx context.Context, name string) (Location, error) {
 	request := c.runOne(ctx, coordinator.KindLookup, name, nil)
 	defer request.release()
-	if err := getResult(&request.Operations[0]).Err; err != nil {
+	if _, err := getValue(&request.Operations[0]); err != nil {
 		return Location{}, err
 	}
 	return *request.Operations[0].Location(), nil
@@ -233,7 +231,7 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error
 				if entry.Record.IsTombstone() {
 					continue
 				}
-				if !yield(Entry{Name: string(entry.Record.Name()), Value: bytes.Clone(entry.Record.Value())}, nil) {
+				if !yield(copyEntry(entry.Record), nil) {
 					return
 				}
 			}

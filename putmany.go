@@ -13,7 +13,6 @@ import (
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
 // One PutMany has at most putWindowBytes of values in flight for a group, and movingWindowBytes for the shards that
@@ -48,8 +47,9 @@ type coveredEntry struct{ entryIndex, operationIndex int }
 
 var putPlanPool = sync.Pool{New: func() any { return &putPlan{seed: maphash.MakeSeed()} }}
 
-// PutMany writes entries concurrently and returns their errors in order. It is not a transaction. Entries with the
-// same name take effect in order. Those that have a Timestamp need one round each, and all rounds share one timeout.
+// PutMany writes entries concurrently, each as PutEntry does, and returns their errors in order. It is not a
+// transaction. Entries with the same name take effect in order. Those that have a Timestamp need one round each, and
+// all rounds share one timeout.
 func (c *Client) PutMany(ctx context.Context, entries []Entry) []error {
 	if err := c.checkNameCount(len(entries)); err != nil {
 		return slices.Repeat([]error{err}, len(entries))
@@ -58,7 +58,7 @@ func (c *Client) PutMany(ctx context.Context, entries []Entry) []error {
 	plan, _ := putPlanPool.Get().(*putPlan)
 	defer putPlanPool.Put(plan)
 	for index := range entries {
-		failures[index] = register.ValidateValueLength(len(entries[index].Value))
+		failures[index] = entries[index].validate()
 		if failures[index] == nil {
 			plan.pending = append(plan.pending, index)
 		}
@@ -137,7 +137,8 @@ func (c putCall) runRequest(ctx context.Context, plan *putPlan, request *request
 // hasShorterEntry reports whether a refusal of the current request could leave entries for selectRepeatedEntries.
 func (p *putPlan) hasShorterEntry(entries []Entry, current *request) bool {
 	return len(p.covered) > len(current.Operations) && slices.ContainsFunc(p.covered, func(covered coveredEntry) bool {
-		return len(entries[covered.entryIndex].Value) < len(current.Operations[covered.operationIndex].Value)
+		operation := &current.Operations[covered.operationIndex]
+		return entries[covered.entryIndex].getContentBytes() < operation.Expiry.GetContentBytes(operation.Value)
 	})
 }
 
@@ -145,11 +146,12 @@ func (p *putPlan) hasShorterEntry(entries []Entry, current *request) bool {
 // they were combined with. For each name they end at its last shortest entry, whose result is final: the others are at
 // least as long if it is refused, and the later ones would add data if it is stored.
 func (p *putPlan) selectRepeatedEntries(entries []Entry, ended *request) (repeated []int) {
-	getLength := func(entryIndex int) int { return len(entries[entryIndex].Value) }
+	getLength := func(entryIndex int) int { return entries[entryIndex].getContentBytes() }
 	shortestByOperation := make(map[int]int)
 	for _, covered := range p.covered {
 		operation := &ended.Operations[covered.operationIndex]
-		if !errors.Is(operation.Err, ErrNoSpace) || getLength(covered.entryIndex) >= len(operation.Value) {
+		if !errors.Is(operation.Err, ErrNoSpace) ||
+			getLength(covered.entryIndex) >= operation.Expiry.GetContentBytes(operation.Value) {
 			continue
 		}
 		shortest, exists := shortestByOperation[covered.operationIndex]
@@ -189,12 +191,11 @@ func (p *putPlan) buildRequest(entries []Entry, windowBytes int) *request {
 		switch {
 		case !planned.isUsed:
 			planned.isUsed, planned.operationIndex = true, uint16(len(request.Operations))
-			if operation := request.add(coordinator.KindPut, entry.Name, entry.Value); !entry.Timestamp.IsZero() {
-				operation.Kind, operation.Timestamp = coordinator.KindPutAt, convertTimestamp(entry.Timestamp)
-			}
+			request.addEntry(entry)
 		case !planned.isPostponed && entry.Timestamp.IsZero() &&
 			request.Operations[planned.operationIndex].Kind == coordinator.KindPut:
-			request.Operations[planned.operationIndex].Value = entry.Value
+			combined := &request.Operations[planned.operationIndex]
+			combined.Value, combined.Expiry = entry.Value, entry.getExpiry()
 		default:
 			planned.isPostponed, postponed = true, append(postponed, entryIndex)
 			continue

@@ -53,6 +53,13 @@ func (r *request) add(kind coordinator.Kind, name string, value []byte) *coordin
 	return operation
 }
 
+// addEntry adds the write of entry.
+func (r *request) addEntry(entry *Entry) {
+	kind, timestamp := entry.getWrite()
+	operation := r.add(kind, entry.Name, entry.Value)
+	operation.Timestamp, operation.Expiry = timestamp, entry.getExpiry()
+}
+
 // checkNameCount refuses a request for nameCount names that exceeds the limit or finds every queue full.
 func (c *Client) checkNameCount(nameCount int) error {
 	if err := register.ValidateNameCount(nameCount); err != nil {
@@ -111,16 +118,4 @@ func (c *Client) write(ctx context.Context, kind coordinator.Kind, name string, 
 	r := c.runOne(ctx, kind, name, value)
 	defer r.release()
 	return r.Operations[0].Err
-}
-
-func getResult(operation *coordinator.Operation) Result {
-	switch {
-	case operation.Err != nil:
-		return Result{Err: operation.Err}
-	case !operation.Found:
-		return Result{Err: ErrNotFound}
-	case operation.Value == nil:
-		return Result{Value: []byte{}}
-	}
-	return Result{Value: operation.Value}
 }

@@ -32,10 +32,20 @@ var sharedCallPool = sync.Pool{New: func() any {
 	return call
 }}
 
-// SubmitAsync starts one operation with a copy of value, and with Config.Timeout. It never waits for the network.
-// timestamp is Operation.Timestamp.
-func (c *Coordinator) SubmitAsync(kind Kind, name string, value []byte, timestamp uint64, callback Callback) {
-	operations := [1]Operation{{Kind: kind, Name: name, Value: value, Timestamp: timestamp}}
+// AsyncInput holds the fields of an Operation that SubmitAsync sets.
+type AsyncInput struct {
+	Kind      Kind
+	Name      string
+	Value     []byte
+	Timestamp uint64
+	Expiry    Expiry
+}
+
+// SubmitAsync starts one operation with a copy of input.Value, and with Config.Timeout. It never waits for the network.
+func (c *Coordinator) SubmitAsync(input AsyncInput, callback Callback) {
+	operations := [1]Operation{{
+		Kind: input.Kind, Name: input.Name, Value: input.Value, Timestamp: input.Timestamp, Expiry: input.Expiry,
+	}}
 	operation := &operations[0]
 	if c.startOperations(operations[:]) {
 		err := c.selectLoop(operation).inbox.submitAsync(operation, callback)

@@ -54,8 +54,9 @@ func TestOperationsOfASharedCallCompleteSeparately(t *testing.T) {
 				var reads, writes resultRecorder
 				n.coordinator.loops[0].mutex.Lock() // The operations accumulate in the inbox.
 				for index := range nameCount {
-					n.coordinator.SubmitAsync(KindGet, fmt.Sprint("read/", index), nil, 0, &reads)
-					n.coordinator.SubmitAsync(KindPut, fmt.Sprint("write/", index), []byte("value"), 0, &writes)
+					n.coordinator.SubmitAsync(AsyncInput{Kind: KindGet, Name: fmt.Sprint("read/", index)}, &reads)
+					write := AsyncInput{Kind: KindPut, Name: fmt.Sprint("write/", index), Value: []byte("value")}
+					n.coordinator.SubmitAsync(write, &writes)
 				}
 				n.coordinator.loops[0].mutex.Unlock()
 				time.Sleep(minHedgeDelay)
@@ -80,16 +81,16 @@ func (released blockingCallback) HandleResult(*Operation) { <-released }
 func TestAsyncOperationKeepsItsOwnTimeoutWhileTheLoopIsStalled(t *testing.T) {
 	runScript(t, Config{}, func(t *testing.T, n *scriptedNetwork) {
 		released := make(blockingCallback)
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, released)
+		n.coordinator.SubmitAsync(AsyncInput{Kind: KindGet, Name: "driver"}, released)
 		time.Sleep(DefaultTimeout / 2)
 		var earlier, later resultRecorder
 		// While this operation is pending, no caller runs an iteration.
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &earlier)
+		n.coordinator.SubmitAsync(AsyncInput{Kind: KindGet, Name: "driver"}, &earlier)
 		time.Sleep(DefaultTimeout)
 
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &earlier)
+		n.coordinator.SubmitAsync(AsyncInput{Kind: KindGet, Name: "driver"}, &earlier)
 		time.Sleep(2 * DefaultTimeout)
-		n.coordinator.SubmitAsync(KindGet, "driver", nil, 0, &later)
+		n.coordinator.SubmitAsync(AsyncInput{Kind: KindGet, Name: "driver"}, &later)
 		close(released)
 		earlier.checkResults(t, 2, register.ErrUnavailable)
 		time.Sleep(DefaultTimeout - time.Nanosecond)

@@ -24,6 +24,14 @@ func (e Expiry) CountFrom(startTime uint64) Expiry {
 	return ExpireAt(min(startTime, register.MaxDeadline) + uint64(-e))
 }
 
+// GetContentBytes returns the size of value and of its deadline in a record.
+func (e Expiry) GetContentBytes(value []byte) int {
+	if e != 0 {
+		return len(value) + register.DeadlineBytes
+	}
+	return len(value)
+}
+
 // Deadline returns the deadline in Unix microseconds of the value that a successful operation has read or stored, or 0
 // if it has none.
 func (o *Operation) Deadline() uint64 {
@@ -38,14 +46,6 @@ func (o *Operation) Deadline() uint64 {
 
 // IsExpiringWrite reports whether the operation's own version has a deadline.
 func (o *Operation) IsExpiringWrite() bool { return o.Expiry != 0 && o.Kind.HasInputValue() }
-
-// getInputBytes returns the size of the value and the deadline of the operation's own version.
-func (o *Operation) getInputBytes() int {
-	if o.IsExpiringWrite() {
-		return len(o.Value) + register.DeadlineBytes
-	}
-	return len(o.Value)
-}
 
 // resolveTTL converts the TTL of a Put to its deadline, by the third lowest clock of round. With at most two wrong
 // clocks, that is not below a right one. If it may be far above, resolveTTL asks the other members first.

@@ -71,7 +71,8 @@ func (b *RequestBuilder) Add(operation *Operation) (entryIndex int) {
 func (b *RequestBuilder) AddReservation(operation *Operation, entryIndex int) (addedBytes int) {
 	shared := &b.entries[entryIndex]
 	if !operation.Kind.IsRead() {
-		addedBytes = max(0, register.RecordHeaderBytes+len(operation.Name)+operation.getInputBytes()-shared.writeBytes)
+		contentBytes := operation.Expiry.GetContentBytes(operation.Value)
+		addedBytes = max(0, register.RecordHeaderBytes+len(operation.Name)+contentBytes-shared.writeBytes)
 		shared.writeBytes += addedBytes
 	}
 	if shared.writeBytes > 0 && !shared.hasSizeEntry && shared.representative.asksForValue() &&
