@@ -40,10 +40,14 @@ type memoryBackend struct {
 	mutex      sync.Mutex
 	values     map[string]string
 	timestamps map[string]uint64 // The versions that PutAts have stored.
+	deadlines  map[string]coordinator.Expiry
 }
 
 func newMemoryBackend() *memoryBackend {
-	return &memoryBackend{values: make(map[string]string), timestamps: make(map[string]uint64)}
+	return &memoryBackend{
+		values: make(map[string]string), timestamps: make(map[string]uint64),
+		deadlines: make(map[string]coordinator.Expiry),
+	}
 }
 
 func newHoldingBackend() *memoryBackend {
@@ -70,6 +74,7 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 	for _, index := range rand.Perm(len(call.Operations)) {
 		operation := &call.Operations[index]
 		name := strings.Clone(operation.Name)
+		b.prepareExpiry(name, operation)
 		value, isFound := b.values[name]
 		switch operation.Found, operation.Err = isFound, injectedErrors[name]; {
 		case operation.Err != nil:
@@ -77,12 +82,13 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 			operation.Err = coordinator.ErrAbandoned
 		case operation.Kind == coordinator.KindPut:
 			b.values[name], b.timestamps[name] = string(operation.Value), 0
+			b.deadlines[name] = operation.Expiry
 		case operation.Kind.IsTimestamped():
 			operation.Err = b.storeVersion(name, operation)
 		case operation.Kind == coordinator.KindCreate:
 			b.values[name] = value
 		case operation.Kind == coordinator.KindDelete:
-			delete(b.values, name)
+			b.deleteValue(name)
 		case operation.Kind == coordinator.KindLookup:
 			operation.SetLocation(&coordinator.Location{Shard: 7, Group: "g", Replicas: []string{"r"}})
 		case operation.Kind == coordinator.KindExists:
@@ -92,6 +98,23 @@ func (b *memoryBackend) executeCall(call *coordinator.Call) {
 			operation.Value = append(operation.Value[:0], value...)
 		}
 	}
+}
+
+// prepareExpiry removes an overdue value of name, and gives operation the deadline that it reads or stores.
+func (b *memoryBackend) prepareExpiry(name string, operation *coordinator.Operation) {
+	if deadline := b.deadlines[name]; deadline != 0 && uint64(deadline) <= readWallClock() {
+		b.deleteValue(name)
+	}
+	if operation.Kind.IsRead() {
+		operation.Expiry = b.deadlines[name]
+	} else {
+		operation.Expiry = operation.Expiry.CountFrom(readWallClock())
+	}
+}
+
+func (b *memoryBackend) deleteValue(name string) {
+	delete(b.values, name)
+	delete(b.deadlines, name)
 }
 
 func (b *memoryBackend) storeVersion(name string, operation *coordinator.Operation) error {
@@ -105,8 +128,9 @@ func (b *memoryBackend) storeVersion(name string, operation *coordinator.Operati
 		return register.ErrSuperseded
 	}
 	b.values[name], b.timestamps[name] = value, timestamp
+	b.deadlines[name] = operation.Expiry
 	if operation.Kind.IsDelete() {
-		delete(b.values, name)
+		b.deleteValue(name)
 	}
 	return nil
 }

@@ -25,14 +25,17 @@ type access struct {
 	isFound    bool // isFound is true if the name existed or, for a PutAt, took its version.
 	isRunnable bool // isRunnable is true if the access is first in its name's queue and is not submitted.
 	ownsResult bool // ownsResult is true if value is counted in the result budget.
-	nameHash   uint32
-	name       string
-	value      []byte // value is the argument of a Put, the result of a Get, or the JSON result of a Lookup.
-	timestamp  uint64 // timestamp is the version of a PutAt, in Unix microseconds.
-	err        error
-	batch      *batch
-	next       *access // next is the connection's next access to name.
-	bucketNext *access // bucketNext is the next entry in the same bucket of the nameTable.
+	// needsTimestamp is true for a Get whose reply includes the timestamp of the version.
+	needsTimestamp bool
+	nameHash       uint32
+	name           string
+	value          []byte             // value is the argument of a Put, the result of a Get, or the JSON result of a Lookup.
+	timestamp      uint64             // timestamp is the version of a PutAt or the result of needsTimestamp, in Unix microseconds.
+	expiry         coordinator.Expiry // expiry is the argument of a Put or PutAt, or the deadline that a read has found.
+	err            error
+	batch          *batch
+	next           *access // next is the connection's next access to name.
+	bucketNext     *access // bucketNext is the next entry in the same bucket of the nameTable.
 }
 
 // batch holds consecutive commands of one connection. Its accesses are in command order, and do not move once the

@@ -74,8 +74,7 @@ func TestConnectionCommands(t *testing.T) {
 func TestRefusedCommandsNeverRun(t *testing.T) {
 	checkPipeline(t, Config{}, []exchange{
 		{"SET a 1 nx", "-ERR SET with NX is not supported: it needs read-modify-write"},
-		{"SET a 1 EX 5", "-ERR SET with EX is not supported: names have no expiry"},
-		{"SET a 1 2", `-ERR syntax error at "2"`},
+		{"SET a 1 2", "-ERR syntax error\r\n"},
 		{"INCR a", "-ERR INCR is not supported: it needs read-modify-write"},
 		{"MSET a 1 b 2", "-ERR MSET is not supported: it needs atomicity across names"},
 		{"multi", "-ERR MULTI is not supported"},

@@ -28,6 +28,8 @@ type commandSpec struct {
 	isBlocking bool
 	kind       coordinator.Kind
 	reply      replyKind
+	// ttlFormat is set for a Put whose second argument is a TTL.
+	ttlFormat timeFormat
 }
 
 // getNames returns the arguments that are names. It requires a data command with at least one argument.
@@ -41,7 +43,7 @@ func (s *commandSpec) getNames(arguments [][]byte) [][]byte {
 // commandSpecs is searched in order, so the most frequent commands are first.
 var commandSpecs [commandSpecCount]commandSpec
 
-const commandSpecCount = 36
+const commandSpecCount = 41
 
 // COMMAND lists commandSpecs, so an initializer expression would be a reference cycle.
 func init() {
@@ -49,7 +51,10 @@ func init() {
 		newDataSpec("get", 1, 1, coordinator.KindGet, replyValue),
 		newDataSpec("set", 2, unlimited, coordinator.KindPut, replyOK),
 		newDataSpec("mget", 1, unlimited, coordinator.KindGet, replyValueArray),
-		newDataSpec("quoreg.setat", 3, 3, coordinator.KindPutAt, replyFoundCount),
+		newDataSpec("quoreg.setat", 3, unlimited, coordinator.KindPutAt, replyFoundCount),
+		newExpiringSetSpec("setex", relativeSeconds),
+		newExpiringSetSpec("psetex", relativeMilliseconds),
+		newDataSpec("quoreg.getat", 1, 1, coordinator.KindGet, replyTimestampedValue),
 		newDataSpec("del", 1, unlimited, coordinator.KindDelete, replyFoundCount),
 		newDataSpec("quoreg.delat", 2, 2, coordinator.KindDeleteAt, replyFoundCount),
 		newDataSpec("unlink", 1, unlimited, coordinator.KindDelete, replyFoundCount),
@@ -57,8 +62,10 @@ func init() {
 		newDataSpec("mset", 2, unlimited, coordinator.KindPut, replyOK),
 		newDataSpec("type", 1, 1, coordinator.KindExists, replyType),
 		newDataSpec("strlen", 1, 1, coordinator.KindGet, replyValueLength),
-		newDataSpec("ttl", 1, 1, coordinator.KindExists, replyTimeToLive),
-		newDataSpec("pttl", 1, 1, coordinator.KindExists, replyTimeToLive),
+		newDataSpec("ttl", 1, 1, coordinator.KindExists, replyTTLSeconds),
+		newDataSpec("pttl", 1, 1, coordinator.KindExists, replyTTLMilliseconds),
+		newDataSpec("expiretime", 1, 1, coordinator.KindExists, replyDeadlineSeconds),
+		newDataSpec("pexpiretime", 1, 1, coordinator.KindExists, replyDeadlineMilliseconds),
 		newDataSpec("quoreg.create", 1, 1, coordinator.KindCreate, replyOK),
 		newDataSpec("quoreg.lookup", 1, 1, coordinator.KindLookup, replyValue),
 		newBlockingSpec("scan", 1, unlimited, handleScan),
@@ -110,6 +117,12 @@ func newDataSpec(name string, minCount, maxCount int, kind coordinator.Kind, rep
 		name: name, minArgumentCount: minCount, maxArgumentCount: maxCount,
 		kind: kind, reply: reply,
 	}
+}
+
+func newExpiringSetSpec(name string, ttlFormat timeFormat) commandSpec {
+	spec := newDataSpec(name, 3, 3, coordinator.KindPut, replyOK)
+	spec.ttlFormat = ttlFormat
+	return spec
 }
 
 // findCommandSpec ignores the case of name, and returns nil for an unsupported command.

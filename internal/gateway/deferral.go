@@ -13,18 +13,17 @@ import (
 // Invariant: a late write replaces a later one only once the client's send buffer has been empty. That also holds for
 // the writes that are queued behind a deferred one, so the wait lets none of them pass a close.
 type deferredWrite struct {
-	run                   run
-	kind                  coordinator.Kind
-	value                 []byte
-	timestamp, minCounter uint64
-	deadline              time.Duration
+	run        run
+	input      operationInput
+	minCounter uint64
+	deadline   time.Duration
 	// startTime is 0 until the end of the turn that has added the write, because that turn may yet read the socket.
 	startTime, maxStartTime time.Duration
 }
 
 func (s *scheduler) deferWrite(ended run, operation *coordinator.Operation, deadline time.Duration) {
 	s.deferredWrites = append(s.deferredWrites, deferredWrite{
-		run: ended, kind: operation.Kind, value: operation.Value, timestamp: operation.Timestamp,
+		run: ended, input: getOperationInput(operation),
 		minCounter: cmp.Or(operation.MinCounter, operation.HighestCounter()+1),
 		deadline:   deadline, maxStartTime: s.clock.now + s.clock.getMaxDeferralTime(),
 	})
@@ -42,7 +41,7 @@ func (s *scheduler) startDeferredWrites() {
 			break
 		}
 		open := s.calls.getOpenCall(next.run.first, next.deadline)
-		open.addOperation(next.run, next.kind, next.value, next.timestamp)
+		open.addOperation(next.run, next.input)
 		open.isRetry, open.Operations[len(open.runs)-1].MinCounter = true, next.minCounter
 		s.deferredWrites = s.deferredWrites[1:]
 	}

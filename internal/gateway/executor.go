@@ -3,11 +3,8 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"strconv"
 
-	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/resp"
-	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -127,23 +124,8 @@ func (e *executor) startCommand(spec *commandSpec, name []byte, arguments [][]by
 	return nil
 }
 
-func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) (err error) {
-	names, value, timestamp := spec.getNames(arguments), []byte(nil), uint64(0)
-	switch spec.kind {
-	case coordinator.KindPut:
-		if len(arguments) > 2 {
-			return refuseExtraArguments(spec, arguments[2:])
-		}
-		value = arguments[1]
-	case coordinator.KindPutAt:
-		value = arguments[2]
-	}
-	if spec.kind.IsTimestamped() {
-		timestamp, err = parseTimestamp(arguments[1])
-		if err != nil {
-			return err
-		}
-	}
+func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) error {
+	names := spec.getNames(arguments)
 	for _, name := range names {
 		if err := register.ValidateNameLength(len(name)); err != nil {
 			return err
@@ -152,24 +134,20 @@ func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) (err er
 	if index := e.session.user.FindDeniedName(spec.aclCommand, names); index >= 0 {
 		return e.session.refuseName(spec.name, names[index])
 	}
+	parsed, err := spec.parseArguments(arguments)
+	if err != nil {
+		return err
+	}
 	open := e.builder.getOpenBatch(len(names))
 	open.accesses = reserveCapacity(open.accesses, len(names))
 	prefetchCapacity(open.accesses, len(names)+prefetchedCommandCount)
 	for _, name := range names {
-		open.addAccess(spec.kind, name, value).timestamp = timestamp
+		added := open.addAccess(spec.kind, name, parsed.value)
+		added.timestamp, added.expiry = parsed.timestamp, parsed.expiry
+		added.needsTimestamp = spec.reply == replyTimestampedValue
 	}
 	e.builder.addCommand(command{spec: spec, reply: spec.reply, version: e.session.version, accessCount: len(names)})
 	return nil
-}
-
-// parseTimestamp leaves the upper bound to the coordinator, which knows the clocks of the members.
-func parseTimestamp(text []byte) (uint64, error) {
-	timestamp, err := strconv.ParseUint(string(text), 10, 63)
-	if err != nil || timestamp < abd.MinTimestamp {
-		return 0, fmt.Errorf("%w: timestamp %.64q, expected a time since 2001 as an integer of Unix microseconds",
-			register.ErrInvalidArgument, text)
-	}
-	return timestamp, nil
 }
 
 func (e *executor) runHandler(spec *commandSpec, arguments [][]byte) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/glob"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -102,7 +101,7 @@ func (s *commandSpec) appendDescription(buffer []byte) []byte {
 		}
 		if s.name == "mset" {
 			positions = [3]int{1, -1, 2}
-		} else if s.maxArgumentCount == unlimited && s.kind != coordinator.KindPut {
+		} else if s.maxArgumentCount == unlimited && !s.kind.HasInputValue() {
 			positions[1] = -1
 		}
 	}

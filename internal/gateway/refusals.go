@@ -9,10 +9,9 @@ import (
 	"github.com/korimo/quoreg/internal/gateway/glob"
 )
 
-// refusal explains why registers cannot support some commands and SET options, and what to use instead.
+// refusal explains why registers cannot support some commands, and what to use instead.
 type refusal struct {
 	commands    []string // commands holds glob patterns.
-	setOptions  []string
 	explanation string
 }
 
@@ -21,16 +20,22 @@ const multipleNameExplanation = "it needs atomicity across names; use a pipeline
 const transactionExplanation = "there are no transactions; " +
 	"use a pipeline without MULTI (in redis-py, pipeline(transaction=False))"
 
+const readModifyWriteExplanation = "it needs read-modify-write, which registers cannot do; give each name one owner " +
+	"that uses GET and SET, or use QUOREG.SETAT to keep the latest version, or QUOREG.CREATE to create an empty name"
+
+const expiryChangeExplanation = "a value and its deadline are one version, and changing only one needs " +
+	"read-modify-write; write both with SET name value EX seconds, keep a deadline with PEXPIRETIME and PXAT, " +
+	"or remove it with a plain SET"
+
+var errMultipleNames = errors.New("MSET is not supported: " + multipleNameExplanation + ", or MSET with one name")
+
 var refusals = []refusal{{
 	commands: strings.Fields(`APPEND BITFIELD DECR DECRBY DELEX DELIFEQ GETDEL GETSET INCR INCRBY INCRBYFLOAT SETBIT
 		SETNX SETRANGE EVAL EVAL_RO EVALSHA EVALSHA_RO FCALL FCALL_RO FUNCTION SCRIPT`),
-	setOptions: strings.Fields("NX XX GET IFEQ IFNE"),
-	explanation: "it needs read-modify-write, which registers cannot do; give each name one owner that uses GET " +
-		"and SET, or use QUOREG.SETAT to keep the latest version, or QUOREG.CREATE to create an empty name",
+	explanation: readModifyWriteExplanation,
 }, {
-	commands:    strings.Fields("EXPIRE EXPIREAT EXPIRETIME GETEX PERSIST PEXPIRE PEXPIREAT PEXPIRETIME PSETEX SETEX"),
-	setOptions:  strings.Fields("EX PX EXAT PXAT KEEPTTL"),
-	explanation: "names have no expiry; store a timestamp in the value, and use DEL",
+	commands:    strings.Fields("EXPIRE EXPIREAT GETEX PERSIST PEXPIRE PEXPIREAT"),
+	explanation: expiryChangeExplanation,
 }, {
 	commands:    strings.Fields("COPY MOVE MSETEX MSETNX RENAME RENAMENX"),
 	explanation: multipleNameExplanation,
@@ -77,14 +82,10 @@ var refusals = []refusal{{
 // trackTransaction follows the rejection of the command name for any reason. MULTI, EXEC and DISCARD are always
 // rejected.
 func (s *session) trackTransaction(name []byte) {
-	// Equal lengths exclude the non-ASCII letters that fold to ASCII.
-	isNamed := func(expected string) bool {
-		return len(name) == len(expected) && strings.EqualFold(string(name), expected)
-	}
 	switch {
-	case isNamed("MULTI"):
+	case isKeyword(name, "MULTI"):
 		s.isInTransaction = true
-	case isNamed("EXEC"), isNamed("DISCARD"):
+	case isKeyword(name, "EXEC"), isKeyword(name, "DISCARD"):
 		s.isInTransaction = false
 	}
 }
@@ -107,24 +108,11 @@ func (s *session) refuseCommand(name []byte) error {
 	return fmt.Errorf("unknown command %.64q; COMMAND LIST shows the supported commands", name)
 }
 
-// refuseExtraArguments returns the error for the arguments of a SET or an MSET that follow the first value.
-func refuseExtraArguments(spec *commandSpec, extraArguments [][]byte) error {
-	switch {
-	case spec.name == "set":
-		return refuseSetOption(extraArguments[0])
-	case len(extraArguments)%2 != 0:
-		return newArgumentCountError(spec)
-	default:
-		return errors.New("MSET is not supported: " + multipleNameExplanation + ", or MSET with one name")
+// refuseSetOption returns the error for the name of a setOption that has no format.
+func refuseSetOption(spec *commandSpec, option string) error {
+	explanation := readModifyWriteExplanation
+	if option == "KEEPTTL" {
+		explanation = expiryChangeExplanation
 	}
-}
-
-func refuseSetOption(option []byte) error {
-	uppercase := strings.ToUpper(string(option))
-	for _, candidate := range refusals {
-		if slices.Contains(candidate.setOptions, uppercase) {
-			return fmt.Errorf("SET with %s is not supported: %s", uppercase, candidate.explanation)
-		}
-	}
-	return fmt.Errorf("syntax error at %.64q, expected SET name value", option)
+	return fmt.Errorf("%s with %s is not supported: %s", strings.ToUpper(spec.name), option, explanation)
 }

@@ -15,13 +15,17 @@ const (
 	replyOK
 	replyValue
 	replyValueArray
+	replyTimestampedValue
 	replyFoundCount
 	replyType
 	replyValueLength
-	replyTimeToLive
+	replyTTLSeconds
+	replyTTLMilliseconds
+	replyDeadlineSeconds
+	replyDeadlineMilliseconds
 )
 
-// These are the replies of TTL and PTTL.
+// These are the replies of TTL, PTTL, EXPIRETIME and PEXPIRETIME that are no time.
 const (
 	timeToLiveWithoutExpiry = -1
 	timeToLiveOfAbsentName  = -2
@@ -45,11 +49,25 @@ func appendResult(buffer []byte, answered *command, accesses []access) []byte {
 		return append(buffer, "+string\r\n"...)
 	case answered.reply == replyType:
 		return append(buffer, "+none\r\n"...)
-	case isFound:
+	case !isFound:
+		return resp.AppendInteger(buffer, timeToLiveOfAbsentName)
+	case accesses[0].expiry == 0:
 		return resp.AppendInteger(buffer, timeToLiveWithoutExpiry)
 	default:
-		return resp.AppendInteger(buffer, timeToLiveOfAbsentName)
+		return resp.AppendInteger(buffer, answered.reply.convertDeadline(uint64(accesses[0].expiry), readWallClock()))
 	}
+}
+
+// convertDeadline returns the reply for deadline at the time now, both in Unix microseconds. It rounds as Valkey does.
+func (k replyKind) convertDeadline(deadline, now uint64) int {
+	milliseconds := int(deadline / 1000)
+	if k == replyTTLSeconds || k == replyTTLMilliseconds {
+		milliseconds = max(milliseconds-int(now/1000), 0)
+	}
+	if k == replyTTLSeconds || k == replyDeadlineSeconds {
+		return (milliseconds + 500) / 1000
+	}
+	return milliseconds
 }
 
 func countFound(accesses []access) (foundCount int) {

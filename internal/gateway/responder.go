@@ -145,6 +145,10 @@ func (r *responder) appendReply(output []byte, current *command, accesses []acce
 	case current.reply == replyValueArray && !due.isStarted:
 		output = resp.AppendArrayHeader(output, len(accesses))
 	case current.reply == replyValueArray || current.reply == replyValue:
+	case current.reply == replyTimestampedValue:
+		if !due.isStarted && accesses[0].isFound {
+			output = resp.AppendInteger(resp.AppendArrayHeader(output, 2), int(accesses[0].timestamp))
+		}
 	case current.reply == replyEncoded:
 		return due.appendPart(output, current.encodedReply)
 	default:

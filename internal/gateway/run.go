@@ -5,6 +5,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform/prefetch"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 )
 
 // run is a sequence of accesses to one name, consecutive on their connection, that one operation answers. Without
@@ -25,12 +26,27 @@ type run struct {
 type registerState struct {
 	exists bool
 	value  []byte
+	expiry coordinator.Expiry
+}
+
+// operationInput holds the arguments of the operation that answers a run.
+type operationInput struct {
+	kind coordinator.Kind
+	writeArguments
+}
+
+// getInput returns the arguments with which a runs alone.
+func (a *access) getInput() operationInput {
+	if a.kind.IsTimestamped() {
+		return operationInput{a.kind, writeArguments{value: a.value, timestamp: a.timestamp, expiry: a.expiry}}
+	}
+	return operationInput{a.kind, writeArguments{value: a.value, timestamp: a.batch.invocationTime, expiry: a.expiry}}
 }
 
 func (s *registerState) applyAccess(applied *access) {
 	switch applied.kind {
 	case coordinator.KindPut:
-		*s = registerState{exists: true, value: applied.value}
+		*s = registerState{exists: true, value: applied.value, expiry: applied.expiry.CountFrom(applied.batch.invocationTime)}
 	case coordinator.KindDelete:
 		*s = registerState{}
 	case coordinator.KindCreate:
@@ -40,26 +56,25 @@ func (s *registerState) applyAccess(applied *access) {
 }
 
 // planRun returns the longest run that starts at first, and the inputs of its operation.
-func planRun(first *access) (planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
+func planRun(first *access) (run, operationInput) {
 	switch first.kind {
 	case coordinator.KindPut:
 		return planPutRun(first)
 	case coordinator.KindPutAt, coordinator.KindDeleteAt:
-		planned = run{first: first, last: first, queueEnd: findTimestampedQueueEnd(first)}
-		return planned, first.kind, first.value, first.timestamp
+		return run{first: first, last: first, queueEnd: findTimestampedQueueEnd(first)}, first.getInput()
 	default:
 		last := first
 		for last.next != nil && last.next.kind == first.kind {
 			last = last.next
 		}
-		return run{first: first, last: last}, first.kind, nil, last.batch.invocationTime
+		return run{first: first, last: last}, last.getInput()
 	}
 }
 
 // planPutRun ends the run at the last access after which the name exists. A Delete may be refused for space (R5), so it
 // cannot stand for the Puts before it.
-func planPutRun(first *access) (planned run, kind coordinator.Kind, value []byte, timestamp uint64) {
-	planned, value, timestamp = run{first: first, last: first}, first.value, first.batch.invocationTime
+func planPutRun(first *access) (run, operationInput) {
+	planned, stored := run{first: first, last: first}, first
 	state, lastWrite := registerState{exists: true, value: first.value}, first
 	for next := first.next; next != nil && lastWrite.determinesResult(next); next = next.next {
 		state.applyAccess(next)
@@ -67,10 +82,11 @@ func planPutRun(first *access) (planned run, kind coordinator.Kind, value []byte
 			lastWrite = next
 		}
 		if state.exists {
-			planned.last, value, timestamp = next, state.value, lastWrite.batch.invocationTime
+			planned.last, stored = next, lastWrite
 		}
 	}
-	return planned, coordinator.KindPut, value, timestamp
+	// After a Delete and a Create, stored is the Delete, whose arguments are those of an empty value.
+	return planned, operationInput{coordinator.KindPut, stored.getInput().writeArguments}
 }
 
 // takeWhile returns the first access of r, and those after it up to the first for which isIncluded is false.
@@ -84,24 +100,41 @@ func (r run) takeWhile(isIncluded func(*access) bool) run {
 
 // determinesResult reports whether later can be answered from the state that the write a leaves. A Get shares a large
 // value only within one batch, because the reservation for that value ends with the batch.
+//
+// Only the members' clocks decide whether a value has expired (R33), so an access that arrives after the deadline needs
+// its own query. A TTL of a Put starts no earlier than the query of its run.
 func (a *access) determinesResult(later *access) bool {
-	if later.kind == coordinator.KindGet {
+	switch {
+	case later.kind == coordinator.KindPut:
+		return true
+	case a.isOverdue(later.batch.invocationTime), later.needsTimestamp && !a.kind.IsTimestamped():
+		return false
+	case later.kind == coordinator.KindGet:
 		return len(a.value) <= maxSmallValueBytes || later.batch == a.batch
 	}
 	return later.kind != coordinator.KindLookup && !later.kind.IsTimestamped()
 }
 
+// isOverdue reports whether the value of the write a has a deadline that now has reached.
+func (a *access) isOverdue(now uint64) bool { return a.expiry > 0 && uint64(a.expiry) <= now }
+
 // setResults completes the accesses of r from its ended operation.
 func (r run) setResults(operation *coordinator.Operation) {
-	state, err := registerState{exists: operation.Found, value: operation.Value}, operation.Err
+	state, err := registerState{exists: operation.Found, value: operation.Value, expiry: operation.Expiry}, operation.Err
 	if operation.Kind == coordinator.KindLookup && err == nil {
 		state.value, err = json.Marshal(operation.Location())
 	}
+	if operation.Expiry != 0 && r.first != r.last && operation.Kind == coordinator.KindPut {
+		r.findStoredPut().expiry = operation.Expiry // The operation has converted a TTL to the stored deadline.
+	}
 	for current := r.first; ; current = current.next {
 		current.isDone, current.isFound, current.err = true, state.exists, err
-		hasResult := current.kind == coordinator.KindGet || current.kind == coordinator.KindLookup
-		if err == nil && state.exists && hasResult {
-			current.value = state.value
+		switch {
+		case err != nil || !state.exists || isWriteKind(current.kind):
+		case current.kind == coordinator.KindExists:
+			current.expiry = state.expiry
+		default:
+			current.value, current.timestamp = state.value, abd.GetVersionTime(operation.Counter())
 			prefetch.Bytes(state.value)
 			if r.first.kind == coordinator.KindPut { // The batch of the Put may be released first.
 				current.value = current.batch.retainValue(state.value)
@@ -112,6 +145,18 @@ func (r run) setResults(operation *coordinator.Operation) {
 		}
 		state.applyAccess(current)
 	}
+}
+
+// findStoredPut returns the last Put of r, which starts with one.
+func (r run) findStoredPut() *access {
+	stored := r.first
+	for current := r.first; current != r.last; {
+		current = current.next
+		if current.kind == coordinator.KindPut {
+			stored = current
+		}
+	}
+	return stored
 }
 
 func isWriteKind(kind coordinator.Kind) bool { return !kind.IsRead() }

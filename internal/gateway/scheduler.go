@@ -138,8 +138,9 @@ func (s *scheduler) finishCall(ended *call) {
 		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
 			s.clock.now < ended.fullDeadline:
 			s.finishAbandonedRun(endedRun)
-		case errors.Is(operation.Err, register.ErrNoSpace) && operation.Kind == coordinator.KindPut:
-			s.finishRunWithoutSpace(endedRun, operation, ended.callOptions)
+		case operation.Kind == coordinator.KindPut &&
+			(errors.Is(operation.Err, register.ErrNoSpace) || errors.Is(operation.Err, register.ErrInvalidArgument)):
+			s.finishRefusedRun(endedRun, operation, ended.callOptions)
 		default:
 			s.finishRun(endedRun, operation)
 		}
@@ -157,15 +158,21 @@ func (s *scheduler) finishAbandonedRun(ended run) {
 	s.finishRun(ended.takeWhile(isRefused), &refused)
 }
 
-// finishRunWithoutSpace gives the accesses of a run the results that they would have had one by one (R7). Only the
-// leading Puts that are at least as large as the refused value are known to fail.
-func (s *scheduler) finishRunWithoutSpace(ended run, operation *coordinator.Operation, options callOptions) {
+// finishRefusedRun gives the accesses of a run the results that they would have had one by one (R7). Only leading Puts
+// are known to fail: without space those that are at least as large as the refused value, and otherwise those with an
+// expiry, which is the only argument that the gateway cannot validate.
+func (s *scheduler) finishRefusedRun(ended run, operation *coordinator.Operation, options callOptions) {
+	refusedBytes := operation.Expiry.GetContentBytes(operation.Value)
+	lacksSpace := errors.Is(operation.Err, register.ErrNoSpace)
 	isRefused := func(next *access) bool {
-		return next.kind == coordinator.KindPut && len(next.value) >= len(operation.Value)
+		if !lacksSpace {
+			return next.kind == coordinator.KindPut && (next.expiry != 0 || operation.Expiry == 0)
+		}
+		return next.kind == coordinator.KindPut && next.expiry.GetContentBytes(next.value) >= refusedBytes
 	}
 	if first := ended.first; !isRefused(first) {
 		open := s.calls.getOpenCall(first, options.fullDeadline)
-		open.addOperation(run{first: first, last: first}, first.kind, first.value, first.batch.invocationTime)
+		open.addOperation(run{first: first, last: first}, first.getInput())
 		return
 	}
 	s.finishRun(ended.takeWhile(isRefused), operation)
@@ -233,7 +240,7 @@ func (s *scheduler) resumeReads(accesses []access) bool {
 	first := &accesses[0]
 	first.isRunnable = false
 	due := s.calls.getOpenCall(first, s.clock.computeDeadline())
-	due.addOperation(run{first: first, last: first}, coordinator.KindGet, nil, 0)
+	due.addOperation(run{first: first, last: first}, first.getInput())
 	due.hasReservation = true
 	due.reservedBytes.Add(register.MaxValueBytes)
 	s.calls.submitCalls()

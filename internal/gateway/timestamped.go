@@ -77,7 +77,7 @@ func (s *scheduler) continueTimestampedQueue(stored, queueEnd *access) {
 	}
 	remainder := run{first: lastAnswered.next, last: queueEnd}
 	open := s.calls.getOpenCall(remainder.first, s.clock.computeDeadline())
-	open.addOperation(remainder, newest.kind, newest.value, newest.timestamp)
+	open.addOperation(remainder, newest.getInput())
 }
 
 // setTimestampedResults completes a run whose first access is a PutAt that has taken effect.
@@ -87,8 +87,9 @@ func (r run) setTimestampedResults() {
 		current.isDone, current.isFound = true, !newest.kind.IsDelete()
 		switch {
 		case current.kind == coordinator.KindGet:
-			current.value = current.batch.retainValue(newest.value)
+			current.value, current.timestamp = current.batch.retainValue(newest.value), newest.timestamp
 		case current.kind.IsRead():
+			current.expiry = newest.expiry
 		case current.timestamp < newest.timestamp:
 			current.isFound = false
 		default:

@@ -57,6 +57,7 @@ func parseCommandList() map[string]*Command {
 // equivalentCommands maps each command of quoreg to the one of Valkey whose rules also apply to it.
 var equivalentCommands = map[string]string{
 	"quoreg.setat": "set", "quoreg.create": "set", "quoreg.delat": "del", "quoreg.lookup": "exists",
+	"quoreg.getat": "get",
 }
 
 // MustFindCommand returns the command with the lowercase name, and panics if there is none.
