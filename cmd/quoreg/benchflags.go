@@ -22,17 +22,18 @@ const (
 
 // datasetFlags describes the records of the bench command.
 type datasetFlags struct {
-	Records         int       `default:"${default_records}" help:"Number of drivers, each with one record."`
-	Regions         int       `placeholder:"N" help:"Give each driver the hash tag of one of N regions. Each gateway or client then serves its own regions."`
-	NamePrefix      string    `default:"bench/" help:"Prefix of the names that the run overwrites. Eight digits follow it."`
-	NameSize        byteCount `placeholder:"SIZE" help:"Extend the names to this size with leading zeros."`
-	ValueSize       byteCount `default:"100" help:"Size of a value, from 16 bytes to 1 MiB."`
-	Timestamps      bool      `help:"Write with PutAt or QUOREG.SETAT."`
-	Zipf            float64   `default:"0.9" help:"Zipf exponent of reads; 0 is uniform."`
-	LargeValueShare float64   `placeholder:"FRACTION" help:"Fraction of the records that have --large-value-size."`
-	LargeValueSize  byteCount `default:"16KiB" help:"Size of a large value."`
-	MaxSizeRecords  int       `placeholder:"N" help:"Number of records per generator whose values have 1 MiB."`
-	SampledRecords  int       `default:"256" help:"Most records per generator, besides hot ones, whose histories porcupine checks."`
+	Records         int           `default:"${default_records}" help:"Number of drivers, each with one record."`
+	Regions         int           `placeholder:"N" help:"Give each driver the hash tag of one of N regions. Each gateway or client then serves its own regions."`
+	NamePrefix      string        `default:"bench/" help:"Prefix of the names that the run overwrites. Eight digits follow it."`
+	NameSize        byteCount     `placeholder:"SIZE" help:"Extend the names to this size with leading zeros."`
+	ValueSize       byteCount     `default:"100" help:"Size of a value, from 16 bytes to 1 MiB."`
+	Timestamps      bool          `help:"Write with PutAt or QUOREG.SETAT."`
+	TTL             time.Duration `name:"ttl" placeholder:"DURATION" help:"Let every written value expire after this time. An earlier absence is a wrong answer."`
+	Zipf            float64       `default:"0.9" help:"Zipf exponent of reads; 0 is uniform."`
+	LargeValueShare float64       `placeholder:"FRACTION" help:"Fraction of the records that have --large-value-size."`
+	LargeValueSize  byteCount     `default:"16KiB" help:"Size of a large value."`
+	MaxSizeRecords  int           `placeholder:"N" help:"Number of records per generator whose values have 1 MiB."`
+	SampledRecords  int           `default:"256" help:"Most records per generator, besides hot ones, whose histories porcupine checks."`
 }
 
 // buildDataset takes the --start-at that the generators of a run share.
@@ -41,7 +42,7 @@ func (f datasetFlags) buildDataset(start startTime) loadgen.Dataset {
 		NamePrefix: f.NamePrefix, NameBytes: int(f.NameSize), RecordCount: f.Records, ValueBytes: int(f.ValueSize),
 		ZipfExponent: f.Zipf, LargeValueShare: f.LargeValueShare, LargeValueBytes: int(f.LargeValueSize),
 		MaxSizeRecordCount: f.MaxSizeRecords, SampleCount: f.SampledRecords, HasTimestamps: f.Timestamps,
-		RegionCount: f.Regions, GeneratorCount: 1,
+		TTL: f.TTL, RegionCount: f.Regions, GeneratorCount: 1,
 	}
 	if f.Regions > 0 && !start.time.IsZero() {
 		dataset.RunID = uint64(start.time.UnixNano())

@@ -112,7 +112,7 @@ func (c *caller) sendReads(startTime time.Duration) (endTime time.Duration, err 
 				Start: int64(startTime), End: int64(endTime),
 			})
 		case errors.Is(result.Err, quoreg.ErrNotFound):
-			c.checker.CheckAbsence(read.recordIndex, read.floor)
+			c.checker.CheckAbsence(read.recordIndex, read.floor, int64(endTime))
 		default:
 			read.hasFailed, err = true, result.Err
 		}
@@ -130,6 +130,7 @@ func (c *caller) sendWrites(startTime time.Duration) (endTime time.Duration, err
 		valueBytes := c.records.getValueBytes(write.recordIndex)
 		c.values, write.stamp = c.checker.BeginWrite(c.values, write.recordIndex, valueBytes, int64(startTime))
 		c.entries[index].Name, c.entries[index].Value = c.records.getName(write.recordIndex), c.values[offset:]
+		c.entries[index].TTL = c.records.dataset.TTL
 	}
 	if c.records.dataset.HasTimestamps {
 		c.assignTimestamps()
@@ -147,7 +148,9 @@ func (c *caller) sendWrites(startTime time.Duration) (endTime time.Duration, err
 		if write.hasFailed {
 			err, outcome = failure, history.ClassifyError(failure)
 		}
-		c.checker.EndWrite(write.recordIndex, write.stamp, outcome, int64(endTime))
+		c.checker.EndWrite(write.recordIndex, write.stamp, outcome, checker.Interval{
+			Start: int64(startTime), End: int64(endTime),
+		})
 	}
 	return endTime, err
 }

@@ -23,6 +23,7 @@ const (
 	maxRecordCount  = 90_000_000 // With the hot records of all generators, an index fits nameDigitCount.
 	maxSessionCount = 1_000_000
 	maxDuration     = 24 * time.Hour
+	maxTTL          = 365 * maxDuration
 )
 
 // Dataset describes the records. Start from NewDataset.
@@ -40,6 +41,8 @@ type Dataset struct {
 	RunID uint64
 	// HasTimestamps makes every write, those of the preload included, a PutAt with the time at which it is sent.
 	HasTimestamps bool
+	// TTL, unless zero, is that of every write.
+	TTL time.Duration
 	// ZipfExponent is the skew of reads; 0 is uniform.
 	ZipfExponent float64
 	// HotRecordCount is the number of additional records of each generator that have concurrent writers.
@@ -174,6 +177,7 @@ func (d Dataset) Validate() error {
 		checkRange("record count", d.RecordCount, d.GeneratorCount, maxRecordCount),
 		checkRange("region count", d.RegionCount, 0, min(d.RecordCount, maxRegionCount)),
 		checkRange("value size", d.ValueBytes, checker.MinValueBytes, register.MaxValueBytes),
+		checkRange("TTL", d.TTL, 0, maxTTL),
 		checkRange("Zipf exponent", d.ZipfExponent, 0, 10),
 		checkRange("hot record count", d.HotRecordCount, 0, 1000),
 		checkRange("large value share", d.LargeValueShare, 0, 1),

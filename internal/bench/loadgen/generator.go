@@ -48,6 +48,7 @@ func New(dataset Dataset) (*Generator, error) {
 		records: records,
 		checker: checker.New(records.driverCount, dataset.HotRecordCount, dataset.SampleCount, records.getName),
 	}
+	generator.checker.SetTTL(dataset.TTL, int64(readClock()))
 	if dataset.RunID != 0 {
 		generator.checker.ShareRun(dataset.RunID, uint32(records.drivers.start))
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/korimo/quoreg/internal/bench/history"
 	"github.com/korimo/quoreg/internal/platform/hugepage"
@@ -19,9 +20,6 @@ import (
 )
 
 const maxReportedViolationCount = 10
-
-// Floor is the lowest version that a read may return, times 2, plus 1 if an acknowledgement established it.
-type Floor uint64
 
 type writeState struct {
 	// window holds the last version in its high half. Bit i of its low half is set while that version minus i is in
@@ -36,6 +34,8 @@ type writeState struct {
 type Checker struct {
 	codec          valueCodec
 	firstNumber    uint32
+	ttl            time.Duration
+	firstWriteTime int64
 	floors         []atomic.Uint64
 	writes         []writeState
 	getName        func(recordIndex uint32) string
@@ -102,12 +102,17 @@ func (c *Checker) BeginWrite(buffer []byte, recordIndex uint32, valueBytes int, 
 	}
 }
 
-// EndWrite records the outcome of a write that returned before endTime.
-func (c *Checker) EndWrite(recordIndex uint32, stamp Stamp, outcome history.Outcome, endTime int64) {
+// EndWrite records the outcome of a write that ran during interval.
+func (c *Checker) EndWrite(recordIndex uint32, stamp Stamp, outcome history.Outcome, interval Interval) {
 	state := &c.writes[recordIndex]
 	switch outcome {
 	case history.OutcomeSuccess:
-		c.raiseFloor(recordIndex, uint64(stamp.Base)<<1|1)
+		floor := newFloor(stamp.Base, evidenceLaterAcknowledgment)
+		if stamp.Base == stamp.Version {
+			floor = newFloor(stamp.Base, evidenceOwnAcknowledgment).
+				withWriteTime(time.Duration(interval.Start - c.firstWriteTime))
+		}
+		c.raiseFloor(recordIndex, floor)
 	case history.OutcomeUnknown:
 		state.unordered.Or(1 << (stamp.Version % 64))
 	case history.OutcomeNotApplied:
@@ -121,7 +126,8 @@ func (c *Checker) EndWrite(recordIndex uint32, stamp Stamp, outcome history.Outc
 		}
 	}
 	if c.isSampled(recordIndex) {
-		c.reportConflict(recordIndex, stamp.Version, c.samples[recordIndex].endWrite(stamp.Version, outcome, endTime))
+		conflictingVersion := c.samples[recordIndex].endWrite(stamp.Version, outcome, interval.End)
+		c.reportConflict(recordIndex, stamp.Version, conflictingVersion)
 	}
 }
 
@@ -136,7 +142,7 @@ func (c *Checker) CheckValue(recordIndex uint32, floor Floor, value []byte, inte
 			fmt.Sprintf("corrupt value: this run did not write these %d bytes to this name: %.32q", len(value), value))
 		return
 	}
-	if floor != Floor(stamp.Version)<<1|1 {
+	if floor.withWriteTime(0) != newFloor(stamp.Version, evidenceOwnAcknowledgment) {
 		c.checkVersion(recordIndex, floor, stamp)
 	}
 	if c.isSampled(recordIndex) {
@@ -144,24 +150,19 @@ func (c *Checker) CheckValue(recordIndex uint32, floor Floor, value []byte, inte
 	}
 }
 
-// CheckAbsence checks a read that did not find the record.
-func (c *Checker) CheckAbsence(recordIndex uint32, floor Floor) {
-	if floor != 0 {
-		c.reportViolation(recordIndex,
-			fmt.Sprintf("lost write: the name is absent, expected version %d or later", floor>>1))
-	}
-}
-
 func (c *Checker) checkVersion(recordIndex uint32, floor Floor, stamp Stamp) {
-	state, floorVersion := &c.writes[recordIndex], uint32(floor>>1)
+	state, floorVersion := &c.writes[recordIndex], floor.getVersion()
 	switch {
 	case stamp.Version == state.lastNotApplied.Load():
 		c.reportViolation(recordIndex,
 			fmt.Sprintf("refused write: got version %d, which failed as not applied", stamp.Version))
+	case stamp.Version == floorVersion && floor.getEvidence() == evidenceExpiry:
+		c.reportViolation(recordIndex,
+			fmt.Sprintf("expired value: got version %d after a read found that it had expired", stamp.Version))
 	case stamp.Version >= floorVersion:
-		c.raiseFloor(recordIndex, uint64(stamp.Base)<<1)
+		c.raiseFloor(recordIndex, newFloor(stamp.Base, evidenceRead))
 	case state.unordered.Load()&(1<<(stamp.Version%64)) != 0:
-	case floor&1 != 0:
+	case floor.getEvidence() != evidenceRead:
 		c.reportViolation(recordIndex,
 			fmt.Sprintf("stale read: got version %d after version %d or later was acknowledged", stamp.Version,
 				floorVersion))
@@ -171,10 +172,11 @@ func (c *Checker) checkVersion(recordIndex uint32, floor Floor, stamp Stamp) {
 	}
 }
 
-func (c *Checker) raiseFloor(recordIndex uint32, floor uint64) {
+func (c *Checker) raiseFloor(recordIndex uint32, floor Floor) {
 	for {
 		current := c.floors[recordIndex].Load()
-		if current >= floor || c.floors[recordIndex].CompareAndSwap(current, floor) {
+		merged := uint64(floor.mergeFloor(Floor(current)))
+		if merged == current || c.floors[recordIndex].CompareAndSwap(current, merged) {
 			return
 		}
 	}

@@ -32,8 +32,11 @@ func (s *script) advanceTime() int64 {
 }
 
 func (s *script) startWrite() (value []byte, endWrite func(history.Outcome)) {
-	value, stamp := s.BeginWrite(nil, s.recordIndex, 100, s.advanceTime())
-	return value, func(outcome history.Outcome) { s.EndWrite(s.recordIndex, stamp, outcome, s.advanceTime()) }
+	startTime := s.advanceTime()
+	value, stamp := s.BeginWrite(nil, s.recordIndex, 100, startTime)
+	return value, func(outcome history.Outcome) {
+		s.EndWrite(s.recordIndex, stamp, outcome, Interval{startTime, s.advanceTime()})
+	}
 }
 
 func (s *script) writeValue(outcome history.Outcome) []byte {
@@ -50,6 +53,36 @@ func (s *script) startRead() (endRead func(value []byte)) {
 func (s *script) readValues(values ...[]byte) {
 	for _, value := range values {
 		s.startRead()(value)
+	}
+}
+
+func (s *script) readAbsenceAfter(delay time.Duration) {
+	s.time += int64(delay)
+	s.CheckAbsence(s.recordIndex, s.BeginRead(s.recordIndex), s.advanceTime())
+}
+
+func TestTimelyExpiriesAreAccepted(t *testing.T) {
+	s := newScript(hotIndex)
+	s.SetTTL(time.Second, 0)
+	s.writeValue(history.OutcomeSuccess)
+	s.time += int64(time.Second)
+	floor := s.BeginRead(s.recordIndex)
+	refreshed := s.writeValue(history.OutcomeSuccess)
+	s.CheckAbsence(s.recordIndex, floor, s.advanceTime()) // The read preceded the write that it overlaps.
+	s.readValues(refreshed)
+
+	slow, endSlow := s.startWrite()
+	s.writeValue(history.OutcomeSuccess)
+	s.readAbsenceAfter(time.Second)
+	endSlow(history.OutcomeSuccess) // It took effect after the expiry of the later write.
+	s.readValues(slow)
+
+	s.writeValue(history.OutcomeUnknown)
+	s.time += int64(time.Second)
+	s.writeValue(history.OutcomeSuccess)
+	s.readAbsenceAfter(0) // The unknown write has taken effect late, and expired.
+	if _, violations := s.GetViolations(); len(violations) > 0 {
+		t.Errorf("violations = %q, expected none", violations)
 	}
 }
 
@@ -71,7 +104,24 @@ func TestEachCheckRejectsItsViolation(t *testing.T) {
 			pending, _ := s.startWrite()
 			s.readValues(pending, initial)
 		}},
-		{"lost write", func(s *script, _ []byte) { s.CheckAbsence(s.recordIndex, s.BeginRead(s.recordIndex)) }},
+		{"lost write", func(s *script, _ []byte) { s.readAbsenceAfter(time.Hour) }},
+		{"early expiry", func(s *script, _ []byte) {
+			s.SetTTL(time.Second, 0)
+			s.readAbsenceAfter(900 * time.Millisecond)
+		}},
+		{"early expiry", func(s *script, _ []byte) { // at the deadline of a replaced version
+			s.SetTTL(time.Second, 0)
+			s.time += int64(900 * time.Millisecond)
+			s.writeValue(history.OutcomeSuccess)
+			pending, _ := s.startWrite()
+			s.readValues(pending)
+			s.readAbsenceAfter(900 * time.Millisecond)
+		}},
+		{"expired value", func(s *script, initial []byte) {
+			s.SetTTL(time.Second, 0)
+			s.readAbsenceAfter(time.Second)
+			s.readValues(initial)
+		}},
 		{"refused write", func(s *script, _ []byte) { s.readValues(s.writeValue(history.OutcomeNotApplied)) }},
 		{"corrupt value", func(s *script, initial []byte) { s.readValues(initial[:99]) }},
 		{"corrupt value", func(s *script, _ []byte) { s.readValues([]byte{}) }},

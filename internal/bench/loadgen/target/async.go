@@ -7,7 +7,7 @@ import (
 	"github.com/korimo/quoreg"
 )
 
-// AsyncClients is a Target that calls GetAsync or PutAsync once per name. A request ends with its last callback, so
+// AsyncClients is a Target that calls GetAsync or PutEntryAsync once per name. A request ends with its last callback, so
 // each operation is given the latency of the slowest one.
 type AsyncClients struct{ Clients }
 
@@ -60,7 +60,7 @@ func (s *asyncSession) Write(entries []quoreg.Entry) []error {
 	}
 	s.pending.Add(len(entries))
 	for index := range entries {
-		s.client.PutAsync(entries[index].Name, entries[index].Value, s.writeCallbacks[index])
+		s.client.PutEntryAsync(entries[index], s.writeCallbacks[index])
 	}
 	s.pending.Wait()
 	return s.failures[:len(entries)]

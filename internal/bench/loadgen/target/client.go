@@ -7,7 +7,7 @@ import (
 	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
-// Clients is a Target whose sessions share Go clients. A request for one name calls Get, Put or PutAt, and any other
+// Clients is a Target whose sessions share Go clients. A request for one name calls Get or PutEntry, and any other
 // GetMany or PutMany.
 type Clients []*quoreg.Client
 
@@ -75,11 +75,7 @@ func (s *clientSession) Write(entries []quoreg.Entry) []error {
 	if len(entries) != 1 {
 		return s.client.PutMany(context.Background(), entries)
 	}
-	if entry := &entries[0]; entry.Timestamp.IsZero() {
-		s.failure[0] = s.client.Put(context.Background(), entry.Name, entry.Value)
-	} else {
-		s.failure[0] = s.client.PutAt(context.Background(), entry.Name, entry.Timestamp, entry.Value)
-	}
+	s.failure[0] = s.client.PutEntry(context.Background(), entries[0])
 	return s.failure[:]
 }
 

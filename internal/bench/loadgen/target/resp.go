@@ -222,14 +222,22 @@ func (s *respSession) Write(entries []quoreg.Entry) []error {
 }
 
 func (s *respSession) appendWrite(entry *quoreg.Entry) {
+	setHeader, setAtHeader := "*3\r\n$3\r\nSET\r\n", "*4\r\n$12\r\nQUOREG.SETAT\r\n"
+	if entry.TTL != 0 {
+		setHeader, setAtHeader = "*5\r\n$3\r\nSET\r\n", "*6\r\n$12\r\nQUOREG.SETAT\r\n"
+	}
+	var digits [20]byte
 	if entry.Timestamp.IsZero() {
-		s.commands = resp.AppendBulk(append(s.commands, "*3\r\n$3\r\nSET\r\n"...), entry.Name)
+		s.commands = resp.AppendBulk(append(s.commands, setHeader...), entry.Name)
 	} else {
-		var digits [20]byte
-		s.commands = resp.AppendBulk(append(s.commands, "*4\r\n$12\r\nQUOREG.SETAT\r\n"...), entry.Name)
+		s.commands = resp.AppendBulk(append(s.commands, setAtHeader...), entry.Name)
 		s.commands = resp.AppendBulk(s.commands, strconv.AppendInt(digits[:0], entry.Timestamp.UnixMicro(), 10))
 	}
 	s.commands = resp.AppendBulk(s.commands, entry.Value)
+	if entry.TTL != 0 {
+		milliseconds := strconv.AppendInt(digits[:0], (entry.TTL-1).Milliseconds()+1, 10)
+		s.commands = resp.AppendBulk(append(s.commands, "$2\r\nPX\r\n"...), milliseconds)
+	}
 }
 
 func (s *respSession) readSyncReply() error {
