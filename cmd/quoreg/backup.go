@@ -29,7 +29,7 @@ func newBackupResult(summary backup.Summary) backupResult {
 
 type backupCommand struct {
 	Path          string        `arg:"" help:"Path of the backup file, or - for stdout."`
-	FormatVersion backup.Format `enum:"1,2" default:"2" help:"Format of the file. Releases before 0.3.0 read only 1, which omits the timestamps of timestamped writes."`
+	FormatVersion backup.Format `enum:"1,2,3" default:"3" help:"Format of the file. Release 0.4.0 reads 2, whose values never expire. Releases before 0.3.0 read only 1, which also omits the timestamps of timestamped writes."`
 	bulkFlags
 }
 

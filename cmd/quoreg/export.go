@@ -11,7 +11,7 @@ import (
 type exportCommand struct {
 	Target              string               `arg:"" help:"A redis:// or rediss:// URL, which may name any node of a Redis cluster."`
 	DeleteMissing       bool                 `env:"-" help:"After a complete copy, delete the target's string keys under --prefix that quoreg lacks and that have no expiry."`
-	DeleteExpiring      bool                 `env:"-" help:"Let --delete-missing delete strings with an expiry too, after an import with --convert expiring."`
+	DeleteExpiring      bool                 `env:"-" help:"Let --delete-missing delete strings with an expiry too. Use it unless the import skipped them."`
 	AllowIncompleteInfo bool                 `env:"-" help:"Write to a server whose INFO would not reveal a restart, a flush or an eviction."`
 	Connection          redisConnectionFlags `embed:"" prefix:"target-"`
 	copyFlags
@@ -20,7 +20,7 @@ type exportCommand struct {
 type exportResult struct {
 	ExportedCount int `json:"exported_count"`
 	DeletedCount  int `json:"deleted_count"`
-	// KeptCounts counts the keys that --delete-missing keeps, because quoreg cannot hold their kind.
+	// KeptCounts counts the keys that --delete-missing keeps, because an import may have skipped their kind.
 	KeptCounts map[redissource.Kind]int64 `json:"kept_counts,omitempty"`
 }
 
@@ -28,8 +28,6 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	options := redissource.Options{Prefix: string(c.Prefix), AllowIncompleteInfo: c.AllowIncompleteInfo}
 	if c.DeleteExpiring && !c.DeleteMissing {
 		return newUsageError("--delete-expiring needs --delete-missing")
-	} else if c.DeleteExpiring {
-		options.ConvertedKinds = []redissource.Kind{redissource.KindExpiring}
 	}
 	target, err := c.Connection.openRedis(ctx, "target", c.Target, c.Timeout, options)
 	if err != nil {
@@ -42,7 +40,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	defer cluster.Close()
 	records := prepareScan(cluster, string(c.Prefix)).LimitRate(int64(c.RateLimit))
-	names, err := runWithProgressBar("Exporting", func(onProgress func(float64)) (map[string]bool, error) {
+	names, err := runWithProgressBar("Exporting", func(onProgress func(float64)) (redissource.Exported, error) {
 		return target.Write(ctx, records, onProgress)
 	})
 	if err != nil {
@@ -50,7 +48,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	result := exportResult{ExportedCount: len(names)}
 	if c.DeleteMissing {
-		result.DeletedCount, err = target.DeleteMissing(ctx, names)
+		result.DeletedCount, err = target.DeleteMissing(ctx, names, c.DeleteExpiring)
 		if err != nil {
 			return fmt.Errorf("the copy is complete, but --delete-missing failed: %w", err)
 		}

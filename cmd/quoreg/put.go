@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,24 +14,37 @@ import (
 
 type putCommand struct {
 	nameArgument
-	Value rawArgument `arg:"" help:"Value of at most 1 MiB, or - to read it from stdin. Precede one that begins with a hyphen by --."`
-	At    *timestamp  `placeholder:"TIME" help:"Version of the value, in RFC 3339 or Unix microseconds. Exits with 6 if the name holds a later one."`
+	Value rawArgument    `arg:"" help:"Value of at most 1 MiB, or - to read it from stdin. Precede one that begins with a hyphen by --."`
+	At    *timestamp     `placeholder:"TIME" help:"Version of the value, in RFC 3339 or Unix microseconds. Exits with 6 if the name holds a later one."`
+	TTL   *time.Duration `name:"ttl" env:"-" placeholder:"DURATION" help:"Let the value expire this long after the write, or after the time of --at."`
 	clientFlags
 }
 
+// Validate is called by kong after parsing.
+func (c *putCommand) Validate() error {
+	if c.TTL != nil && *c.TTL <= 0 {
+		return fmt.Errorf("--ttl=%v: expected a positive duration; without --ttl, the value does not expire", *c.TTL)
+	}
+	if c.At != nil && time.Time(*c.At).IsZero() { // Entry.Timestamp would take it for none.
+		return errors.New("--at is in the year 1, expected a time since 2001")
+	}
+	return nil
+}
+
 func (c *putCommand) Run(ctx context.Context) (err error) {
-	value := []byte(c.Value)
+	entry := quoreg.Entry{Name: string(c.Name), Value: []byte(c.Value)}
+	if c.TTL != nil {
+		entry.TTL = *c.TTL
+	}
+	if c.At != nil {
+		entry.Timestamp = time.Time(*c.At)
+	}
 	if c.Value == "-" {
-		if value, err = readValue(ctx, os.Stdin); err != nil {
+		if entry.Value, err = readValue(ctx, os.Stdin); err != nil {
 			return fmt.Errorf("read value from stdin: %w", err)
 		}
 	}
-	return c.runWithClient(ctx, func(client *quoreg.Client) error {
-		if c.At != nil {
-			return client.PutAt(ctx, string(c.Name), time.Time(*c.At), value)
-		}
-		return client.Put(ctx, string(c.Name), value)
-	})
+	return c.runWithClient(ctx, func(client *quoreg.Client) error { return client.PutEntry(ctx, entry) })
 }
 
 // readValue reads input to its end. It returns early if ctx ends, so that Ctrl-C works at a terminal.

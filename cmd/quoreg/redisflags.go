@@ -20,8 +20,8 @@ import (
 
 // redisFlags are the flags of import that apply only to a URL.
 type redisFlags struct {
-	Skip    []keyword `placeholder:"KIND" enum:"expiring,hash,list,set,zset,stream,module,binary-hash,oversized,all" help:"Leave out the keys of these kinds: ${enum}."`
-	Convert []keyword `placeholder:"KIND" enum:"expiring,hash" help:"Convert the keys of these kinds: expiring (drops the expiry) and hash (to a JSON object)."`
+	Skip    []keyword `placeholder:"KIND" enum:"expiring,hash,list,set,zset,stream,module,binary-hash,oversized,all" help:"Leave out the keys of these kinds: ${enum}. Only expiring omits keys that could be copied as they are."`
+	Convert []keyword `placeholder:"KIND" enum:"expiring,hash" help:"Convert the keys of these kinds: expiring (drops the expiry, which is otherwise kept) and hash (to a JSON object)."`
 
 	AllowReplicaLag     bool `env:"-" help:"Read from a replica without checking at its primary that it is current and that no key is evicted."`
 	AllowIncompleteInfo bool `env:"-" help:"Read from a server whose INFO would not reveal a restart, a flush or an eviction."`
@@ -44,6 +44,7 @@ func (f redisFlags) openSource(
 ) (*redissource.Source, error) {
 	options := redissource.Options{
 		Prefix: prefix, AllowReplicaLag: f.AllowReplicaLag, AllowIncompleteInfo: f.AllowIncompleteInfo,
+		SkipsExpiring: slices.Contains(f.Skip, keyword(redissource.KindExpiring)),
 	}
 	for _, kind := range f.Convert {
 		if slices.Contains(f.Skip, kind) {

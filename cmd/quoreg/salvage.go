@@ -20,7 +20,7 @@ type salvageResult struct {
 }
 
 func (c *salvageCommand) Run(ctx context.Context) error {
-	file := backupFile{c.Path, backup.Format2}
+	file := backupFile{c.Path, backup.Format3}
 	if err := file.checkDestination(); err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ type scanCommand struct {
 
 func (*scanCommand) Help() string {
 	return "Prints one line per name, in no particular order: the name, a tab and the value, each quoted " +
-		"unless it is printable. With --json, each line is an object. The result is not a snapshot."
+		"unless it is printable. With --json, each line is an object, with the deadline of a value that expires. " +
+		"The result is not a snapshot."
 }
 
 func (c *scanCommand) Run(ctx context.Context) error {
@@ -49,9 +50,9 @@ func prepareScan(cluster *coordinator.Coordinator, prefix string) bulk.Source {
 	return bulk.NewClusterSource(cluster, prefix)
 }
 
-func appendTextRecord(line, name, value []byte) []byte {
-	line = append(appendQuotedIfNeeded(line, string(name)), '\t')
-	return append(appendQuotedIfNeeded(line, string(value)), '\n')
+func appendTextRecord(line []byte, record bulk.Record) []byte {
+	line = append(appendQuotedIfNeeded(line, string(record.Name)), '\t')
+	return append(appendQuotedIfNeeded(line, string(record.Value)), '\n')
 }
 
 // printRecords writes one line per record of source to stdout. JSON output ends within an object until it is complete,
@@ -72,7 +73,8 @@ func printRecords(ctx context.Context, source bulk.Source, isJSON bool) error {
 		return err
 	}
 	err := source(ctx, func(record bulk.Record) error {
-		buffer = appendLine(buffer, record.Name, record.Value)
+		record.Timestamp = 0 // The records of a backup get the lines of a scan.
+		buffer = appendLine(buffer, record)
 		if len(buffer) < scanBufferBytes {
 			return nil
 		}

@@ -130,7 +130,7 @@ func TestImportCountsKeysByKind(t *testing.T) {
 	m.requireImport(1, "NOPERM", strings.Replace(url, "default", "partial", 1), "--dry-run")
 	m.requireImport(2, "invalid URL", url+"x")
 	m.requireImport(2, "write redis://", source.Options().Addr)
-	m.requireImport(1, "--skip=expiring,hash,zset,oversized", url, "--dry-run")
+	m.requireImport(1, "--skip=hash,zset,oversized", url, "--dry-run")
 	m.checkRecords()
 
 	m.expected["a*[1]\xff"] = "\x00\xfe"
@@ -139,7 +139,8 @@ func TestImportCountsKeysByKind(t *testing.T) {
 
 	m.writeDrivers(source, 5000)
 	m.expected["a1"] = ""
-	m.requireImport(1, `"skipped_counts":{"expiring":1,"hash":2,"oversized":2,"zset":1}`, url, "--skip=hash", "--json")
+	m.requireImport(1, `"skipped_counts":{"expiring":1,"hash":2,"oversized":2,"zset":1}`, url,
+		"--skip=hash,expiring", "--json")
 	m.checkRecords()
 
 	m.expected["session"], m.expected["hash"] = "token", `{"lat":"52.5","status":"free"}`
@@ -212,7 +213,7 @@ func TestMigrationGuideRunsAsWritten(t *testing.T) {
 	shell.Env = append(m.NewCommand(t.Context()).Env, "PATH="+filepath.Dir(m.Binary)+":"+tools+":"+os.Getenv("PATH"),
 		"REDIS_URL="+formatSourceURL("redis", source), "GATEWAY_URL=redis://"+m.Gateways[0].Address)
 	output, err := shell.CombinedOutput()
-	if err != nil || !strings.Contains(string(output), "Imported 1999 of 1999 records.\nConverted 1 key") {
+	if err != nil || !strings.Contains(string(output), "Imported 1999 of 1999 records.\n") {
 		t.Fatalf("error=%v, expected the summary of the guide in the output:\n%s", err, output)
 	}
 
@@ -220,6 +221,9 @@ func TestMigrationGuideRunsAsWritten(t *testing.T) {
 	delete(m.expected, "driver/2")
 	delete(m.expected, "driver/4")
 	m.checkRecords()
+	if ttl := source.TTL(t.Context(), "driver/9").Val(); ttl <= 0 {
+		t.Errorf("TTL of driver/9 after the import and the export = %v, expected a positive one", ttl)
+	}
 	returned := make(map[string]string)
 	for _, name := range source.Keys(t.Context(), "*").Val() {
 		returned[name] = source.Get(t.Context(), name).Val()

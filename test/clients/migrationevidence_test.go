@@ -94,9 +94,11 @@ func TestF92ImportReportsEveryExpiry(t *testing.T) {
 	m.runRedisCommand(server, "SET", "late", "1")
 	m.runRedisCommand(server, "HSET", "hash", "offer", "7", "status", "free")
 	m.runRedisCommand(server, "HEXPIRE", "hash", 3600, "FIELDS", 1, "offer")
-	m.requireImport(1, "Skipped 3 keys of kind expiring",
-		m.injectCommands(server, "get", []any{"SET", "late", "2", "EX", 3600}), "--convert=hash")
+	m.requireImport(0, "Skipped 3 keys of kind expiring",
+		m.injectCommands(server, "get", []any{"SET", "late", "2", "EX", 3600}), "--convert=hash", "--skip=expiring")
 	m.checkRecords()
+	m.requireImport(1, "Would import 2 records.\nSkipped 1 key of kind expiring", formatSourceURL("redis", server),
+		"--convert=hash", "--dry-run")
 	m.requireImport(0, "Converted 3 keys of kind expiring", formatSourceURL("redis", server), "--convert=hash,expiring")
 
 	older := m.startSource("--rename-command", "HPTTL", "", "--rename-command", "MEMORY", "")

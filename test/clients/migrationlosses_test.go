@@ -113,6 +113,7 @@ func TestImportIgnoresTheEvictionOfSkippedKeys(t *testing.T) {
 		return m.injectCommands(source, "scan", listEvictionCommands("volatile-random")...)
 	}
 	m.requireImport(1, "has evicted 1 keys", prepareEviction(), "--convert=expiring")
+	m.requireImport(1, "has evicted 1 keys", prepareEviction())
 	m.requireImport(0, "Imported 10 of 10", prepareEviction(), "--skip=expiring")
 }
 

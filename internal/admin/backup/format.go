@@ -3,10 +3,12 @@
 // Integers in the file are little-endian, and the checksum is the SHA-256 of everything before it:
 //
 //	file:  "QUOREGBK" | format version (4) | entry... | 6 zero bytes | checksum (32)
-//	entry: name length (2) | value length (3) | kind (1) | name | value | timestamp (8, unless kind is 0)
+//	entry: name length (2) | value length (3) | kind (1) | name | value | timestamp (8) | deadline (8)
 //
-// Kind 1 is the value of a PutAt, 2 the tombstone of a DeleteAt, and 0 any other value. Format 1 has only kind 0. An
-// entry of kind 2 with the timestamp 1 is no tombstone: its name of 8 bytes is the highest floor (R25) of the source.
+// Kind 1 is the value of a PutAt, 2 the tombstone of a DeleteAt or of an expired PutAt, and 0 any other value, which
+// omits the timestamp. Kinds 4 and 5 are 0 and 1 with a deadline, which the others omit. Both times are in Unix
+// microseconds. Format 1 has only kind 0, and format 2 the kinds up to 2. An entry of kind 2 with the timestamp 1 is no
+// tombstone: its name of 8 bytes is the highest floor (R25) of the source.
 package backup
 
 import (
@@ -27,7 +29,7 @@ import (
 
 const (
 	magic            = "QUOREGBK"
-	timestampBytes   = 8
+	timeBytes        = 8
 	entryHeaderBytes = 6
 	bufferBytes      = 256 << 10
 )
@@ -40,6 +42,8 @@ const (
 	Format1 Format = 1
 	// Format2 keeps the results of timestamped writes, so that older ones do not replace them after a restore.
 	Format2 Format = 2
+	// Format3 also keeps deadlines.
+	Format3 Format = 3
 )
 
 // Kinds of entries. The kind is the high byte of the word that holds the value length.
@@ -47,7 +51,8 @@ const (
 	kindValue = iota
 	kindTimestampedValue
 	kindTimestampedTombstone
-	kindShift = 24
+	kindDeadlineFlag = 4
+	kindShift        = 24
 )
 
 // ErrInvalid is matched by the error for a file that is not a complete backup in a known format.
@@ -124,13 +129,35 @@ func (f Format) appendEntry(buffer []byte, record bulk.Record) []byte {
 	} else if record.IsTombstone {
 		kind = kindTimestampedTombstone
 	}
+	hasTimestamp, hasDeadline := kind != kindValue, f >= Format3 && record.Deadline != 0
+	if hasDeadline {
+		kind |= kindDeadlineFlag
+	}
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(record.Name)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(kind<<kindShift|len(record.Value)))
 	buffer = append(append(buffer, record.Name...), record.Value...)
-	if kind == kindValue {
-		return buffer
+	if hasTimestamp {
+		buffer = binary.LittleEndian.AppendUint64(buffer, record.Timestamp)
 	}
-	return binary.LittleEndian.AppendUint64(buffer, record.Timestamp)
+	if hasDeadline {
+		buffer = binary.LittleEndian.AppendUint64(buffer, record.Deadline)
+	}
+	return buffer
+}
+
+// allowsKind reports whether a file of this format may have an entry of kind with valueLength bytes.
+func (f Format) allowsKind(kind uint32, valueLength int) bool {
+	switch kind {
+	case kindValue:
+		return true
+	case kindTimestampedValue:
+		return f >= Format2
+	case kindTimestampedTombstone:
+		return f >= Format2 && valueLength == 0
+	case kindValue | kindDeadlineFlag, kindTimestampedValue | kindDeadlineFlag:
+		return f >= Format3
+	}
+	return false
 }
 
 // entryReader reads the entries of one file.
@@ -148,16 +175,18 @@ func (r *entryReader) readEntry(entryIndex int) (bulk.Record, error) {
 	}
 	nameLength, word := int(binary.LittleEndian.Uint16(r.header[:])), binary.LittleEndian.Uint32(r.header[2:])
 	kind, valueLength := word>>kindShift, int(word%(1<<kindShift))
-	hasTimestamp := r.format != Format1 &&
-		(kind == kindTimestampedValue || (kind == kindTimestampedTombstone && valueLength == 0))
 	if register.ValidateNameLength(nameLength) != nil || register.ValidateValueLength(valueLength) != nil ||
-		(kind != kindValue && !hasTimestamp) {
+		!r.format.allowsKind(kind, valueLength) {
 		return bulk.Record{}, fmt.Errorf("%w: entry %d is corrupt: name length=%d, value length=%d, kind=%d",
 			ErrInvalid, entryIndex, nameLength, valueLength, kind)
 	}
 	valueEnd, length := nameLength+valueLength, nameLength+valueLength
+	hasTimestamp, hasDeadline := kind&^kindDeadlineFlag != kindValue, kind&kindDeadlineFlag != 0
 	if hasTimestamp {
-		length += timestampBytes
+		length += timeBytes
+	}
+	if hasDeadline {
+		length += timeBytes
 	}
 	r.buffer = slices.Grow(r.buffer[:0], length)[:length]
 	if err := readFull(r.input, r.buffer); err != nil {
@@ -169,6 +198,9 @@ func (r *entryReader) readEntry(entryIndex int) (bulk.Record, error) {
 	}
 	if hasTimestamp {
 		record.Timestamp = binary.LittleEndian.Uint64(r.buffer[valueEnd:])
+	}
+	if hasDeadline {
+		record.Deadline = binary.LittleEndian.Uint64(r.buffer[length-timeBytes:])
 	}
 	return record, nil
 }
@@ -216,8 +248,8 @@ func readHeader(input io.Reader) (Format, error) {
 		return 0, fmt.Errorf("%w: the file does not begin with %q", ErrInvalid, magic)
 	}
 	format := Format(binary.LittleEndian.Uint32(header[len(magic):]))
-	if format != Format1 && format != Format2 {
-		return 0, fmt.Errorf("%w: format version is %d, expected %d or %d", ErrInvalid, format, Format1, Format2)
+	if format < Format1 || format > Format3 {
+		return 0, fmt.Errorf("%w: format version is %d, expected %d to %d", ErrInvalid, format, Format1, Format3)
 	}
 	return format, nil
 }

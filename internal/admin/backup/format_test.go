@@ -17,9 +17,11 @@ var smallEntries = []bulk.Record{
 	{Name: []byte("driver/2"), Value: []byte("south"), Timestamp: 1e15},
 	{Name: []byte("driver/3"), Timestamp: 1e15 + 1},
 	{Name: []byte("driver/4"), Timestamp: 1e15 + 2, IsTombstone: true},
+	{Name: []byte("driver/5"), Value: []byte("east"), Deadline: 2e15},
+	{Name: []byte("driver/6"), Value: []byte("west"), Timestamp: 1e15 + 3, Deadline: 2e15 + 1},
 }
 
-func encodeEntries(t *testing.T, entries []bulk.Record) ([]byte, Summary) {
+func encodeEntries(t *testing.T, format Format, entries []bulk.Record) ([]byte, Summary) {
 	var file bytes.Buffer
 	source := func(_ context.Context, visit bulk.Visitor, _ func(float64)) (err error) {
 		for _, entry := range entries {
@@ -27,7 +29,7 @@ func encodeEntries(t *testing.T, entries []bulk.Record) ([]byte, Summary) {
 		}
 		return err
 	}
-	summary, err := Format2.Write(t.Context(), &file, source, bulk.IgnoreProgress)
+	summary, err := format.Write(t.Context(), &file, source, bulk.IgnoreProgress)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +50,7 @@ func TestEntriesRoundTrip(t *testing.T) {
 		Name: bytes.Repeat([]byte("n"), register.MaxNameBytes), Value: make([]byte, register.MaxValueBytes),
 	}
 	for _, expected := range [][]bulk.Record{nil, smallEntries, {largest}} {
-		file, written := encodeEntries(t, expected)
+		file, written := encodeEntries(t, Format3, expected)
 		values := slices.DeleteFunc(slices.Clone(expected), func(r bulk.Record) bool { return r.IsTombstone })
 		actual, read, err := decodeEntries(file)
 		if err != nil || read != written || read.FileBytes != int64(len(file)) ||
@@ -56,17 +58,30 @@ func TestEntriesRoundTrip(t *testing.T) {
 			t.Fatalf("decode of %d bytes with %d entries = %+v, %v, expected %+v",
 				len(file), len(expected), read, err, written)
 		}
-		if !slices.EqualFunc(actual, expected, func(a, b bulk.Record) bool {
-			return bytes.Equal(a.Name, b.Name) && bytes.Equal(a.Value, b.Value) && a.Timestamp == b.Timestamp &&
-				a.IsTombstone == b.IsTombstone
-		}) {
+		if !slices.EqualFunc(actual, expected, areRecordsEqual) {
 			t.Errorf("decoded entries differ from the %d encoded ones", len(expected))
 		}
 	}
 }
 
+func areRecordsEqual(a, b bulk.Record) bool {
+	return bytes.Equal(a.Name, b.Name) && bytes.Equal(a.Value, b.Value) && a.Timestamp == b.Timestamp &&
+		a.Deadline == b.Deadline && a.IsTombstone == b.IsTombstone
+}
+
+func TestFormat2OmitsDeadlines(t *testing.T) {
+	expected := slices.Clone(smallEntries)
+	for index := range expected {
+		expected[index].Deadline = 0
+	}
+	file, _ := encodeEntries(t, Format2, smallEntries)
+	if actual, _, err := decodeEntries(file); err != nil || !slices.EqualFunc(actual, expected, areRecordsEqual) {
+		t.Errorf("decoded entries = %+v, %v, expected %+v", actual, err, expected)
+	}
+}
+
 func TestEveryTruncationAndBitFlipIsRefused(t *testing.T) {
-	file, _ := encodeEntries(t, smallEntries)
+	file, _ := encodeEntries(t, Format3, smallEntries)
 	damagedFiles := [][]byte{append(bytes.Clone(file), 0)}
 	for offset := range file {
 		damagedFiles = append(damagedFiles, file[:offset])

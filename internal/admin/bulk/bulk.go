@@ -11,7 +11,10 @@ type Record struct {
 	Name, Value []byte
 	// Timestamp is the version that a PutAt or DeleteAt gave the record, in Unix microseconds. Otherwise it is 0.
 	Timestamp uint64
-	// IsTombstone is set for the result of a DeleteAt. Only NewBackupSource and backup files return such records.
+	// Deadline is the time at which the value expires, in Unix microseconds, or 0 if it does not.
+	Deadline uint64
+	// IsTombstone is set for the result of a DeleteAt, and for an expired PutAt. Only NewBackupSource and backup files
+	// return such records.
 	IsTombstone bool
 }
 

@@ -18,6 +18,10 @@ const (
 	clockTimeout = 30 * time.Second
 )
 
+// deadlineTolerance is in microseconds. Two systems that receive the same SET with a TTL compute its deadline at
+// different times, and from different clocks.
+const deadlineTolerance = 2_000_000
+
 // Limits of a load into a cluster that has clients.
 const (
 	// One batch is in flight, with about maxSharedGroupBytes for any group. A record counts as at least minRecordBytes,

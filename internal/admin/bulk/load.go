@@ -8,6 +8,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/pacing"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -103,7 +104,8 @@ func (l *loader) addRecord(ctx context.Context, record Record) error {
 	batch := l.filling
 	batch.values = append(batch.values, value...)
 	batch.bytes += len(name) + len(value)
-	operation := l.newRestore(string(name), slices.Clip(batch.values[len(batch.values)-len(value):]))
+	operation := l.newRestore(string(name), slices.Clip(batch.values[len(batch.values)-len(value):]),
+		abd.ExpireAt(record.Deadline))
 	switch {
 	case l.Overwrite:
 		operation.Kind = coordinator.KindPut
@@ -185,9 +187,9 @@ func (l *loader) submitBatch(remainingCount int) error {
 	return nil
 }
 
-func (l *loader) newRestore(name string, value []byte) coordinator.Operation {
+func (l *loader) newRestore(name string, value []byte, expiry abd.Expiry) coordinator.Operation {
 	return coordinator.Operation{
-		Kind: coordinator.KindRestore, Name: name, Value: value, AllowsReclaimed: l.AllowReclaimed,
+		Kind: coordinator.KindRestore, Name: name, Value: value, Expiry: expiry, AllowsReclaimed: l.AllowReclaimed,
 	}
 }
 

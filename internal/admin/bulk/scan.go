@@ -12,7 +12,7 @@ import (
 // NewClusterSource returns the names in a cluster that begin with prefix, each read linearizably (R5).
 func NewClusterSource(cluster *coordinator.Coordinator, prefix string) Source {
 	return scanRecords(cluster, prefix, func(record register.Record) (Record, bool) {
-		return Record{Name: record.Name(), Value: record.Value()}, !record.IsTombstone()
+		return Record{Name: record.Name(), Value: record.Value(), Deadline: record.Deadline()}, !record.IsTombstone()
 	})
 }
 
@@ -32,7 +32,7 @@ func NewBackupSource(cluster *coordinator.Coordinator) Source {
 // NewBackupRecord converts record. isSaved is false for a tombstone without a timestamp, which a backup omits.
 func NewBackupRecord(record register.Record) (converted Record, isSaved bool) {
 	converted = Record{
-		Name: record.Name(), Value: record.Value(),
+		Name: record.Name(), Value: record.Value(), Deadline: record.Deadline(),
 		Timestamp: abd.GetTimestamp(record), IsTombstone: record.IsTombstone(),
 	}
 	return converted, !converted.IsTombstone || converted.Timestamp != 0

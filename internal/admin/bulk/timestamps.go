@@ -34,7 +34,7 @@ func (l *loader) omitTimestamp(write *coordinator.Operation) coordinator.Operati
 	if write.Kind == coordinator.KindDeleteAt {
 		return coordinator.Operation{Kind: coordinator.KindExists, Name: write.Name}
 	}
-	return l.newRestore(write.Name, write.Value)
+	return l.newRestore(write.Name, write.Value, write.Expiry)
 }
 
 // getSubstitute is omitTimestamp for a write that was refused. A tombstone that the fence has passed while it was being

@@ -1,5 +1,5 @@
 // Package jsonlines converts records to and from the format of "quoreg scan --json": one JSON object per line, with
-// name or name_base64, and value or value_base64.
+// name or name_base64, value or value_base64, and optionally a timestamp and a deadline in Unix microseconds.
 package jsonlines
 
 import (
@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json" // Unlike encoding/json, it refuses invalid UTF-8 instead of replacing it.
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -27,10 +29,16 @@ const (
 	maxLineBytes = 7 * (register.MaxNameBytes + register.MaxValueBytes)
 )
 
-// AppendRecord appends the line of one record to output.
-func AppendRecord(output, name, value []byte) []byte {
-	output = appendMember(append(output, `{"name`...), name)
-	output = appendMember(append(output, `,"value`...), value)
+// AppendRecord appends the line of one record to output. It omits a timestamp or a deadline of 0.
+func AppendRecord(output []byte, record bulk.Record) []byte {
+	output = appendMember(append(output, `{"name`...), record.Name)
+	output = appendMember(append(output, `,"value`...), record.Value)
+	if record.Timestamp != 0 {
+		output = strconv.AppendUint(append(output, `,"timestamp":`...), record.Timestamp, 10)
+	}
+	if record.Deadline != 0 {
+		output = strconv.AppendUint(append(output, `,"deadline":`...), record.Deadline, 10)
+	}
 	return append(output, "}\n"...)
 }
 
@@ -44,7 +52,8 @@ func appendMember(output, content []byte) []byte {
 }
 
 // Decode calls visit with the record of each line that is not blank. The input may begin with a byte order mark. An
-// invalid line is a register.ErrInvalidArgument that names its number.
+// invalid line is a register.ErrInvalidArgument that names its number. Timestamps are ignored, because they do not tell
+// whether a timestamped write stored the value.
 func Decode(input io.Reader, visit bulk.Visitor) error {
 	text := transform.NewReader(bufio.NewReaderSize(input, readBufferBytes), unicode.BOMOverride(transform.Nop))
 	lines := bufio.NewScanner(text)
@@ -54,11 +63,11 @@ func Decode(input io.Reader, visit bulk.Visitor) error {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
 		}
-		name, value, err := parseLine(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff"))) // Files may be concatenated.
+		record, err := parseLine(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff"))) // Files may be concatenated.
 		if err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		if err := visit(bulk.Record{Name: name, Value: value}); err != nil {
+		if err := visit(record); err != nil {
 			return err
 		}
 	}
@@ -68,25 +77,38 @@ func Decode(input io.Reader, visit bulk.Visitor) error {
 	return lines.Err()
 }
 
-type record struct {
+type parsedLine struct {
 	Name        *string `json:"name"`
 	NameBase64  []byte  `json:"name_base64"`
 	Value       *string `json:"value"`
 	ValueBase64 []byte  `json:"value_base64"`
+	Timestamp   uint64  `json:"timestamp"`
+	Deadline    uint64  `json:"deadline"`
 }
 
 var strictOptions = json.RejectUnknownMembers(true)
 
-func parseLine(line []byte) (name, value []byte, err error) {
-	var parsed record
+func parseLine(line []byte) (bulk.Record, error) {
+	var parsed parsedLine
 	if err := json.Unmarshal(line, &parsed, strictOptions); err != nil {
-		return nil, nil, fmt.Errorf(`%w: expected JSON lines, one {"name":"...","value":"..."} per line, but found %s`,
+		return bulk.Record{}, fmt.Errorf(
+			`%w: expected JSON lines, one {"name":"...","value":"..."} per line, but found %s`,
 			register.ErrInvalidArgument, describeInvalidLine(line, err))
 	}
 	name, nameErr := selectMember("name", parsed.Name, parsed.NameBase64)
 	value, valueErr := selectMember("value", parsed.Value, parsed.ValueBase64)
-	return name, value, cmp.Or(nameErr, valueErr,
-		register.ValidateNameLength(len(name)), register.ValidateValueLength(len(value)))
+	return bulk.Record{Name: name, Value: value, Deadline: parsed.Deadline}, cmp.Or(nameErr, valueErr,
+		register.ValidateNameLength(len(name)), register.ValidateValueLength(len(value)),
+		validateDeadline(parsed.Deadline))
+}
+
+// validateDeadline refuses a time in seconds or milliseconds, with which the value would expire at once.
+func validateDeadline(deadline uint64) error {
+	if deadline == 0 || (deadline >= abd.MinTimestamp && deadline <= register.MaxDeadline) {
+		return nil
+	}
+	return fmt.Errorf("%w: deadline=%d, expected Unix microseconds from %d (the year 2001) to %d",
+		register.ErrInvalidArgument, deadline, abd.MinTimestamp, register.MaxDeadline)
 }
 
 func selectMember(key string, text *string, decoded []byte) ([]byte, error) {

@@ -27,7 +27,8 @@ func TestF131InterruptedWriteLeavesAnInvalidLine(t *testing.T) {
 	for valueLength := range 50 {
 		checker := &prefixChecker{t: t}
 		for len(checker.output) < 2*atomicWriteBytes {
-			checker.output = AppendRecord(checker.output, []byte("a"), bytes.Repeat([]byte("}"), valueLength))
+			record := bulk.Record{Name: []byte("a"), Value: bytes.Repeat([]byte("}"), valueLength)}
+			checker.output = AppendRecord(checker.output, record)
 		}
 		length, err := Writer{Output: checker}.Write(checker.output)
 		if err != nil || length != len(checker.output) || !bytes.Equal(checker.written, checker.output) {

@@ -11,14 +11,22 @@ import (
 	"github.com/korimo/quoreg/internal/admin/bulk"
 )
 
-// Write sets a string key for each of records, and returns their names. It fails if a server restarts, fails over,
-// flushes or evicts keys meanwhile, because acknowledged keys can then be missing, and if a key is missing at the
-// end for any other reason.
-func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func(float64)) (map[string]bool, error) {
-	names, pipeline, pendingBytes := make(map[string]bool), s.client.Pipeline(), 0
+// Exported maps the name of each exported record to its deadline.
+type Exported map[string]uint64
+
+// Write sets a string key for each of records. It fails if a server restarts, fails over, flushes or evicts keys
+// meanwhile, because acknowledged keys can then be missing, and if a key is missing at the end for any other reason
+// than its deadline.
+func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func(float64)) (Exported, error) {
+	names, pipeline, pendingBytes := make(Exported), s.client.Pipeline(), 0
 	addRecord := func(record bulk.Record) error {
-		names[string(record.Name)] = true
-		pipeline.Set(ctx, string(record.Name), string(record.Value), 0)
+		name, value := string(record.Name), string(record.Value)
+		names[name] = record.Deadline
+		if record.Deadline == 0 {
+			pipeline.Set(ctx, name, value, 0)
+		} else {
+			pipeline.Do(ctx, "set", name, value, "pxat", record.Deadline/1000)
+		}
 		pendingBytes += len(record.Name) + len(record.Value)
 		if pipeline.Len() < pageKeyCount && pendingBytes < maxWriteBytes {
 			return nil
@@ -36,14 +44,14 @@ func (s *Source) Write(ctx context.Context, records bulk.Source, onProgress func
 		if _, err := s.checkTopology(ctx); err != nil { // Its error names the cause of a missing key.
 			return err
 		}
-		return s.checkKeysExist(ctx, slices.Collect(maps.Keys(names)))
+		return s.checkKeysExist(ctx, names)
 	})
 	return names, err
 }
 
-// checkKeysExist fails unless the target has a key for each of names.
-func (s *Source) checkKeysExist(ctx context.Context, names []string) error {
-	for page := range slices.Chunk(names, pageKeyCount) {
+// checkKeysExist fails unless the target has a key for each of names that has not expired.
+func (s *Source) checkKeysExist(ctx context.Context, names Exported) error {
+	for page := range slices.Chunk(slices.Collect(maps.Keys(names)), pageKeyCount) {
 		counts, pipeline := make([]*redis.IntCmd, len(page)), s.client.Pipeline()
 		for index, name := range page {
 			counts[index] = pipeline.Exists(ctx, name)
@@ -52,7 +60,7 @@ func (s *Source) checkKeysExist(ctx context.Context, names []string) error {
 			return err
 		}
 		for index, count := range counts {
-			if count.Val() == 0 {
+			if count.Val() == 0 && !bulk.MayHaveExpired(names[page[index]]) {
 				return fmt.Errorf("the target has lost or deleted the exported key %q; repeat the command", page[index])
 			}
 		}
@@ -60,11 +68,18 @@ func (s *Source) checkKeysExist(ctx context.Context, names []string) error {
 	return nil
 }
 
-// DeleteMissing deletes the keys that Read visits and names lacks. It deletes nothing unless Read succeeds.
-func (s *Source) DeleteMissing(ctx context.Context, names map[string]bool) (deletedCount int, err error) {
+// DeleteMissing deletes the keys that Read visits and names lacks. It deletes nothing unless Read succeeds. Unless
+// includesExpiring is true, it keeps the keys with an expiry, and adds them to SkippedCounts.
+func (s *Source) DeleteMissing(
+	ctx context.Context, names Exported, includesExpiring bool,
+) (deletedCount int, err error) {
 	var missingNames []string
 	err = s.Read(ctx, func(record bulk.Record) error {
-		if !names[string(record.Name)] {
+		switch _, isExported := names[string(record.Name)]; {
+		case isExported:
+		case record.Deadline != 0 && !includesExpiring:
+			s.SkippedCounts[KindExpiring]++
+		default:
 			missingNames = append(missingNames, string(record.Name))
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/redis/go-redis/v9"
@@ -18,7 +19,8 @@ type Kind string
 
 // Kinds that have a rule of their own. The others are the names of Redis types.
 const (
-	// KindExpiring is a key with an expiry, or a hash to convert with one on a field. Its conversion drops the expiry.
+	// KindExpiring is a hash to convert with an expiry on a field. If Options skip or convert this kind, it is also any
+	// key with an expiry. Its conversion drops the expiry.
 	KindExpiring Kind = "expiring"
 	// KindHash is a hash. Its conversion is a JSON object with sorted fields.
 	KindHash Kind = "hash"
@@ -36,8 +38,14 @@ const (
 	absentTTL     = -2
 )
 
-// hasExpiry accepts any other negative ttl, because a time.Duration overflows above 292 years.
-func hasExpiry[TTL ~int64](ttl TTL) bool { return ttl != persistentTTL && ttl != absentTTL }
+func hasExpiry(ttl int64) bool { return ttl != persistentTTL && ttl != absentTTL }
+
+// queueMilliseconds adds PTTL or PEXPIRETIME to pipeline. Their own methods return a time.Duration, which overflows.
+func queueMilliseconds(ctx context.Context, pipeline redis.Pipeliner, command, name string) *redis.IntCmd {
+	queued := redis.NewIntCmd(ctx, command, name)
+	_ = pipeline.Process(ctx, queued) // It only appends the command.
+	return queued
+}
 
 // Kinds lists every Kind.
 var Kinds = []Kind{KindExpiring, KindHash, "list", "set", "zset", "stream", KindModule, KindBinaryHash, KindOversized}
@@ -47,8 +55,9 @@ type key struct {
 	name           string
 	value          []byte
 	valueBytes     int
-	isAbsent       bool // It was deleted or has expired since the SCAN.
-	isChanged      bool // A field of the hash was removed before its expiry was read.
+	deadline       uint64 // deadline is in Unix microseconds, and 0 unless the record keeps an expiry.
+	isAbsent       bool   // It was deleted or has expired since the SCAN.
+	isChanged      bool   // A field of the hash was removed before its expiry was read.
 	skippedKind    Kind
 	convertedKinds []Kind
 }
@@ -62,6 +71,22 @@ func (s *Source) applyKind(k *key, kind Kind) {
 	} else if !slices.Contains(k.convertedKinds, kind) {
 		k.convertedKinds = append(k.convertedKinds, kind)
 	}
+}
+
+// applyTTL handles the reply of k to a PTTL that has just returned, so that the deadline is never early.
+func (s *Source) applyTTL(k *key, ttl int64) {
+	switch k.deadline = 0; {
+	case !hasExpiry(ttl):
+	case s.options.SkipsExpiring || slices.Contains(s.options.ConvertedKinds, KindExpiring):
+		s.applyKind(k, KindExpiring)
+	default:
+		k.deadline = convertDeadline(uint64(time.Now().UnixMilli()) + uint64(ttl))
+	}
+}
+
+// convertDeadline returns Unix microseconds.
+func convertDeadline(milliseconds uint64) uint64 {
+	return min(milliseconds, register.MaxDeadline/1000) * 1000
 }
 
 func (s *Source) checkLengths(k *key) {
@@ -89,10 +114,10 @@ func (s *Source) fetchPage(ctx context.Context, names []string, deliver func([]k
 
 // classifyKeys determines the type, the length and the expiry of each of names.
 func (s *Source) classifyKeys(ctx context.Context, names []string) ([]key, error) {
-	lengths, expiries := make([]*redis.IntCmd, len(names)), make([]*redis.DurationCmd, len(names))
+	lengths, expiries := make([]*redis.IntCmd, len(names)), make([]*redis.IntCmd, len(names))
 	pipeline := s.client.Pipeline()
 	for index, name := range names {
-		lengths[index], expiries[index] = pipeline.StrLen(ctx, name), pipeline.PTTL(ctx, name)
+		lengths[index], expiries[index] = pipeline.StrLen(ctx, name), queueMilliseconds(ctx, pipeline, "pttl", name)
 	}
 	if err := executePipeline(ctx, pipeline); err != nil {
 		return nil, err
@@ -114,9 +139,7 @@ func (s *Source) classifyKeys(ctx context.Context, names []string) ([]key, error
 			s.applyType(k, Kind(types[index].Val()))
 		}
 		s.checkLengths(k)
-		if hasExpiry(expiries[index].Val()) {
-			s.applyKind(k, KindExpiring)
-		}
+		s.applyTTL(k, expiries[index].Val())
 	}
 	return keys, s.measureHashes(ctx, keys)
 }
@@ -153,14 +176,18 @@ func (s *Source) fetchValues(ctx context.Context, keys []key) error {
 
 // fetchValuesOnce reads each expiry again, because a key may have been written since classifyKeys.
 func (s *Source) fetchValuesOnce(ctx context.Context, keys []key) error {
-	replies, expiries := make([]redis.Cmder, len(keys)), make([]*redis.DurationCmd, len(keys))
+	replies, expiries := make([]redis.Cmder, len(keys)), make([]*redis.IntCmd, len(keys))
 	pipeline := s.client.Pipeline()
 	for index, k := range keys {
-		if k.isSelectedHash() {
-			replies[index], expiries[index] = pipeline.HGetAll(ctx, k.name), pipeline.PTTL(ctx, k.name)
-		} else if k.isSelected() {
-			replies[index], expiries[index] = pipeline.Get(ctx, k.name), pipeline.PTTL(ctx, k.name)
+		switch {
+		case k.isSelectedHash():
+			replies[index] = pipeline.HGetAll(ctx, k.name)
+		case k.isSelected():
+			replies[index] = pipeline.Get(ctx, k.name)
+		default:
+			continue
 		}
+		expiries[index] = queueMilliseconds(ctx, pipeline, "pttl", k.name)
 	}
 	if err := executePipeline(ctx, pipeline); err != nil {
 		return err
@@ -183,13 +210,30 @@ func (s *Source) fetchValuesOnce(ctx context.Context, keys []key) error {
 		}
 		k.valueBytes = len(k.value)
 		s.checkLengths(k)
-		if expiry := expiries[index]; expiry != nil && hasExpiry(expiry.Val()) {
-			s.applyKind(k, KindExpiring)
-		} else if expiry != nil && expiry.Val() == absentTTL {
-			k.isAbsent = true
+		if expiry := expiries[index]; expiry != nil {
+			s.applyTTL(k, expiry.Val())
+			k.isAbsent = k.isAbsent || expiry.Val() == absentTTL
 		}
 	}
+	s.fetchExactDeadlines(ctx, keys)
 	return s.checkFieldExpiries(ctx, keys, replies)
+}
+
+// fetchExactDeadlines replaces the deadlines of applyTTL, which differ in each run. Those stay if the server lacks
+// PEXPIRETIME, as before Redis 7.0, or if the key has lost its expiry meanwhile.
+func (s *Source) fetchExactDeadlines(ctx context.Context, keys []key) {
+	deadlines, pipeline := make([]*redis.IntCmd, len(keys)), s.client.Pipeline()
+	for index, k := range keys {
+		if k.isSelected() && k.deadline != 0 {
+			deadlines[index] = queueMilliseconds(ctx, pipeline, "pexpiretime", k.name)
+		}
+	}
+	_, _ = pipeline.Exec(ctx) // A command that has failed has the value 0.
+	for index, deadline := range deadlines {
+		if deadline != nil && deadline.Val() > 0 {
+			keys[index].deadline = convertDeadline(uint64(deadline.Val()))
+		}
+	}
 }
 
 func isWrongType(err error) bool { return redis.HasErrorPrefix(err, "WRONGTYPE") }

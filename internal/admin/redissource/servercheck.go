@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -94,7 +93,7 @@ type serverCheck struct {
 // newCheckedClient returns a client that runs a serverCheck on each new connection and in checkServer.
 func (o Options) newCheckedClient(connection redis.Options) *redis.Client {
 	check := &serverCheck{
-		address: connection.Addr, readsExpiringKeys: slices.Contains(o.ConvertedKinds, KindExpiring),
+		address: connection.Addr, readsExpiringKeys: !o.SkipsExpiring,
 		allowsIncompleteInfo: o.AllowIncompleteInfo,
 	}
 	connection.OnConnect = check.checkConnection

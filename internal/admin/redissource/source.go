@@ -34,6 +34,8 @@ type Options struct {
 	Prefix string
 	// ConvertedKinds may hold KindExpiring and KindHash.
 	ConvertedKinds []Kind
+	// SkipsExpiring omits the keys with an expiry, which otherwise becomes the deadline of their records.
+	SkipsExpiring bool
 	// AllowReplicaLag lets Read start before a replica is known to have every earlier write of its primary.
 	AllowReplicaLag bool
 	// AllowIncompleteInfo accepts a server whose INFO lacks the fields that reveal a loss of keys.
@@ -181,7 +183,8 @@ func (s *Source) deliverKeys(keys []key, visit bulk.Visitor) error {
 			for _, kind := range fetched.convertedKinds {
 				s.ConvertedCounts[kind]++
 			}
-			if err := visit(bulk.Record{Name: []byte(fetched.name), Value: fetched.value}); err != nil {
+			record := bulk.Record{Name: []byte(fetched.name), Value: fetched.value, Deadline: fetched.deadline}
+			if err := visit(record); err != nil {
 				return err
 			}
 		}
