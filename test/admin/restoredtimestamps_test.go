@@ -55,7 +55,7 @@ func TestBackupFormat1OmitsTimestamps(t *testing.T) {
 	c.requireExit(0, "", "delete", "b", "--at", now)
 	c.requireExit(0, "QUOREGBK\x01\x00\x00\x00"+"\x01\x00\x01\x00\x00\x00ax"+"\x00\x00\x00\x00\x00\x00",
 		"backup", "-", "--format-version=1")
-	c.requireExit(2, "--format-version", "backup", path, "--format-version=3")
+	c.requireExit(2, "--format-version", "backup", path, "--format-version=4")
 }
 
 func TestRestoreOmitsFutureTimestamps(t *testing.T) {
