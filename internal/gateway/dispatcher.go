@@ -138,7 +138,7 @@ func (d *dispatcher) runIterations() {
 			return
 		}
 		ready = d.takeReadyConnections(d.waitForEvents(state), ready[:0])
-		d.runner.serveReadyConnections(ready)
+		d.runner.serveReadyConnections(ready, d.ownsReactor)
 		clear(ready)
 		if d.ownsReactor {
 			d.reactor.Poll() // A flush that is due includes the commands that this iteration has read.

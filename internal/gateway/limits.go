@@ -124,6 +124,9 @@ const (
 	// Waking a thread costs about 20 us.
 	minWorkerTime = 20 * time.Microsecond
 	maxWorkerTime = 500 * time.Microsecond
+	// maxOwnedIterationTime is the work from which a dispatcher that owns the reactor shares an iteration. Sharing
+	// shorter ones took a sixth more CPU time in the main job, at the same latency.
+	maxOwnedIterationTime = 2 * time.Millisecond
 	// maxEventCount is the number of sockets that one poll reports.
 	maxEventCount = 1024
 )

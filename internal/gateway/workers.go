@@ -10,8 +10,8 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-// iterationRunner runs the turns of each iteration, and shares them among goroutines. It always shares a long
-// iteration. It shares a short one only if the dispatcher is nearly saturated, because each goroutine costs a wakeup.
+// iterationRunner runs the turns of each iteration, and shares them among goroutines. Each goroutine costs a
+// wakeup, so it shares a short iteration only if the dispatcher is nearly saturated.
 type iterationRunner struct {
 	meanTurnTime pacing.MovingAverage
 	concurrency  pacing.ConcurrencyPolicy
@@ -22,11 +22,11 @@ type iterationRunner struct {
 }
 
 // serveReadyConnections returns when every connection of ready has begun its turn. It does not wait for the other
-// workers.
-func (r *iterationRunner) serveReadyConnections(ready []*connection) {
+// workers. ownsReactor means that one thread has recently sufficed for the whole gateway.
+func (r *iterationRunner) serveReadyConnections(ready []*connection, ownsReactor bool) {
 	startTime := platform.System{}.Now()
 	turnCount := len(ready)
-	if workerCount := r.countWorkers(len(ready)); workerCount > 1 {
+	if workerCount := r.countWorkers(len(ready), ownsReactor); workerCount > 1 {
 		shared := &workQueue{connections: slices.Clone(ready)}
 		for range workerCount - 1 {
 			go shared.serveConnections()
@@ -41,8 +41,11 @@ func (r *iterationRunner) serveReadyConnections(ready []*connection) {
 	r.recordIteration(turnCount, startTime, platform.System{}.Now())
 }
 
-func (r *iterationRunner) countWorkers(turnCount int) int {
+func (r *iterationRunner) countWorkers(turnCount int, ownsReactor bool) int {
 	workTime := time.Duration(turnCount) * r.meanTurnTime.Mean()
+	if ownsReactor && workTime < maxOwnedIterationTime {
+		return 1
+	}
 	if count := max(int(workTime/maxWorkerTime), min(int(workTime/minWorkerTime), r.neededWorkerCount)); count > 1 {
 		return min(count, turnCount, runtime.GOMAXPROCS(0))
 	}
