@@ -9,13 +9,19 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // HeaderBytes is the part of a ring's memory that holds no frames.
 const HeaderBytes = int(unsafe.Sizeof(header{}))
 
-const lengthBytes = 4
+const (
+	lengthBytes = 4
+	// maxPrefetchBytes fits in the first-level cache. The input is in the cache of another core, and a parser would
+	// otherwise wait for one line at a time.
+	maxPrefetchBytes = 16 << 10
+)
 
 // header holds positions in the stream. Each process writes to a cache line of its own.
 type header struct {
@@ -159,7 +165,9 @@ func (r *Reader) ReadFrames(handle func(frame []byte) error) error {
 		return nil
 	}
 	// The start cannot change now, because the ring is not empty.
-	for r.tail = max(r.tail, r.shared.start.Load()); r.tail < head; {
+	r.tail = max(r.tail, r.shared.start.Load())
+	prefetch.Slice(r.getContiguous(r.tail, min(head, r.tail+maxPrefetchBytes)))
+	for r.tail < head {
 		byteCount, err := r.readFrame(r.getContiguous(r.tail, head), handle)
 		if err != nil {
 			r.tail = math.MaxUint64
