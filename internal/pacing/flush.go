@@ -11,6 +11,9 @@ const (
 	maxSpacing      = 8 * unitGainSpacing
 	// storeCostFactor is the cost of a direct store to its receivers, each of which syncs, in units of that of a query.
 	storeCostFactor = 3
+	// relayedStoreCostFactor leaves the stores out of every second flush under load. They wait for a relay's cycle
+	// anyway, and a flush without them goes to only three hosts.
+	relayedStoreCostFactor = 1.5
 	// sectionCost is the time that a section of a host frame takes its relay, its node and the sender's reader.
 	// Unlike an ordinary frame, it adds almost nothing to the duration of the flush (journal/host-sets.md).
 	sectionCost = 700 * time.Nanosecond
@@ -86,8 +89,11 @@ func (p *FlushPolicy) ComputeFlushTime(hasQueryInFlight bool) time.Duration {
 	return p.NextFlushTime() - p.queueWait
 }
 
-// StoreInterval returns the least time between two flushes with stores that no relay collects.
-func (p *FlushPolicy) StoreInterval() time.Duration {
+// StoreInterval returns the least time between two flushes with stores.
+func (p *FlushPolicy) StoreInterval(isRelayed bool) time.Duration {
+	if isRelayed {
+		return scaleDuration(p.cost.Mean(), relayedStoreCostFactor*p.CostFactor)
+	}
 	return scaleDuration(p.cost.Mean(), storeCostFactor*p.CostFactor)
 }
 

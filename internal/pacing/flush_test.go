@@ -42,8 +42,11 @@ func TestRepliesEndTheWaitForAQueue(t *testing.T) {
 
 func TestStoreIntervalDependsOnlyOnTheFlushDuration(t *testing.T) {
 	for _, queueDelay := range []time.Duration{0, time.Minute} {
-		if actual := newQueuedPolicy(queueDelay).StoreInterval(); actual.Round(time.Microsecond) != 6*flushCost {
-			t.Errorf("StoreInterval() with queueDelay=%v = %v, expected %v", queueDelay, actual, 6*flushCost)
+		if actual := newQueuedPolicy(queueDelay).StoreInterval(false); actual.Round(time.Microsecond) != 6*flushCost {
+			t.Errorf("StoreInterval(false) with queueDelay=%v = %v, expected %v", queueDelay, actual, 6*flushCost)
+		}
+		if actual := newQueuedPolicy(queueDelay).StoreInterval(true); actual.Round(time.Microsecond) != 3*flushCost {
+			t.Errorf("StoreInterval(true) with queueDelay=%v = %v, expected %v", queueDelay, actual, 3*flushCost)
 		}
 	}
 }

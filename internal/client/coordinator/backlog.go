@@ -87,3 +87,11 @@ func (l *backlog) getAge(section wire.SectionSet, minAge, now time.Duration) tim
 	}
 	return 0
 }
+
+// getLateSections returns the sections with an unanswered request that is older than maxAge.
+func (l *backlog) getLateSections(maxAge, now time.Duration) (late wire.SectionSet) {
+	for index := 0; index < len(l.requests) && now-l.requests[index].sendTime > maxAge; index++ {
+		late |= l.requests[index].unanswered
+	}
+	return late
+}

@@ -39,6 +39,8 @@ type Config struct {
 	// MinRelayedGroupCount is the number of groups in the cluster from which relays are used, and queries go to all
 	// members. The default is 5.
 	MinRelayedGroupCount int
+	// MinNarrowOperationCount is the size of a batch from which three hosts suffice for such a query. The default is 64.
+	MinNarrowOperationCount int
 	// IsBackground sets wire.FlagBulk on every store, so that nodes commit it at a lower priority and leave it out of
 	// wire.TransferReply.StoreDelay.
 	IsBackground bool
@@ -76,6 +78,7 @@ func Connect(ctx context.Context, config Config) (*Coordinator, error) {
 func New(client *cluster.Client, config Config) *Coordinator {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MinRelayedGroupCount = cmp.Or(config.MinRelayedGroupCount, defaultMinRelayedGroupCount)
+	config.MinNarrowOperationCount = cmp.Or(config.MinNarrowOperationCount, defaultMinNarrowOperationCount)
 	config.Pacing = cmp.Or(config.Pacing, pacing.DefaultParameters)
 	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

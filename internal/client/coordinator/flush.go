@@ -91,9 +91,7 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 		f.sendBatches(scopeDue)
 	}
 	f.delayPhase(abd.PhaseQuery, f.config.BatchInterval)
-	if !f.usesRelays() {
-		f.delayPhase(abd.PhaseStore, f.policy.StoreInterval())
-	}
+	f.delayPhase(abd.PhaseStore, f.policy.StoreInterval(f.usesRelays()))
 	if len(f.outbox.unflushed) > 0 {
 		// The bypasses of a short stall would multiply the wait for its queue, long after they have ended.
 		connectionCount := max(len(f.outbox.unflushed)-f.outbox.bypassCount, 1)

@@ -68,6 +68,8 @@ const (
 	// defaultMinRelayedGroupCount keeps small clusters direct. With 4 groups, relays saved no CPU time and nearly
 	// doubled the latency of reads (journal/relay.md).
 	defaultMinRelayedGroupCount = 5
+	// defaultMinNarrowOperationCount is the size of a batch at which its lookups cost a relay as much as its frame does.
+	defaultMinNarrowOperationCount = 64
 	// maxRedundantEntryCount is the size of a query above which only three members get it. The lookups of a larger one
 	// cost a member more than its wakeup does.
 	maxRedundantEntryCount = 256
@@ -87,6 +89,8 @@ const (
 	// relayedBacklogTolerance replaces it for a query that goes to all members. A paused host answers all queries of
 	// this time at once when it resumes.
 	relayedBacklogTolerance = 20 * time.Millisecond
+	// minRoundTripTolerance covers the order in which a flush writes to the hosts.
+	minRoundTripTolerance = 500 * time.Microsecond
 	// A member is later than the others once it exceeds their round trip by 1/hedgeMarginDivisor, or by maxHedgeMargin.
 	hedgeMarginDivisor = 8
 	maxHedgeMargin     = 50 * time.Millisecond

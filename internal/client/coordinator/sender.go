@@ -17,9 +17,10 @@ type sender struct {
 // startBatch sends b, which is a new batch of set.
 func (x *sender) startBatch(set *hostSet, b *batch) {
 	set.batches = append(set.batches, b)
+	narrow := set.planNarrowQuery(b)
 	for sectionIndex := range b.present.All() {
 		s := b.getSection(sectionIndex)
-		receivers := s.selectReceivers()
+		receivers := s.selectReceivers(&narrow)
 		x.startSection(b, s, receivers&s.valueSources)
 		x.startSection(b, s, receivers&^s.valueSources)
 	}
@@ -38,11 +39,13 @@ func (x *sender) startBatch(set *hostSet, b *batch) {
 }
 
 // selectReceivers returns the members that first get s, and sets valueSources.
-func (s *section) selectReceivers() (receivers quorum.Set) {
+func (s *section) selectReceivers(narrow *narrowQuery) (receivers quorum.Set) {
 	members := &s.group.members
 	switch s.phase {
 	case abd.PhaseQuery:
-		receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount)
+		if receivers, s.valueSources = narrow.selectMembers(s); receivers == 0 || !s.isRelayable() {
+			receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount)
+		}
 		if receivers != quorum.AllMembers && s.group.overload.permitsExtraQueries() {
 			probed := members.getUnmeasured(quorum.AllMembers &^ receivers)
 			s.valueSources |= probed // The reply to a probe may be one of the first three.

@@ -71,7 +71,7 @@ func (m *Member) RecordReply(now, expectedDelay time.Duration) {
 	switch {
 	case m.HasOutage(now, expectedDelay):
 		m.recoveryTime = max(m.recoveryTime, now+outageScore)
-	case m.GetSilence(now) > expectedDelay && m.isAvoided(now):
+	case m.GetSilence(now) > expectedDelay && m.IsAvoided(now):
 		m.recoveryTime = max(m.recoveryTime, now+avoidedScore+avoidancePenalty)
 	case m.isOverdue:
 		m.addPenalty(now, penaltyFactor*(now-m.lateTime))
@@ -92,7 +92,7 @@ func (m *Member) RecordAnswers(now time.Duration, answerCount, staleCount int) {
 // of the coordinator, or of a disk that all members share, therefore blames nobody.
 func (m *Member) RecordOverdue(now, sendTime time.Duration) {
 	penalty := penaltyFactor * (now - max(sendTime, m.lateTime))
-	if m.isAvoided(now) {
+	if m.IsAvoided(now) {
 		penalty = maxPenalty // It was selected because most members are avoided, and has to fall behind those.
 	}
 	m.addPenalty(now, penalty)
@@ -110,8 +110,8 @@ func (m *Member) GetSilence(now time.Duration) time.Duration {
 	return now - m.silenceStartTime
 }
 
-// isAvoided reports whether the member's score makes others preferable.
-func (m *Member) isAvoided(now time.Duration) bool { return m.recoveryTime-now >= avoidedScore }
+// IsAvoided reports whether the member's score makes others preferable.
+func (m *Member) IsAvoided(now time.Duration) bool { return m.recoveryTime-now >= avoidedScore }
 
 // IsSilent reports whether the member has not replied for silenceTimeout beyond expectedDelay.
 func (m *Member) IsSilent(now, expectedDelay time.Duration) bool {
@@ -156,7 +156,7 @@ func (g *Group) Rank(
 			continue
 		case member.isOverdue:
 			costs[index] = maxScore + 1
-		case member.isAvoided(now):
+		case member.IsAvoided(now):
 			costs[index] = member.recoveryTime - now
 		}
 		availableCount++
@@ -190,7 +190,7 @@ func (g *Group) GetReceivers(now, expectedDelay time.Duration) (members quorum.S
 // GetAvoided returns the members whose scores make others preferable, as after an outage or many stale answers.
 func (g *Group) GetAvoided(now time.Duration) (members quorum.Set) {
 	for index := range g {
-		if g[index].isAvoided(now) {
+		if g[index].IsAvoided(now) {
 			members |= quorum.SetOf(index)
 		}
 	}

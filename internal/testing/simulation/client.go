@@ -37,10 +37,11 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 	started.id = c.processCount
 	config := coordinator.Config{
 		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout,
-		MinLoopCount:         drawElement(c.Scheduler, 1, 1, 3),
-		BatchInterval:        c.config.batchInterval,
-		Pacing:               drawPacing(c.Scheduler),
-		MinRelayedGroupCount: min(len(c.relays), 1), // The few groups of a run use its relays, if it has any.
+		MinLoopCount:            drawElement(c.Scheduler, 1, 1, 3),
+		BatchInterval:           c.config.batchInterval,
+		Pacing:                  drawPacing(c.Scheduler),
+		MinRelayedGroupCount:    min(len(c.relays), 1), // The few groups of a run use its relays, if it has any.
+		MinNarrowOperationCount: 3,
 	}
 	started.Go(func() {
 		for {

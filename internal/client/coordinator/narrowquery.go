@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// narrowQuery sends a large batch of queries to three hosts, of which one returns the values. That saves two fifths of
+// the lookups and two thirds of the values (journal/narrow-queries.md). It must then wait for all three, so it uses
+// only hosts that have answered as promptly as the others.
+type narrowQuery struct {
+	// hosts are in the order of preference.
+	hosts [quorum.MemberCount]*host
+	// usable holds the sections that each of hosts may get. It is empty for a batch that is not narrow.
+	usable [quorum.MemberCount]wire.SectionSet
+}
+
+// planNarrowQuery returns the plan for the new batch b of h. Successive batches start at different hosts, which
+// spreads the load and keeps every mirror and round trip current. With Config.Zone, they start in that zone.
+func (h *hostSet) planNarrowQuery(b *batch) (plan narrowQuery) {
+	if b.phase != abd.PhaseQuery || b.present.Count() == 1 {
+		return plan
+	}
+	firstSection := bits.TrailingZeros64(uint64(b.present))
+	members := &h.groups[firstSection].members
+	if len(b.tasks) < members.config.MinNarrowOperationCount {
+		return plan
+	}
+	h.firstQueriedIndex = (h.firstQueriedIndex + quorum.Size) % quorum.MemberCount
+	firstIndex, fastest := h.firstQueriedIndex, never
+	for index := range h.hosts {
+		sample := h.hosts[index].members[firstSection]
+		fastest = min(fastest, sample.roundTrip.average)
+		if zone := members.config.Zone; zone != "" && zone == members.description.Members[sample.index].Zone {
+			firstIndex = index
+		}
+	}
+	for position := range plan.hosts {
+		candidate := &h.hosts[(firstIndex+position)%quorum.MemberCount]
+		plan.hosts[position] = candidate
+		if isNear(candidate.members[firstSection].roundTrip.average, fastest) {
+			// The mirror of a paused node answers in time, but misses its stores.
+			plan.usable[position] = b.present &^
+				candidate.backlogs.query.getLateSections(members.delays.getHedgeDelay(abd.PhaseQuery), members.now) &^
+				candidate.backlogs.store.getLateSections(members.delays.getHedgeDelay(abd.PhaseStore), members.now)
+		}
+	}
+	return plan
+}
+
+func isNear(roundTrip, fastest time.Duration) bool {
+	return roundTrip <= fastest+max(fastest/2, minRoundTripTolerance)
+}
+
+// selectMembers returns the receivers of s and the one that returns values, or no member if fewer than three qualify.
+func (q *narrowQuery) selectMembers(s *section) (queried, valueSource quorum.Set) {
+	position := &s.group.queue.position
+	for index, candidate := range q.hosts {
+		if q.usable[index]&position.getSectionBit() == 0 {
+			continue
+		}
+		receiver := candidate.members[position.sectionIndex]
+		if !receiver.isResponsive() || receiver.health.IsAvoided(receiver.now) {
+			continue
+		}
+		if queried |= quorum.SetOf(receiver.index); valueSource == 0 {
+			valueSource = queried
+		}
+		if queried.IsQuorum() {
+			return queried, valueSource
+		}
+	}
+	return 0, 0
+}
