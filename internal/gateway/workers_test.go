@@ -28,10 +28,10 @@ func TestF65WorkersServeEveryReadyConnection(t *testing.T) {
 
 	runner := iterationRunner{meanTurnTime: pacing.MovingAverage(maxWorkerTime)}
 	shared := ready[connectionCount/2:]
-	if actual := runner.countWorkers(len(shared)); actual != workerCount {
+	if actual := runner.countWorkers(len(shared), true); actual != workerCount {
 		t.Fatalf("countWorkers(%d) = %d, expected %d", len(shared), actual, workerCount)
 	}
-	runner.serveReadyConnections(shared)
+	runner.serveReadyConnections(shared, true)
 	waitUntil(t, "every connection has had a turn", func() bool { return !slices.ContainsFunc(shared, isUnserved) })
 }
 
@@ -47,9 +47,12 @@ func TestShortIterationsAreSharedOnlyWhileDispatcherIsSaturated(t *testing.T) {
 		for endTime := now + 3*time.Second; now < endTime; now += iterationTime + testCase.idleTime {
 			runner.recordIteration(turnCount, now, now+iterationTime)
 		}
-		if actual := runner.countWorkers(turnCount); actual != testCase.expected {
+		if actual := runner.countWorkers(turnCount, false); actual != testCase.expected {
 			t.Errorf("countWorkers(%d) with idleTime=%v = %d, expected %d",
 				turnCount, testCase.idleTime, actual, testCase.expected)
+		}
+		if actual := runner.countWorkers(turnCount, true); actual != 1 {
+			t.Errorf("countWorkers(%d) of the reactor's owner = %d, expected 1", turnCount, actual)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 		BatchInterval:           c.config.batchInterval,
 		Pacing:                  drawPacing(c.Scheduler),
 		MinRelayedGroupCount:    min(len(c.relays), 1), // The few groups of a run use its relays, if it has any.
-		MinNarrowOperationCount: 3,
+		MinNarrowOperationCount: c.config.minNarrowOperationCount,
 	}
 	started.Go(func() {
 		for {

@@ -26,6 +26,8 @@ type clusterConfig struct {
 	batchInterval               time.Duration
 	// relayCount, unless 0, is the number of hosts among which the nodes are divided. Each host has a relay.
 	relayCount int
+	// minNarrowOperationCount is that of coordinator.Config, whose default exceeds the batches of most runs.
+	minNarrowOperationCount int
 	// lacksRings makes the relays reach their nodes through sockets.
 	lacksRings bool
 	log        logConfig

@@ -29,6 +29,17 @@ func (s *schedule) measureSlowestCall(caller *client, duration time.Duration) (s
 
 func TestFailedRelayIsNotAFailedMember(t *testing.T) {
 	t.Parallel()
+	checkFailedRelays(t, newTestConfig())
+}
+
+func TestFailedRelayDoesNotStallANarrowQuery(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.minNarrowOperationCount = 3
+	checkFailedRelays(t, config)
+}
+
+func checkFailedRelays(t *testing.T, config clusterConfig) {
 	memberFaults := map[string]func(*machine){
 		"paused members": func(m *machine) { m.host.Pause() }, "crashed members": (*machine).crash,
 	}
@@ -36,7 +47,6 @@ func TestFailedRelayIsNotAFailedMember(t *testing.T) {
 		"paused relays":  {func(p *relayProcess) { p.host.Pause() }, func(p *relayProcess) { p.host.Resume() }},
 		"crashed relays": {(*relayProcess).crash, (*relayProcess).start},
 	}
-	config := newTestConfig()
 	config.relayCount = quorum.MemberCount
 	for memberFaultName, failMember := range memberFaults {
 		for outageName, outage := range relayOutages {

@@ -95,7 +95,7 @@ func (r *run) observePacket(packet *network.Packet) {
 }
 
 func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConfig {
-	return clusterConfig{
+	config := clusterConfig{
 		shardCount:     drawElement(events, 4, 6, 16),
 		networkLatency: events.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
 		diskLatency:    events.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
@@ -111,6 +111,10 @@ func drawClusterConfig(events *scheduler.Scheduler, trace io.Writer) clusterConf
 		reclamation:     drawReclamationConfig(events),
 		trace:           trace,
 	}
+	if config.relayCount > 0 {
+		config.minNarrowOperationCount = drawElement(events, 0, 2, 2)
+	}
+	return config
 }
 
 // drawFaults enables a random subset of the faults of the run's model. A few frequent kinds reach deeper states than
