@@ -137,6 +137,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			MaxDiskBytes:        int64(c.MaxDiskBytes),
 			PhysicalMemoryBytes: int64(physicalMemoryBytes) / int64(max(c.NodesPerDisk, 1)),
 			NodesPerDisk:        c.NodesPerDisk,
+			DiskSchedule:        c.openDiskSchedule(platform.NewSharedMemory(), logger),
 			CommitInterval:      c.CommitInterval,
 		},
 		Relay: node.RelayConfig{

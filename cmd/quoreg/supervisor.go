@@ -7,14 +7,18 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/node/supervisor"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/wire"
+	"github.com/korimo/quoreg/internal/storage"
+	"github.com/korimo/quoreg/internal/storage/hostlog"
 )
 
 const listenPollInterval = 50 * time.Millisecond
@@ -24,6 +28,38 @@ const listenPollInterval = 50 * time.Millisecond
 type supervisedFlags struct {
 	SupervisorAddress   string `hidden:""`
 	SupervisorNodeCount int    `hidden:""`
+	DiskSchedule        string `hidden:""`
+}
+
+// shareDiskSchedule gives the nodes among children one storage.DiskSchedule, which they can open until release is called.
+func shareDiskSchedule(children []supervisor.Child, logger *slog.Logger) (release func()) {
+	memory := platform.NewSharedMemory()
+	if memory == nil {
+		return func() {}
+	}
+	region, err := memory.Create(storage.DiskScheduleBytes)
+	if err != nil {
+		logger.Warn("the nodes cannot space their background writes", "error", err)
+		return func() {}
+	}
+	for index, child := range children {
+		if child.DataDirectory != "" {
+			children[index].Environment = append(slices.Clip(child.Environment), "QUOREG_DISK_SCHEDULE="+region.Name())
+		}
+	}
+	return region.Close
+}
+
+// openDiskSchedule returns the zero schedule if the node has no other.
+func (f supervisedFlags) openDiskSchedule(memory platform.SharedMemory, logger *slog.Logger) storage.DiskSchedule {
+	if f.DiskSchedule == "" || memory == nil {
+		return storage.DiskSchedule{}
+	}
+	schedule, err := storage.OpenDiskSchedule(memory, f.DiskSchedule)
+	if err != nil {
+		logger.Warn("the node cannot space its background writes with those of its host", "error", err)
+	}
+	return schedule
 }
 
 func (f supervisedFlags) getSupervisor() wire.Supervisor {
@@ -49,6 +85,7 @@ func (c *nodesCommand) superviseChildren(
 	if err != nil {
 		return err
 	}
+	defer shareDiskSchedule(children, logger)()
 	parent, err := supervisor.New(supervisor.Config{
 		Children: children, RestartDelay: c.RestartDelay,
 		Network: transport.Dialer{TLS: credentials.ClientConfig()}, Logger: logger,
@@ -73,8 +110,10 @@ func (c *nodesCommand) superviseChildren(
 	if err := parent.Run(ctx); err != nil {
 		return err
 	}
-	if attachedNames, err := supervisor.RemoveLogIfUnused(c.DataDir); len(attachedNames) > 0 || err != nil {
-		logger.Warn("the host log remains; run quoreg detach before you copy a node's directory or roll back",
+	// The next start reuses the files. Removing them would stall a volume that discards freed blocks.
+	logOptions := supervisor.NewLogOptions(platform.System{}, c.DataDir)
+	if attachedNames, err := hostlog.ListAttachedNames(logOptions); len(attachedNames) > 0 || err != nil {
+		logger.Warn("the host log is still needed; run quoreg detach before you copy a node's directory or roll back",
 			"attached", attachedNames, "error", err)
 	}
 	return nil

@@ -314,7 +314,8 @@ func (c *committer) detach() error {
 			break
 		}
 		// The nodes of a host detach together, and would otherwise fill the queue of a disk that others may share.
-		if pause := min(c.nextBulkTime, pauseEndTime) - store.runtime.Now(); pause > evacuationPause {
+		dueTime := min(max(c.nextBulkTime, c.evacuation.stepTime), pauseEndTime)
+		if pause := dueTime - store.runtime.Now(); pause > evacuationPause {
 			platform.Sleep(store.runtime, pause)
 		}
 		if err := c.commitUrgentEvacuation(); err != nil {

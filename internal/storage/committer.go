@@ -129,6 +129,8 @@ func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime 
 	hasBulkBatch := len(queue.bulkBatches) > 0 && queue.cycleBatch == nil
 	if hasBulkBatch || c.hasBackgroundWork() {
 		bulkDueTime = c.nextBulkTime
+	} else if c.evacuation.spanCount > 0 && c.store.checkWritable() == nil {
+		bulkDueTime = max(c.nextBulkTime, c.evacuation.stepTime)
 	}
 	switch {
 	case dueTime <= now && (bulkDueTime > now || !c.isBulkTurn):
@@ -145,11 +147,12 @@ func (c *committer) takeDueBatch(now time.Duration) (next *commitBatch, dueTime 
 	return next, 0
 }
 
-// hasBackgroundWork reports whether a batch without requests would free space. The caller holds the mutex of the store.
+// hasBackgroundWork reports whether a batch without requests is needed, other than for an evacuation. The caller holds
+// the mutex of the store.
 func (c *committer) hasBackgroundWork() bool {
 	canCloseSegment := c.closesActiveEarly() && len(c.store.prepared) > 0
 	hasWork := canCloseSegment || c.compactor.isBehind() || c.compactor.hasCleanup(&c.usage, c.isRemovingDamage) ||
-		c.hasLogWork()
+		c.attacher.needsMark
 	return hasWork && c.store.checkWritable() == nil
 }
 

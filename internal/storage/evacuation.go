@@ -63,6 +63,10 @@ type evacuation struct {
 	pass      table.CompactionPass
 	// stepPartitionCount bounds the scan of one commit, unless isUrgent is set.
 	stepPartitionCount int
+	// stepTime is the start of the next step in the DiskSchedule, unless isUrgent is set.
+	stepTime time.Duration
+	// hasStep is set from evacuateRecords until finishEvacuationStep.
+	hasStep bool
 	// isUrgent is set while requests wait for the evacuation.
 	isUrgent bool
 }
@@ -131,6 +135,7 @@ func (c *committer) startEvacuation(spanCount int) {
 	c.evacuation = evacuation{
 		spanCount: spanCount, pass: table.CompactionPass{Through: log.spans[spanCount-1].generation},
 		stepPartitionCount: int(partitionCount*scanStepRecordCount/(stats.RecordCount+stats.TombstoneCount+1)) + 1,
+		stepTime:           store.options.DiskSchedule.reserveWrite(store.runtime, firstWriteDuration),
 	}
 }
 
@@ -138,7 +143,8 @@ func (c *committer) startEvacuation(spanCount int) {
 // size of the copies.
 func (c *committer) evacuateRecords(current *commitBatch) (copiedBytes int) {
 	e := &c.evacuation
-	if e.spanCount == 0 {
+	e.hasStep = e.spanCount > 0 && (e.isUrgent || c.store.runtime.Now() >= e.stepTime)
+	if !e.hasStep {
 		return 0
 	}
 	initialBytes, partitionCount, maxBytes := len(current.buffer), e.stepPartitionCount, bulkSliceBytes
@@ -156,8 +162,12 @@ func (c *committer) evacuateRecords(current *commitBatch) (copiedBytes int) {
 // next manifest release the spans.
 func (c *committer) finishEvacuationStep(written writtenBatch, copiedBytes int) {
 	store, log, e := c.store, &c.store.log, &c.evacuation
-	if e.spanCount == 0 {
+	if !e.hasStep {
 		return
+	}
+	e.hasStep = false
+	if !e.pass.IsComplete() {
+		e.stepTime = store.options.DiskSchedule.reserveWrite(store.runtime, written.syncDuration)
 	}
 	c.nextBulkTime = store.runtime.Now() + max(evacuationPause, c.policy.ComputeBulkPause(written.getSync()))
 	c.compactor.lastCleanupOrdinal = c.active.ordinal + preparedSegmentCount

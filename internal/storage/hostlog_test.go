@@ -450,6 +450,8 @@ type countedFile struct {
 	byteCount *int
 }
 
+func (c readCounter) OpenCached(path string) (vfs.ReadOnlyFile, error) { return c.Open(path) }
+
 func (c readCounter) Open(path string) (vfs.File, error) {
 	file, err := c.FileSystem.Open(path)
 	if err == nil && strings.HasPrefix(path, testLogDirectory) {

@@ -365,6 +365,7 @@ func (m *maintainer) removeObsoleteFiles() error {
 		return nil
 	}
 	for _, name := range m.obsoleteFileNames {
+		m.store.options.DiskSchedule.awaitWrite(m.store.runtime, removalDuration)
 		if err := m.store.directory.removeFile(name); err != nil {
 			return err
 		}

@@ -33,6 +33,8 @@ type Options struct {
 	Pacing pacing.Parameters
 	// NodesPerDisk is the number of nodes that are known to share the disk, or 0.
 	NodesPerDisk int
+	// DiskSchedule is shared with those nodes.
+	DiskSchedule DiskSchedule
 	// CountHostNodes, unless it is nil, returns the number of nodes on this machine, which may share the volume.
 	// Reservations call it with the mutex of the store held.
 	CountHostNodes func() int

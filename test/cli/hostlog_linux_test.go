@@ -127,8 +127,8 @@ func TestHostLogsSurviveACrashOfAllHosts(t *testing.T) {
 
 	c.writeThroughLogs()
 	for _, host := range c.hosts {
-		if host.stop(); host.countAttachedNodes() > 0 || len(host.listLogFiles()) > 0 {
-			t.Errorf("a clean stop has left %d attached nodes and the files %v, expected none",
+		if host.stop(); host.countAttachedNodes() > 0 || len(host.listLogFiles()) == 0 {
+			t.Errorf("a clean stop has left %d attached nodes and the files %v, expected no node and the files for reuse",
 				host.countAttachedNodes(), host.listLogFiles())
 		}
 	}

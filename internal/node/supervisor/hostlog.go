@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
@@ -26,6 +28,36 @@ func NewLogOptions(runtime platform.Runtime, hostDirectory string) hostlog.Optio
 		NewDirectoryCheck: func(name string) (func() error, error) {
 			return storage.NewDirectoryCheck(vfs.OS{}, filepath.Join(hostDirectory, name))
 		},
+	}
+}
+
+// prefetchLog returns when hostlog.Prefetch has run for node. One call serves all nodes that are stopped at that time.
+func (s *Supervisor) prefetchLog(ctx context.Context, node *childState) {
+	s.prefetchMutex.Lock()
+	defer s.prefetchMutex.Unlock()
+	if node.isPrefetched.Load() {
+		return
+	}
+	var stopped []*childState
+	var names []string
+	for _, child := range s.children {
+		if child.isNode() && !child.isRunning.Load() && !child.isPrefetched.Load() {
+			stopped, names = append(stopped, child), append(names, filepath.Base(child.DataDirectory))
+		}
+	}
+	options, startTime := NewLogOptions(platform.System{}, filepath.Dir(node.DataDirectory)), time.Now()
+	readBytes, err := hostlog.Prefetch(ctx, options, names)
+	switch {
+	case err != nil:
+		s.config.Logger.Warn("cannot read the host log ahead of the nodes", "error", err)
+	case readBytes == 0:
+		return // The exits of further nodes may make it worthwhile.
+	default:
+		s.config.Logger.Info("host log was read", "bytes", readBytes,
+			"duration", time.Since(startTime).Round(time.Millisecond))
+	}
+	for _, child := range stopped {
+		child.isPrefetched.Store(true)
 	}
 }
 

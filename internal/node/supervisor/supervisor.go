@@ -48,7 +48,9 @@ func (c Child) hasRecords(isFirstRun bool) bool {
 type childState struct {
 	Child
 	isRunning, isRemoved atomic.Bool
-	restartCount         atomic.Uint64
+	// isPrefetched is set from a call of prefetchLog that covers the node until the node has run.
+	isPrefetched atomic.Bool
+	restartCount atomic.Uint64
 	// failedStartCount counts the consecutive failed starts.
 	failedStartCount atomic.Int64
 	// lastExitErr is set before failedStartCount rises.
@@ -66,11 +68,12 @@ type Config struct {
 
 // Supervisor restarts child processes.
 type Supervisor struct {
-	config     Config
-	binaryPath string
-	children   []*childState
-	pacer      *process.StartPacer
-	pool       *rpc.Pool
+	config        Config
+	binaryPath    string
+	children      []*childState
+	pacer         *process.StartPacer
+	pool          *rpc.Pool
+	prefetchMutex sync.Mutex
 }
 
 // New returns a Supervisor without starting a process.
@@ -125,6 +128,7 @@ func (s *Supervisor) Run(ctx context.Context) error {
 func (s *Supervisor) superviseChild(ctx context.Context, group *process.Group, child *childState) {
 	for isFirstRun := true; ; isFirstRun = false {
 		if child.hasRecords(isFirstRun) {
+			s.prefetchLog(ctx, child)
 			s.pacer.WaitForTurn(ctx)
 		}
 		if ctx.Err() != nil {
@@ -132,6 +136,7 @@ func (s *Supervisor) superviseChild(ctx context.Context, group *process.Group, c
 		}
 		uptimeTimer := time.AfterFunc(minUptime, func() { child.failedStartCount.Store(0) })
 		err := s.runChild(ctx, group, child)
+		child.isPrefetched.Store(false)
 		hasStartFailed := uptimeTimer.Stop()
 		switch {
 		case child.isNode() && IsRemoved(child.DataDirectory):

@@ -129,10 +129,14 @@ func (s *slot) appendTo(buffer []byte) []byte {
 	return appendChecksum(encoded, len(buffer))
 }
 
+// pinsFile reports whether the file with header may hold an unreleased entry up to last.
+func (s *slot) pinsFile(header fileHeader) bool {
+	return header.run == s.run && s.firstOrdinal <= header.ordinal && header.ordinal <= s.lastOrdinal
+}
+
 // needsFile reports whether the file with header may hold an unreleased entry.
 func (s *slot) needsFile(header fileHeader) bool {
-	isPinned := s.firstOrdinal <= header.ordinal && header.ordinal <= s.lastOrdinal
-	return header.run == s.run && (isPinned || header.ordinal >= s.tail.ordinal)
+	return s.pinsFile(header) || (header.run == s.run && header.ordinal >= s.tail.ordinal)
 }
 
 // decodeMarker returns the slots by index. Those that are free or corrupt have generation 0.

@@ -88,7 +88,7 @@ func newReplacementError(path string) error {
 }
 
 // readBlocks returns the part of buffer that file has from offset on.
-func readBlocks(file vfs.File, fileBytes int64, buffer []byte, offset int64) ([]byte, error) {
+func readBlocks(file vfs.ReadOnlyFile, fileBytes int64, buffer []byte, offset int64) ([]byte, error) {
 	// At the end of a file of unaligned size, a direct read reports EINVAL on some file systems instead of EOF.
 	buffer = buffer[:max(min(int64(len(buffer)), fileBytes&^(vfs.BlockBytes-1)-offset), 0)]
 	if len(buffer) == 0 {

@@ -33,6 +33,18 @@ const (
 	maxSizeRatio = 4
 	// preparedFileCount is the number of empty files kept ahead of the writes.
 	preparedFileCount = 2
+	// A volume that discards freed blocks stalls every commit for about 0.3 ms per MiB, so an unused file shrinks by
+	// removalStepBytes every removalInterval.
+	removalStepBytes = 1 << 20
+	removalInterval  = 20 * time.Millisecond
+)
+
+// Limits of Prefetch.
+const (
+	// prefetchSliceBytes is the size of the one read that is in progress. It adds about 0.5 ms to a commit on the same disk.
+	prefetchSliceBytes = 256 << 10
+	// A file is read if at least 1/prefetchFraction of the attached nodes need it.
+	prefetchFraction = 4
 )
 
 // ComputeMaxBytes returns the Options.MaxBytes for nodes whose disk limits add up to diskLimitBytes.

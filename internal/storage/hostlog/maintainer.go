@@ -23,7 +23,7 @@ type maintainer struct {
 	limitBytes  int64
 	lastOrdinal uint64
 	// retryTime is the earliest repetition of a failed operation.
-	nextPollTime, retryTime, nextWarningTime time.Duration
+	nextPollTime, retryTime, nextWarningTime, nextShrinkTime time.Duration
 }
 
 func (m *maintainer) run() {
@@ -168,9 +168,9 @@ func (m *maintainer) discardDetached(log *openLog) error {
 type filePlan struct {
 	// fullHandles are to be closed.
 	fullHandles []vfs.File
-	// At most one of reused, removed and createdBytes is set.
-	reused, removed *logFile
-	createdBytes    int64
+	// At most one of reused, removed, expired and createdBytes is set.
+	reused, removed, expired *logFile
+	createdBytes             int64
 	// silentNames holds the nodes whose old entries leave the log no file.
 	silentNames []string
 	// isIdle is set if the log has nothing to poll.
@@ -190,6 +190,10 @@ func (m *maintainer) maintainFiles(log *openLog, now time.Duration) {
 	switch {
 	case plan.removed != nil:
 		m.recordFailure(m.removeFile(log, plan.removed))
+	case plan.expired != nil && now < m.nextShrinkTime:
+		m.signal.Wait(min(m.nextShrinkTime, m.nextPollTime) - now)
+	case plan.expired != nil:
+		m.recordFailure(m.shrinkFile(log, plan.expired))
 	case plan.reused != nil:
 		m.recordFailure(m.prepareFile(log, plan.reused))
 	case plan.createdBytes > 0:
@@ -211,7 +215,8 @@ func (m *maintainer) planFiles(log *openLog, now time.Duration) (plan filePlan) 
 	}
 	isInUse := m.releaseFiles(log, now) || now < w.demandEndTime || w.isWriting
 	if !isInUse {
-		log.active, log.prepared, log.newFileBytes = nil, nil, w.options.MinFileBytes
+		log.active, log.prepared = nil, nil
+		log.resetFileSize(w.options.MinFileBytes)
 	}
 	var freeFiles []*logFile
 	for _, file := range log.files {
@@ -251,8 +256,11 @@ func (m *maintainer) planFiles(log *openLog, now time.Duration) (plan filePlan) 
 	}
 	// Removing a file can stall every commit on a volume that discards freed blocks, so free files are kept at first.
 	for _, file := range freeFiles {
-		if excessBytes > 0 || now >= file.lastUseTime+w.options.GracePeriod {
+		if excessBytes > 0 {
 			plan.removed = file
+			break
+		} else if now >= file.lastUseTime+w.options.GracePeriod {
+			plan.expired = file
 			break
 		}
 	}
@@ -307,6 +315,28 @@ func (m *maintainer) unlistFile(log *openLog, unlisted *logFile) {
 func (m *maintainer) removeFile(log *openLog, removed *logFile) error {
 	m.unlistFile(log, removed)
 	return log.removeFile(removed.path)
+}
+
+// shrinkFile takes one step of the removal of a free file. After a failure it removes the remainder.
+func (m *maintainer) shrinkFile(log *openLog, free *logFile) error {
+	w := m.writer
+	defer func() { m.nextShrinkTime = w.options.Runtime.Now() + removalInterval }()
+	remainingBytes := free.info.Size&^(vfs.BlockBytes-1) - removalStepBytes
+	if remainingBytes <= 0 {
+		return m.removeFile(log, free)
+	}
+	handle, err := log.fileSystem.Open(free.path)
+	if err == nil {
+		// Without the sync, a file system with a journal would discard the blocks of many steps together.
+		err = errors.Join(handle.Truncate(remainingBytes), handle.Sync(), handle.Close())
+	}
+	if err != nil {
+		return errors.Join(ignoreMissingFile(err), m.removeFile(log, free))
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	free.info.Size = remainingBytes
+	return nil
 }
 
 // createFile allocates and prepares a file with the lowest unused number.

@@ -63,7 +63,7 @@ type openLog struct {
 // openDirectory locks the log and loads the slots of the earlier runs.
 func openDirectory(options *Options) (_ *openLog, err error) {
 	l := &openLog{directory: directory{options.FileSystem, options.Directory}, run: options.Runtime.Random()}
-	l.markerPath, l.newFileBytes = l.joinPath(markerFileName), options.MinFileBytes
+	l.markerPath = l.joinPath(markerFileName)
 	if err := l.fileSystem.CreateDirectory(l.path); err != nil {
 		return nil, err
 	}
@@ -91,6 +91,7 @@ func (l *openLog) loadFiles(options *Options) error {
 		}
 		l.files = append(l.files, loaded)
 	}
+	l.resetFileSize(options.MinFileBytes)
 	content, err := l.openMarker()
 	if err != nil {
 		return err
@@ -182,6 +183,14 @@ func (l *openLog) computeRoomBytes() int64 {
 	return l.active.info.Size&^(vfs.BlockBytes-1) - l.tail.offset
 }
 
+// resetFileSize lets the log continue in the files that it has, as after a restart.
+func (l *openLog) resetFileSize(minFileBytes int64) {
+	l.newFileBytes = minFileBytes
+	for _, file := range l.files {
+		l.newFileBytes = max(l.newFileBytes, file.info.Size)
+	}
+}
+
 // rotateFile makes the first prepared file the active one.
 func (l *openLog) rotateFile(now time.Duration) {
 	switch fillDuration := now - l.rotationTime; {
@@ -210,9 +219,30 @@ func (l *openLog) sumFileBytes() (totalBytes int64) {
 	return totalBytes
 }
 
-// RemoveIfUnused removes the files of the log, unless a node may still need them. No node of the log may be running.
-// It returns the names of the directories that were attached when the log was last written, and have not detached.
+// ListAttachedNames returns the names of the directories that were attached when the log was last written, and have not
+// detached. No node of the log may be running.
+func ListAttachedNames(options Options) (attachedNames []string, err error) {
+	return inspectLog(options, func(*openLog, []uint64) error { return nil })
+}
+
+// RemoveIfUnused is ListAttachedNames that removes the files of the log if no directory is attached.
 func RemoveIfUnused(options Options) (attachedNames []string, err error) {
+	return inspectLog(options, func(l *openLog, detachedGenerations []uint64) error {
+		err := l.removeFile(l.markerPath)
+		for _, file := range l.files {
+			err = errors.Join(err, l.removeFile(file.path))
+		}
+		for _, generation := range detachedGenerations {
+			err = errors.Join(err, l.removeFile(l.joinPath(formatFileName(detachedFilePrefix, generation))))
+		}
+		return err
+	})
+}
+
+// inspectLog calls handleUnused, with the lock held, if the log exists and has no attachedNames.
+func inspectLog(
+	options Options, handleUnused func(l *openLog, detachedGenerations []uint64) error,
+) (attachedNames []string, err error) {
 	options.fillDefaults()
 	names, err := directory{options.FileSystem, options.Directory}.listNames()
 	if len(names) == 0 || err != nil {
@@ -237,12 +267,5 @@ func RemoveIfUnused(options Options) (attachedNames []string, err error) {
 	if len(attachedNames) > 0 {
 		return attachedNames, nil
 	}
-	err = l.removeFile(l.markerPath)
-	for _, file := range l.files {
-		err = errors.Join(err, l.removeFile(file.path))
-	}
-	for _, generation := range detachedGenerations {
-		err = errors.Join(err, l.removeFile(l.joinPath(formatFileName(detachedFilePrefix, generation))))
-	}
-	return nil, err
+	return nil, handleUnused(l, detachedGenerations)
 }

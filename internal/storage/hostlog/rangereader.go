@@ -5,8 +5,9 @@ import "github.com/korimo/quoreg/internal/storage/vfs"
 // rangeReader reads parts of the files of a log into one reused buffer.
 type rangeReader struct {
 	directory directory
+	isCached  bool
 	// file is the last one that was read, or nil.
-	file       vfs.File
+	file       vfs.ReadOnlyFile
 	fileNumber uint64
 	fileBytes  int64
 	buffer     []byte
@@ -37,7 +38,13 @@ func (r *rangeReader) openFile(fileNumber uint64) error {
 	if err := r.closeFile(); err != nil {
 		return err
 	}
-	file, err := r.directory.fileSystem.Open(r.directory.getLogPath(fileNumber))
+	var file vfs.ReadOnlyFile
+	var err error
+	if path := r.directory.getLogPath(fileNumber); r.isCached {
+		file, err = r.directory.fileSystem.OpenCached(path)
+	} else {
+		file, err = r.directory.fileSystem.Open(path)
+	}
 	if err != nil {
 		return err
 	}

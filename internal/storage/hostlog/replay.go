@@ -58,7 +58,8 @@ func Replay(request ReplayRequest) (result ReplayResult, err error) {
 	r := replayer{ReplayRequest: request}
 	r.EndSequence = cmp.Or(r.EndSequence, math.MaxUint64)
 	r.directory = directory{request.FileSystem, request.Directory}
-	defer func() { err = errors.Join(err, r.closeFile()) }()
+	r.cache = rangeReader{directory: r.directory, isCached: true}
+	defer func() { err = errors.Join(err, r.closeFile(), r.cache.closeFile()) }()
 	found, markerInfo, err := r.findSlot()
 	if err == nil {
 		result.HasSlot, result.IsCopy = true, !found.markerIdentity.IsSameFile(markerInfo.Identity)
@@ -77,6 +78,7 @@ func Replay(request ReplayRequest) (result ReplayResult, err error) {
 type replayer struct {
 	ReplayRequest
 	rangeReader
+	cache                                        rangeReader
 	commitSequence, markedSequence, lastSequence uint64
 }
 
@@ -154,10 +156,20 @@ func (r *replayer) salvageEntries() error {
 	return err
 }
 
-// visitEntry passes the records at expected to Visit, and returns the location of the previous entry.
+// visitEntry passes the records at expected to Visit, and returns the location of the previous entry. An entry with a
+// marker is durable, so an intact copy in the page cache serves as well. Only a direct read is evidence (R21).
 func (r *replayer) visitEntry(expected location) (previous location, err error) {
+	if expected.sequence <= r.markedSequence {
+		if previous, err = r.readEntry(&r.cache, expected); err == nil {
+			return previous, nil
+		}
+	}
+	return r.readEntry(&r.rangeReader, expected)
+}
+
+func (r *replayer) readEntry(reader *rangeReader, expected location) (previous location, err error) {
 	entryBytes := entryHeaderBytes + min(expected.recordBytes, MaxBatchBytes)
-	content, err := r.readRange(expected.fileNumber, expected.offset, entryBytes)
+	content, err := reader.readRange(expected.fileNumber, expected.offset, entryBytes)
 	if err != nil {
 		return previous, err
 	}

@@ -86,6 +86,16 @@ func (OS) Create(path string) (File, error) { return openUncached(path, os.O_CRE
 // Open implements FileSystem. O_DSYNC keeps WriteDurably durable where io_submit ignores RWF_DSYNC, as gVisor's does.
 func (OS) Open(path string) (File, error) { return openUncached(path, unix.O_DSYNC) }
 
+// OpenCached implements FileSystem.
+func (OS) OpenCached(path string) (ReadOnlyFile, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	_ = disableReadahead(file.Fd()) // Readahead affects only the speed.
+	return osFile{file}, nil
+}
+
 // Rename implements FileSystem.
 func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 

@@ -14,6 +14,11 @@ func disablePageCache(descriptor uintptr) error {
 	return err
 }
 
+func disableReadahead(descriptor uintptr) error {
+	_, err := unix.FcntlInt(descriptor, unix.F_RDAHEAD, 0)
+	return err
+}
+
 func computeAvailableBytes(status *unix.Statfs_t) int64 {
 	return convertBlockCount(status.Bavail, int64(status.Bsize))
 }

@@ -20,6 +20,10 @@ func disablePageCache(descriptor uintptr) error {
 	return err
 }
 
+func disableReadahead(descriptor uintptr) error {
+	return unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM)
+}
+
 // computeAvailableBytes uses f_frsize, the unit of f_bavail. On virtiofs, f_bsize is 256 times as large.
 func computeAvailableBytes(status *unix.Statfs_t) int64 {
 	if status.Files > 0 && status.Ffree < 2 { // The last inode is for the replacement of a file.

@@ -17,8 +17,8 @@ const BlockBytes = 4096
 // ErrLocked is matched by the error of FileSystem.Lock when the directory is already locked.
 var ErrLocked = errors.New("directory is locked by another process")
 
-// FileSystem provides files whose reads and writes bypass the page cache. An error for a missing file matches
-// fs.ErrNotExist. Create, Rename and Remove are durable only after SyncDirectory.
+// FileSystem provides files whose reads and writes bypass the page cache, except with OpenCached. An error for
+// a missing file matches fs.ErrNotExist. Create, Rename and Remove are durable only after SyncDirectory.
 type FileSystem interface {
 	// CreateDirectory durably creates directory and its missing parents.
 	CreateDirectory(directory string) error
@@ -30,6 +30,9 @@ type FileSystem interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenCached opens an existing file for reads through the page cache, without readahead. Their content may differ
+	// from that of the disk, so it is no evidence of durability or of damage (R21).
+	OpenCached(path string) (ReadOnlyFile, error)
 	// Stat describes the file that path names now, without Identity.Generation. It needs no descriptor.
 	Stat(path string) (FileInfo, error)
 	// Rename atomically replaces newPath with oldPath, which is in the same directory.
@@ -46,11 +49,18 @@ type FileSystem interface {
 	UsedBytes(directory string) (int64, error)
 }
 
+// ReadOnlyFile is the part of a File that changes nothing.
+type ReadOnlyFile interface {
+	io.ReaderAt
+	io.Closer
+	// Stat returns the size and identity of the file.
+	Stat() (FileInfo, error)
+}
+
 // File is an open file. Offsets and lengths are multiples of BlockBytes, and buffers come from NewAlignedBuffer.
 type File interface {
-	io.ReaderAt
+	ReadOnlyFile
 	io.WriterAt
-	io.Closer
 	// Allocate reserves the blocks of the first byteCount bytes without writing them. New blocks read as zeros. The
 	// error matches errors.ErrUnsupported if the file system cannot do that.
 	Allocate(byteCount int64) error
@@ -64,8 +74,6 @@ type File interface {
 	// WriteDurably writes content, which is not empty, and makes it durable. It is cheaper than WriteAndSync, but
 	// only for a file from Open and a range that has been allocated and synced. It does not cover other writes.
 	WriteDurably(content []byte, offset int64) error
-	// Stat returns the size and identity of the file.
-	Stat() (FileInfo, error)
 }
 
 // WriteAndSync writes content and makes the whole file durable.

@@ -121,6 +121,8 @@ func (m *memoryMount) Open(path string) (file vfs.File, err error) {
 	return file, err
 }
 
+func (m *memoryMount) OpenCached(path string) (vfs.ReadOnlyFile, error) { return m.Open(path) }
+
 func (m *memoryMount) Stat(path string) (info vfs.FileInfo, err error) {
 	err = m.runAtomicOperation(OperationStat, path, func() error {
 		if m.disk.state.visible[path] == nil {

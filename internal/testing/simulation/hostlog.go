@@ -166,6 +166,10 @@ func (f hostFileSystem) List(path string) ([]string, error)   { return f.selectD
 func (f hostFileSystem) Create(path string) (vfs.File, error) { return f.selectDisk(path).Create(path) }
 func (f hostFileSystem) Open(path string) (vfs.File, error)   { return f.selectDisk(path).Open(path) }
 
+func (f hostFileSystem) OpenCached(path string) (vfs.ReadOnlyFile, error) {
+	return f.selectDisk(path).OpenCached(path)
+}
+
 func (p *relayProcess) listMachines() []*machine {
 	return slices.DeleteFunc(slices.Clone(p.cluster.machines), func(m *machine) bool { return m.getRelay() != p })
 }
