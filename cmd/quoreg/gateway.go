@@ -101,7 +101,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			return backend.CheckReady()
 		},
 		Credentials: credentials,
-		Source:      metrics.NewGatewaySource(server.Stats, backend.Stats),
+		Source:      metrics.NewGatewaySource(server.Stats, backend),
 	}, logger)
 	if err != nil {
 		return err

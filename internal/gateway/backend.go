@@ -15,6 +15,8 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/watch"
+	"github.com/korimo/quoreg/internal/gateway/pubsub"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -30,6 +32,7 @@ var errNotConnected = fmt.Errorf("%w: the gateway has not reached any of its see
 
 // Backend runs operations, with deadlines on the clock of platform.System.
 type Backend interface {
+	pubsub.Source
 	Submit(call *coordinator.Call)
 	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
 	CountNames(ctx context.Context) (int64, error)
@@ -47,6 +50,7 @@ type ClusterBackend struct {
 	stopTask  context.CancelFunc
 	task      sync.WaitGroup
 	connected atomic.Pointer[coordinator.Coordinator]
+	watches   atomic.Pointer[watch.Engine]
 	// connectErr is errNotConnected with the cause of the last failed attempt.
 	connectErr atomic.Pointer[error]
 
@@ -83,7 +87,9 @@ func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinato
 		client, err := connector.Connect(attemptCtx)
 		cancel()
 		if err == nil {
-			b.connected.Store(coordinator.New(client, config))
+			connected := coordinator.New(client, config)
+			b.watches.Store(watch.NewEngine(connected, watch.Config{}))
+			b.connected.Store(connected)
 			b.logger.Info("connected to the cluster")
 			return
 		} else if !errors.Is(err, context.DeadlineExceeded) {
@@ -151,6 +157,22 @@ func (b *ClusterBackend) SelectNamePerGroup(names [][]byte) (selected []string) 
 	return selected
 }
 
+// NewWatcher implements Backend.
+func (b *ClusterBackend) NewWatcher(notify func()) (pubsub.Watcher, error) {
+	if watches := b.watches.Load(); watches != nil {
+		return watches.NewWatcher(notify), nil
+	}
+	return nil, b.getConnectError()
+}
+
+// WatchStats returns the counters of the watch engine.
+func (b *ClusterBackend) WatchStats() watch.Stats {
+	if watches := b.watches.Load(); watches != nil {
+		return watches.Stats()
+	}
+	return watch.Stats{}
+}
+
 // Stats returns the counters of the coordinator.
 func (b *ClusterBackend) Stats() coordinator.Stats {
 	if connected := b.connected.Load(); connected != nil {
@@ -164,6 +186,7 @@ func (b *ClusterBackend) Close() {
 	b.stopTask()
 	b.task.Wait()
 	if connected := b.connected.Load(); connected != nil {
+		b.watches.Load().Close()
 		connected.Close()
 	}
 }

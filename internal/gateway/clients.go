@@ -31,6 +31,18 @@ type clientIdentity struct {
 	connectTime time.Time // connectTime is zero before startSession.
 	version     resp.Version
 	attributes  [len(clientAttributeNames)]string
+
+	channelCount, patternCount int
+}
+
+func (i *clientIdentity) isSubscribed() bool { return i.channelCount+i.patternCount > 0 }
+
+// getType returns the type and the flag of the client in CLIENT LIST.
+func (i *clientIdentity) getType() (name, flag string) {
+	if i.isSubscribed() {
+		return "pubsub", "P"
+	}
+	return "normal", "N"
 }
 
 // clientSnapshot is a copy of the identity of session.
@@ -67,10 +79,12 @@ func (s *Server) listClients() (clients []clientSnapshot) {
 func encodeClients(version resp.Version, clients ...clientSnapshot) []byte {
 	var text strings.Builder
 	for _, client := range clients {
-		fmt.Fprintf(&text,
-			"id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
+		_, flag := client.getType()
+		fmt.Fprintf(&text, "id=%d addr=%s laddr=%s name=%s age=%d flags=%s db=0 sub=%d psub=%d user=%s resp=%d "+
+			"lib-name=%s lib-ver=%s\n",
 			client.session.id, client.session.remoteAddress, client.session.localAddress,
-			client.attributes[clientName], time.Since(client.connectTime)/time.Second, client.username, client.version,
+			client.attributes[clientName], time.Since(client.connectTime)/time.Second, flag,
+			client.channelCount, client.patternCount, client.username, client.version,
 			client.attributes[clientLibraryName], client.attributes[clientLibraryVersion])
 	}
 	return version.AppendText(nil, text.String())
@@ -206,7 +220,10 @@ func parseClientFilter(filter, value string) (isExcluded func(clientSnapshot) bo
 			return uint64(time.Since(client.connectTime).Seconds()) < number
 		}, nil
 	case filter == "TYPE":
-		return func(clientSnapshot) bool { return !strings.EqualFold(value, "normal") }, nil
+		return func(client clientSnapshot) bool {
+			typeName, _ := client.getType()
+			return !strings.EqualFold(value, typeName)
+		}, nil
 	default:
 		return nil, fmt.Errorf("syntax error at %.64q %.64q, expected ID number..., ADDR ip:port, LADDR ip:port, "+
 			"USER name, MAXAGE seconds, TYPE type or SKIPME yes|no", filter, value)

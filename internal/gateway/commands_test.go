@@ -62,7 +62,7 @@ func TestConnectionCommands(t *testing.T) {
 		{"SELECT 0", "+OK\r\n"},
 		{"SELECT 1", `-ERR DB index "1" is out of range`},
 		{"CONFIG GET SAV? absent", "*2\r\n$4\r\nsave\r\n$0\r\n\r\n"},
-		{"CONFIG SET save 1", `-ERR unknown subcommand "SET"`},
+		{"CONFIG SET save 1", "-ERR CONFIG SET supports only notify-keyspace-events"},
 		{"INFO persistence", resptest.EncodeBulk("# Persistence\r\nloading:0\r\n")},
 		{"COMMAND INFO incr MGET",
 			"*2\r\n$-1\r\n*10\r\n$4\r\nmget\r\n:-2\r\n*1\r\n$8\r\nreadonly\r\n:1\r\n:-1\r\n:1\r\n"},

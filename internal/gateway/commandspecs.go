@@ -30,6 +30,8 @@ type commandSpec struct {
 	reply      replyKind
 	// ttlFormat is set for a Put whose second argument is a TTL.
 	ttlFormat timeFormat
+	// needsConfirmation makes a successful reply wait for pubsub.Subscriber.Confirm.
+	needsConfirmation bool
 }
 
 // getNames returns the arguments that are names. It requires a data command with at least one argument.
@@ -43,7 +45,7 @@ func (s *commandSpec) getNames(arguments [][]byte) [][]byte {
 // commandSpecs is searched in order, so the most frequent commands are first.
 var commandSpecs [commandSpecCount]commandSpec
 
-const commandSpecCount = 41
+const commandSpecCount = 45
 
 // COMMAND lists commandSpecs, so an initializer expression would be a reference cycle.
 func init() {
@@ -78,6 +80,10 @@ func init() {
 		newHandshakeSpec("reset", 0, 0, (*session).handleReset),
 		newConnectionSpec("ping", 0, 1, handlePing),
 		newConnectionSpec("echo", 1, 1, handlePing),
+		newSubscribeSpec("subscribe", false),
+		newSubscribeSpec("psubscribe", true),
+		newUnsubscribeSpec("unsubscribe", false),
+		newUnsubscribeSpec("punsubscribe", true),
 		newConnectionSpec("select", 1, 1, handleSelect),
 		newConnectionSpec("client", 1, unlimited, (*session).handleClient),
 		newConnectionSpec("command", 0, unlimited, handleCommandQuery),

@@ -58,7 +58,7 @@ func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arr
 	c.receiver.reader.emptyTime, c.receiver.timing.delayed.pauseCount = arrival.earliestTime, arrival.pauseCount
 	c.session = session{
 		server: server, id: id, remoteAddress: accepted.RemoteAddr(), localAddress: accepted.LocalAddr(),
-		abortConnection: c.abort,
+		abortConnection: c.abort, notifier: &c.notifier,
 	}
 	c.session.handshakeTimer = time.AfterFunc(server.config.HandshakeTimeout, c.session.abortConnection)
 	return c
@@ -121,6 +121,9 @@ func (c *connection) runTurn() {
 	}
 	if c.phase != phaseClosed {
 		c.scheduler.startDeferredWrites()
+	}
+	if c.session.subscriber != nil {
+		c.serveSubscriptions(events&eventDelivery != 0)
 	}
 	c.advanceClosing()
 	c.checkTimeouts()

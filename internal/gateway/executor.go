@@ -115,6 +115,8 @@ func (e *executor) startCommand(spec *commandSpec, name []byte, arguments [][]by
 		return e.session.refuseCommand(name)
 	case len(arguments) < spec.minArgumentCount || len(arguments) > spec.maxArgumentCount:
 		return newArgumentCountError(spec)
+	case e.session.isInSubscribedMode() && !spec.isAllowedInSubscribedMode():
+		return newSubscribedModeError(spec)
 	case !spec.allowsUnauthenticated && !e.session.user.CanRun(spec.aclCommand.ResolveSubcommand(arguments)):
 		return e.session.refusePermission(spec.aclCommand.ResolveSubcommand(arguments))
 	case spec.handle == nil:

@@ -55,14 +55,15 @@ func (s *Server) listLocalSections() []infoSection {
 		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:quoreg\nquoreg_version:%s\nredis_mode:standalone\n"+
 			"process_id:%d\nuptime_in_seconds:%.0f\n",
 			compatibleRedisVersion, s.config.Version, os.Getpid(), time.Since(s.startTime).Seconds())},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n",
-			stats.ConnectionCount, s.config.MaxConnectionCount)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\npubsub_clients:%d\n",
+			stats.ConnectionCount, s.config.MaxConnectionCount, stats.Subscriptions.SubscriberCount)},
 		{"Persistence", "loading:0\n"},
 		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\nrejected_connections:%d\n"+
 			"total_error_replies:%d\nclient_output_buffer_limit_disconnections:%d\n"+
-			"superseded_writes:%d\nexpired_writes:%d\n", stats.AcceptedConnectionCount,
-			stats.CommandCount, stats.RefusedConnectionCount, stats.ErrorReplyCount, stats.OutputLimitCount,
-			s.supersededWriteCount.Load(), s.expiredWriteCount.Load())},
+			"superseded_writes:%d\nexpired_writes:%d\npubsub_channels:%d\npubsub_patterns:%d\n",
+			stats.AcceptedConnectionCount, stats.CommandCount, stats.RefusedConnectionCount, stats.ErrorReplyCount,
+			stats.OutputLimitCount, s.supersededWriteCount.Load(), s.expiredWriteCount.Load(),
+			stats.Subscriptions.ChannelCount, stats.Subscriptions.PatternCount)},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:1\n"}, // The RedisCluster of redis-py 4 requires it.
 	}

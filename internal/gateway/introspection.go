@@ -13,7 +13,7 @@ import (
 )
 
 // maxConfigPatternBytes bounds the time for which a CONFIG GET occupies the dispatcher. A byte of a pattern takes up to
-// 75 steps, one for each byte of the settings' names.
+// 97 steps, one for each byte of the settings' names.
 const maxConfigPatternBytes = 16 << 10
 
 func handleTime(*session, []string) ([]byte, error) {
@@ -24,6 +24,9 @@ func handleTime(*session, []string) ([]byte, error) {
 
 // handleConfig reports the Redis settings whose meaning is closest to the gateway's behavior.
 func handleConfig(caller *session, arguments []string) ([]byte, error) {
+	if strings.EqualFold(arguments[0], "SET") {
+		return setKeyspaceEvents(arguments[1:])
+	}
 	if !strings.EqualFold(arguments[0], "GET") || len(arguments) < 2 {
 		return nil, newSubcommandError(arguments, "CONFIG GET pattern")
 	}
@@ -38,6 +41,7 @@ func handleConfig(caller *session, arguments []string) ([]byte, error) {
 		{"databases", "1"},
 		{"maxclients", strconv.Itoa(caller.server.config.MaxConnectionCount)},
 		{"maxmemory-policy", "noeviction"},
+		{keyspaceEventsSetting, keyspaceEventsValue},
 		{"proto-max-bulk-len", strconv.Itoa(register.MaxValueBytes)},
 		{"save", ""},
 	} {

@@ -2,6 +2,9 @@ package gateway
 
 import "sync/atomic"
 
+// eventDelivery lets a turn send messages. Unlike the other events, it does not come through the dispatcher.
+const eventDelivery eventSet = 1 << 31
+
 // notifier collects the events of one connection, and asks the dispatcher for a turn that handles them. Any goroutine
 // may add events.
 type notifier struct {
@@ -16,6 +19,13 @@ type notifier struct {
 func (n *notifier) notify(events eventSet) {
 	if n.addEvents(events) {
 		n.dispatcher.enqueueConnection(n.owner)
+	}
+}
+
+// runDelivery runs a turn on the calling goroutine, unless another turn is due, which then receives the event.
+func (n *notifier) runDelivery() {
+	if n.addEvents(eventDelivery) {
+		n.owner.runTurn()
 	}
 }
 

@@ -61,8 +61,15 @@ var refusals = []refusal{{
 	explanation: "every value is a string; use GET and SET with the whole collection in one value that has one " +
 		"writer, or SCAN with one name per element under a prefix",
 }, {
-	commands:    strings.Fields("*PUBLISH PUBSUB *SUBSCRIBE X*"),
-	explanation: "there are no channels or streams; poll with GET or MGET, or use a message broker",
+	commands: strings.Fields("*PUBLISH X*"),
+	explanation: "there are no streams, and channels carry only the changes of names; SET a name and SUBSCRIBE to " +
+		"__watch__:NAME for its latest value, or use a message broker if every message counts",
+}, {
+	commands:    strings.Fields("SSUBSCRIBE SUNSUBSCRIBE"),
+	explanation: "every gateway serves every channel; use SUBSCRIBE or PSUBSCRIBE",
+}, {
+	commands:    strings.Fields("PUBSUB"),
+	explanation: "each gateway knows only its own subscribers; use INFO clients or CLIENT LIST TYPE pubsub",
 }, {
 	commands:    strings.Fields("BITCOUNT BITFIELD_RO BITOP BITPOS GETBIT GETRANGE LCS MEMORY OBJECT SUBSTR"),
 	explanation: "values are opaque; use GET for the whole value, or STRLEN for its size",

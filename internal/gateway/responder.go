@@ -23,6 +23,7 @@ type responder struct {
 	scheduler *scheduler
 
 	due            replyProgress
+	unsentValue    []byte        // unsentValue is the rest of the value in the last message, or nil.
 	backlogBytes   int           // backlogBytes is the usage of the output budget.
 	lastOutputTime time.Duration // lastOutputTime is the last time at which the backlog was empty or became shorter.
 	waitStartTime  time.Duration // waitStartTime is the state of turnClock.waitForMemory for the result budget.
@@ -46,6 +47,9 @@ func (r *responder) sendReplies() error {
 			return err
 		}
 	}
+	if r.unsentValue != nil {
+		return r.continueMessage()
+	}
 	if r.batches.count == 0 || r.isAboveOutputLimit() {
 		return nil
 	}
@@ -67,7 +71,7 @@ func (r *responder) sendReplies() error {
 
 // endOutput follows the last reply. After an error, the caller must close the connection.
 func (r *responder) endOutput() error {
-	r.lastOutputTime = r.clock.now
+	r.lastOutputTime, r.unsentValue = r.clock.now, nil
 	return r.finishWrite(errors.Join(r.socket.stream.EndOutput(), r.socket.stream.Flush()))
 }
 
@@ -149,6 +153,8 @@ func (r *responder) appendReply(output []byte, current *command, accesses []acce
 		if !due.isStarted && accesses[0].isFound {
 			output = resp.AppendInteger(resp.AppendArrayHeader(output, 2), int(accesses[0].timestamp))
 		}
+	case current.reply == replyEncoded && !r.confirmSubscription(current):
+		return output, false
 	case current.reply == replyEncoded:
 		return due.appendPart(output, current.encodedReply)
 	default:

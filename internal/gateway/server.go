@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/gateway/pubsub"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/network/reactor"
@@ -64,7 +65,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Stats is a snapshot of the counters of a Server. All but ConnectionCount are cumulative.
+// Stats is a snapshot of the counters of a Server. All but ConnectionCount and Subscriptions are cumulative.
 type Stats struct {
 	ConnectionCount            uint64
 	AcceptedConnectionCount    uint64
@@ -77,6 +78,7 @@ type Stats struct {
 	PermissionRefusalCount     uint64 // PermissionRefusalCount counts the commands refused with NOPERM.
 	OutputLimitCount           uint64 // OutputLimitCount counts the connections closed at Config.MaxOutputBytes.
 	ReadStages, WriteStages    StageLatencies
+	Subscriptions              pubsub.Stats
 }
 
 // Server accepts RESP connections.
@@ -89,6 +91,7 @@ type Server struct {
 	budgets         *budgets
 	throttledTokens tokenBucket
 	dispatcher      *dispatcher
+	hub             *pubsub.Hub
 	pauses          pauseDetector
 	versions        versionCache
 	stopHeartbeat   context.CancelFunc
@@ -136,6 +139,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		budgets:         newBudgets(config.MaxOutputBytes),
 		throttledTokens: tokenBucket{period: config.Timeout, tokenCount: maxThrottledBurstBytes},
 		dispatcher:      dispatcher,
+		hub:             pubsub.NewHub(config.Backend),
 		stopHeartbeat:   stopHeartbeat,
 		connections:     make(map[*connection]struct{}),
 	}
@@ -168,6 +172,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.stopHeartbeat()
 	s.dispatcher.stop()
 	s.backgroundTasks.Wait()
+	s.hub.Close()
 }
 
 // Stats returns the current counters.
@@ -185,6 +190,7 @@ func (s *Server) Stats() Stats {
 		OutputLimitCount:           s.outputLimitCount.Load(),
 		ReadStages:                 s.readStages.takeSnapshot(),
 		WriteStages:                s.writeStages.takeSnapshot(),
+		Subscriptions:              s.hub.Stats(),
 	}
 }
 

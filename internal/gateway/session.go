@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/gateway/pubsub"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/network/security"
 )
@@ -31,12 +32,16 @@ type session struct {
 	isAuthenticated bool
 	isInTransaction bool // isInTransaction is true between a refused MULTI and its EXEC or DISCARD.
 	isQuitting      bool
+	isSubscribed    bool       // isSubscribed is true while subscriber has a subscription.
 	user            *acl.User  // user is nil unless isAuthenticated is true.
 	users           *acl.Users // users is the set to which user belongs.
 
 	needsPassword              bool // needsPassword is true if admitUser refuses users without a password.
 	certificateUsername        string
 	authenticationFailureCount int
+
+	subscriber *pubsub.Subscriber // subscriber is nil until its first command.
+	notifier   *notifier
 
 	listing listingReservation // listing belongs to the blockingTask while that runs.
 
@@ -77,6 +82,7 @@ func (s *session) setVersion(version resp.Version) {
 
 func (s *session) handleReset([]string) ([]byte, error) {
 	wasAuthenticated := s.isAuthenticated
+	s.endSubscriptions()
 	s.resetSession()
 	if wasAuthenticated && !s.isAuthenticated {
 		s.handshakeTimer.Reset(s.server.config.HandshakeTimeout)
@@ -84,7 +90,10 @@ func (s *session) handleReset([]string) ([]byte, error) {
 	return []byte("+RESET\r\n"), s.setClientAttribute(clientName, "")
 }
 
-func handlePing(_ *session, arguments []string) ([]byte, error) {
+func handlePing(caller *session, arguments []string) ([]byte, error) {
+	if caller.isInSubscribedMode() {
+		return resp.AppendBulkArray(nil, "pong", strings.Join(arguments, "")), nil
+	}
 	if len(arguments) == 0 {
 		return []byte("+PONG\r\n"), nil
 	}
@@ -112,6 +121,9 @@ func (s *session) handleHello(arguments []string) ([]byte, error) {
 				fmt.Sprintf("NOPROTO unsupported protocol version %.64q, expected 2 or 3", requested))
 		}
 		version = resp.Version(requested[0] - '0')
+		if s.isSubscribed && version != s.version {
+			return nil, errProtocolChange
+		}
 		if err := s.applyHelloOptions(arguments[1:]); err != nil {
 			return nil, err
 		}

@@ -20,8 +20,8 @@ const (
 
 var errUserRemoved = errors.New("the user was removed or turned off")
 
-// SetUsers replaces the users. Each connection has the new rights from its next command on, and stays authenticated if
-// only passwords have changed. The connections of a removed user are closed.
+// SetUsers replaces the users. Each connection has the new rights from its next command or message on, and stays
+// authenticated if only passwords have changed. The connections of a removed user are closed.
 func (s *Server) SetUsers(users *acl.Users) {
 	added, changed, removed := users.ListChanges(s.users.Swap(users))
 	s.config.Logger.Info("users changed", "added", added, "changed", changed, "removed", removed)
@@ -29,6 +29,8 @@ func (s *Server) SetUsers(users *acl.Users) {
 		if client.username != "" && users.Find(client.username) == nil {
 			s.logWarning("closing connection", client.session.remoteAddress, errUserRemoved)
 			client.session.abortConnection()
+		} else if client.isSubscribed() {
+			client.session.notifier.notify(eventProgress)
 		}
 	}
 }

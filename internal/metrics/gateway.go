@@ -9,11 +9,14 @@ import (
 	"github.com/korimo/quoreg/internal/gateway"
 )
 
-// NewGatewaySource reports the statistics of a gateway and of its coordinator.
-func NewGatewaySource(getGatewayStats func() gateway.Stats, getCoordinatorStats func() coordinator.Stats) Source {
+// NewGatewaySource reports the statistics of a gateway and of its backend.
+func NewGatewaySource(getGatewayStats func() gateway.Stats, backend *gateway.ClusterBackend) Source {
 	return func(s scrape) {
-		s.addGatewayStats(getGatewayStats())
-		s.addCoordinatorStats(getCoordinatorStats())
+		stats := getGatewayStats()
+		s.addGatewayStats(stats)
+		s.addSubscriptionStats(stats.Subscriptions)
+		s.addCoordinatorStats(backend.Stats())
+		s.addWatchStats(backend.WatchStats())
 	}
 }
 

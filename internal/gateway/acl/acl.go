@@ -56,6 +56,21 @@ func (u *User) CanAccess(command *Command, name string) bool {
 	return false
 }
 
+// MayAccessPrefix returns false only if u cannot run command on any name that begins with prefix. command must read.
+func (u *User) MayAccessPrefix(command *Command, prefix string) bool {
+	for index := range u.selectors {
+		if u.selectors[index].canRun(command) && u.selectors[index].readable.mayContainPrefix(prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasSameRights ignores the names and the passwords of the users.
+func (u *User) HasSameRights(other *User) bool {
+	return reflect.DeepEqual(u.selectors, other.selectors)
+}
+
 // FindDeniedName returns -1 if one selector of u permits command on all of names. Otherwise it returns the index of the
 // first name that is denied by the selector that permits the longest prefix of names.
 func (u *User) FindDeniedName(command *Command, names [][]byte) (deniedIndex int) {

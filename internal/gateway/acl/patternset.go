@@ -1,6 +1,7 @@
 package acl
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/korimo/quoreg/internal/gateway/glob"
@@ -11,6 +12,7 @@ type patternSet struct {
 	hasAllNames   bool // hasAllNames is not considered by matchName.
 	affixPatterns []affixPattern
 	globPatterns  []string
+	prefixes      []string // prefixes holds the literal prefix of each pattern.
 }
 
 func (s *patternSet) containsName(name string) bool { return s.hasAllNames || s.matchName(name) }
@@ -30,7 +32,14 @@ func (s *patternSet) matchName(name string) bool {
 	return false
 }
 
+func (s *patternSet) mayContainPrefix(prefix string) bool {
+	return slices.ContainsFunc(s.prefixes, func(other string) bool {
+		return strings.HasPrefix(prefix, other) || strings.HasPrefix(other, prefix)
+	})
+}
+
 func (s *patternSet) addPattern(pattern string) {
+	s.prefixes = append(s.prefixes, glob.GetLiteralPrefix(pattern))
 	switch prefix, suffix, hasStar := strings.Cut(pattern, "*"); {
 	case pattern == "*":
 		s.hasAllNames = true

@@ -81,7 +81,7 @@ func (s *selector) applyRule(rule string) error {
 	case databaseRulePattern.MatchString(keyword):
 		s.lacksDatabase = !slices.Contains(strings.Split(strings.TrimPrefix(keyword, "db="), ","), "0")
 	case keyword == "allchannels" || keyword == "resetchannels" || rule[0] == '&':
-		// No user can access a channel.
+		// Channels carry only names and values, so the rights to those decide.
 	default:
 		return errors.New("expected on, off, >PASSWORD, #SHA256, ~PATTERN, +@CATEGORY or another rule of ACL SETUSER")
 	}

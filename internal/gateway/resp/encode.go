@@ -80,6 +80,14 @@ func (v Version) AppendMapHeader(buffer []byte, pairCount int) []byte {
 	return AppendArrayHeader(buffer, 2*pairCount)
 }
 
+// AppendPushHeader starts a message of a subscription, which is an array in RESP2.
+func (v Version) AppendPushHeader(buffer []byte, elementCount int) []byte {
+	if v == Version3 {
+		return appendHeader(buffer, '>', elementCount)
+	}
+	return AppendArrayHeader(buffer, elementCount)
+}
+
 // AppendText appends text that a terminal client prints without escaping.
 func (v Version) AppendText(buffer []byte, text string) []byte {
 	if v == Version3 {

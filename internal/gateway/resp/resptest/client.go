@@ -85,7 +85,7 @@ func (c *Client) TryReadReply() (string, error) {
 		length, parseErr := strconv.Atoi(strings.TrimSpace(line[1:]))
 		switch {
 		case parseErr != nil || length < 0: // A simple string, an error or a null.
-		case line[0] == '*':
+		case line[0] == '*' || line[0] == '>':
 			remainingCount += length
 		case line[0] == '%':
 			remainingCount += 2 * length

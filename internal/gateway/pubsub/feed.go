@@ -1,0 +1,94 @@
+package pubsub
+
+import (
+	"strings"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/watch"
+	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/gateway/glob"
+)
+
+// feed is one watcher of a subscriber. It serves a pattern, a channel of keyeventFamily, or the channels of another
+// family in one SUBSCRIBE.
+type feed struct {
+	topic   topic   // topic is that of the first channel, if there are several.
+	pattern string  // pattern is empty for channels.
+	watcher Watcher // watcher is nil before the start and after the end.
+	// selectors collects what the watcher selects until it starts.
+	selectors []watch.Selector
+	// startTime is the time of the command, in Unix microseconds.
+	startTime uint64
+
+	subscriptionCount int
+	hasLostChannels   bool // hasLostChannels is true if an event may belong to a channel that f no longer serves.
+	isConfirmed       bool // isConfirmed is true once the reply to the command is encoded.
+	hasSentSnapshot   bool // hasSentSnapshot is true from the first marker on.
+	isSynced          bool
+	// earlyEvents holds the notifications that wait for the confirmation.
+	earlyEvents []watch.Event
+	isReady     bool // isReady is true while f is in Subscriber.ready, whose mutex guards it.
+}
+
+func (f *feed) hasNames() bool { return f.topic.name != "" }
+
+// delaysConfirmation reports whether f could still miss a change. With a snapshot, it cannot.
+func (f *feed) delaysConfirmation() bool {
+	return !f.topic.hasValues && !f.isSynced && f.watcher != nil
+}
+
+// getChannel returns the channel of name. It requires hasNames.
+func (f *feed) getChannel(name string) string {
+	if f.topic.hasValues {
+		return watchFamily + ":" + name
+	}
+	return keyspaceFamily + ":" + name
+}
+
+// getName is the inverse of getChannel.
+func getName(channel string) string {
+	_, name, _ := strings.Cut(channel, ":")
+	return name
+}
+
+// holdEvent takes an event that precedes the confirmation. go-redis and redis-py do not wait for that, so a program may
+// already write and expect a notification. Such a write can be part of the snapshot, where its timestamp identifies it.
+func (f *feed) holdEvent(event watch.Event) {
+	isRecent := event.Timestamp() >= f.startTime && event.Timestamp() <= uint64(time.Now().UnixMicro())
+	if (f.isSynced || isRecent) && len(f.earlyEvents) < maxEarlyEventCount {
+		event.Value = nil
+		f.earlyEvents = append(f.earlyEvents, event)
+	}
+}
+
+// appendEvent appends the messages that a set or a deletion causes. The right to the name of a channel is already checked.
+func (f *feed) appendEvent(messages *encoder, user *acl.User, event *watch.Event) {
+	if !f.hasNames() && !canDiscover(user, event.Name) {
+		return
+	}
+	isMatch := f.hasNames() || glob.Match(f.topic.namePattern, event.Name)
+	if f.topic.hasValues {
+		if isMatch {
+			messages.appendVersion(f.pattern, event)
+		}
+		return
+	}
+	change := getChangeType(event)
+	if f.topic.hasKeyspace && isMatch {
+		messages.appendNotification(f.pattern, keyspaceFamily, event.Name, change.String())
+	}
+	if f.topic.keyeventTypes&change != 0 {
+		messages.appendNotification(f.pattern, keyeventFamily, change.String(), event.Name)
+	}
+}
+
+func getChangeType(event *watch.Event) changeType {
+	switch {
+	case event.Kind == watch.EventPut:
+		return changeSet
+	case event.IsExpiry():
+		return changeExpiry
+	default:
+		return changeDelete
+	}
+}
