@@ -35,6 +35,7 @@ type commandLine struct {
 	Create createCommand `cmd:"" group:"Data" help:"Give a name an empty value if it is absent."`
 	Delete deleteCommand `cmd:"" group:"Data" help:"Delete a name."`
 	Scan   scanCommand   `cmd:"" group:"Data" help:"List names and values."`
+	Watch  watchCommand  `cmd:"" group:"Data" help:"Print the values of names or of a prefix, and then each change."`
 	Lookup lookupCommand `cmd:"" group:"Data" help:"Print the shard, group and replicas of a name."`
 
 	Gateway gatewayCommand `cmd:"" group:"Servers" help:"Run a stateless gateway for Redis clients."`
