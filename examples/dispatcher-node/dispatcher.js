@@ -1,4 +1,5 @@
 // Assigns each trip on stdin (one JSON object per line) to the nearest free driver.
+// A watch keeps the positions in an R-tree. That can lag, so the candidates are read again before one is assigned.
 // This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
 // It first writes each assignment to driver/{<city>}/<first id>/intent, from which a replacement finishes it.
 
@@ -6,10 +7,15 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { Redis } from "ioredis";
+import RBush from "rbush";
+import findNearestItems from "rbush-knn";
 
 const TIMEOUT_MS = 3000; // Above the gateway's --timeout.
 const RETRY_DELAY_MS = 100;
+const PING_INTERVAL_MS = 1000;
 const MAX_ATTEMPT_COUNT = 6;
+const MAX_MGET_LENGTH = 5000;
+const CANDIDATE_COUNT = 8;
 const MAX_POSITION_AGE_SECONDS = 300;
 const TRANSIENT_ERROR_CODES = /^(UNAVAILABLE|UNKNOWNOUTCOME|OVERLOADED)/;
 
@@ -17,9 +23,10 @@ const TRANSIENT_ERROR_CODES = /^(UNAVAILABLE|UNKNOWNOUTCOME|OVERLOADED)/;
 class Gateways {
   #urls;
   #client;
+  #isClosed = false;
 
   constructor(urls) {
-    this.#urls = urls;
+    this.#urls = [...urls];
   }
 
   /** Runs a read or a QUOREG.SETAT. */
@@ -29,19 +36,41 @@ class Gateways {
       try {
         return await this.#client.call(...command);
       } catch (error) {
-        if (error.name === "ReplyError" && !TRANSIENT_ERROR_CODES.test(error.message)) throw error;
-        console.error(`${command[0]} failed, switching gateway: ${error.message}`);
-        this.close();
-        this.#urls.push(this.#urls.shift());
-        await sleep(RETRY_DELAY_MS);
+        await this.#switchGateway(command[0], error);
       }
     }
     throw new Error(`${command[0]} failed in all ${MAX_ATTEMPT_COUNT} attempts`);
   }
 
-  close() {
-    this.#client?.disconnect();
+  /** Calls handleMessage with each channel and payload until close. Each new connection begins with a snapshot. */
+  async watchNames(pattern, handleMessage) {
+    while (!this.#isClosed) {
+      this.#client = createClient(this.#urls[0].trim());
+      this.#client.on("pmessage", (_pattern, channel, payload) => handleMessage(channel, payload));
+      try {
+        await this.#client.psubscribe(`__watch__:${pattern}`);
+        for (;;) {
+          await sleep(PING_INTERVAL_MS, undefined, { ref: false });
+          await this.#client.ping(); // Only this tells a paused gateway from one without changes.
+        }
+      } catch (error) {
+        if (!this.#isClosed) await this.#switchGateway("PSUBSCRIBE", error);
+      }
+    }
+  }
+
+  async #switchGateway(command, error) {
+    if (error.name === "ReplyError" && !TRANSIENT_ERROR_CODES.test(error.message)) throw error;
+    console.error(`${command} failed, switching gateway: ${error.message}`);
+    this.#client.disconnect();
     this.#client = undefined;
+    this.#urls.push(this.#urls.shift());
+    await sleep(RETRY_DELAY_MS);
+  }
+
+  close() {
+    this.#isClosed = true;
+    this.#client?.disconnect();
   }
 }
 
@@ -54,26 +83,83 @@ function createClient(url) {
   }).on("error", (error) => console.error(`connection error: ${error.message}`));
 }
 
+/** Holds the latest known position of each driver. */
+class PositionIndex {
+  #items = new Map();
+  #tree = new RBush();
+
+  setPosition(driver, position) {
+    this.#tree.remove(this.#items.get(driver));
+    this.#items.delete(driver);
+    if (!position) return;
+    const [x, y] = projectPoint(position);
+    const item = { minX: x, minY: y, maxX: x, maxY: y, driver, position };
+    this.#items.set(driver, item);
+    this.#tree.insert(item);
+  }
+
+  /** Returns up to CANDIDATE_COUNT drivers. */
+  findNearest(trip, isEligible) {
+    const isEligibleItem = (item) => isEligible(item.driver, item.position);
+    return findNearestItems(this.#tree, ...projectPoint(trip), CANDIDATE_COUNT, isEligibleItem).map(
+      (item) => item.driver,
+    );
+  }
+}
+
+/** Keeps a PositionIndex current. */
+class PositionWatch {
+  #index;
+  #firstSnapshot;
+
+  constructor(gateways, prefix, drivers) {
+    const driversByChannel = new Map(drivers.map((driver) => [`__watch__:${prefix}/${driver}/position`, driver]));
+    let index;
+    this.#firstSnapshot = new Promise((resolve) => {
+      // An error that no other gateway would avoid is an unhandled rejection, which ends the process.
+      gateways.watchNames(`${prefix}/*/position`, (channel, payload) => {
+        if (payload === "snapshot") {
+          index = new PositionIndex(); // It omits deleted names, so it replaces the index once it is complete.
+        } else if (payload === "synced") {
+          this.#index = index;
+          resolve();
+        } else if (driversByChannel.has(channel)) {
+          const value = /^set \d+ (.+)/s.exec(payload)?.[1];
+          index.setPosition(driversByChannel.get(channel), JSON.parse(value ?? "null"));
+        }
+      });
+    });
+  }
+
+  /** Waits for the first snapshot, and searches the index. */
+  async findNearest(trip, isEligible) {
+    await this.#firstSnapshot;
+    return this.#index.findNearest(trip, isEligible);
+  }
+}
+
 /** Owns the assignments of a range of the drivers with one home city. */
 class Dispatcher {
   #gateways;
   #prefix;
   #drivers;
+  #positions;
   #assignments;
   #intentName;
   #intentTimestamp;
 
-  constructor(gateways, city, drivers) {
+  constructor(gateways, watchGateways, city, drivers) {
     this.#gateways = gateways;
     this.#prefix = `driver/{${city}}`; // The hash tag keeps each MGET within one group.
     this.#drivers = drivers;
+    this.#positions = new PositionWatch(watchGateways, this.#prefix, drivers);
     this.#intentName = `${this.#prefix}/${drivers[0]}/intent`;
   }
 
   /** Stores the assignment that the previous dispatcher may have sent, which could otherwise appear at any time. */
   async recoverAssignments() {
     // This process is their only writer, so it reads the assignments once.
-    this.#assignments = new Map(await this.#readRecords("assignment"));
+    this.#assignments = new Map(await this.#readRecords(this.#drivers, "assignment"));
     const [value] = await this.#gateways.runRepeatableCommand("MGET", this.#intentName);
     const { driver, assignment, timestamp } = JSON.parse(value ?? "{}");
     this.#intentTimestamp = timestamp;
@@ -89,9 +175,8 @@ class Dispatcher {
     for (const [driver, assignment] of this.#assignments) {
       if (assignment.trip === trip.trip) return driver; // The trip was delivered twice.
     }
-    const candidates = (await this.#readRecords("position"))
-      .filter(([driver, position]) => this.#isFree(driver, position))
-      .sort(([, left], [, right]) => computeDistance(left, trip) - computeDistance(right, trip));
+    const candidates = await this.#readFreeCandidates(trip);
+    candidates.sort(([, left], [, right]) => computeDistance(left, trip) - computeDistance(right, trip));
     if (candidates.length === 0) return null;
     const [driver, position] = candidates[0];
     const timestamp = advanceTimestamp(this.#assignments.get(driver)?.timestamp);
@@ -100,6 +185,19 @@ class Dispatcher {
     await this.#storeAssignment(driver, assignment);
     await this.#storeIntent({});
     return driver;
+  }
+
+  /** Returns a [driver, current position] pair for some of the nearest drivers that are still free. */
+  async #readFreeCandidates(trip) {
+    const rejected = new Set();
+    const isEligible = (driver, position) => !rejected.has(driver) && this.#isFree(driver, position);
+    for (;;) {
+      const candidates = await this.#positions.findNearest(trip, isEligible);
+      const positions = await this.#readRecords(candidates, "position");
+      const free = positions.filter(([driver, position]) => this.#isFree(driver, position));
+      if (free.length > 0 || candidates.length === 0) return free;
+      for (const driver of candidates) rejected.add(driver);
+    }
   }
 
   async #storeIntent(intent) {
@@ -127,10 +225,14 @@ class Dispatcher {
   }
 
   /** Returns a [driver, record] pair for each driver that has a record. */
-  async #readRecords(suffix) {
-    const names = this.#drivers.map((driver) => `${this.#prefix}/${driver}/${suffix}`);
-    const values = await this.#gateways.runRepeatableCommand("MGET", ...names);
-    return values.flatMap((value, index) => (value ? [[this.#drivers[index], JSON.parse(value)]] : []));
+  async #readRecords(drivers, suffix) {
+    const names = drivers.map((driver) => `${this.#prefix}/${driver}/${suffix}`);
+    const values = [];
+    for (let start = 0; start < names.length; start += MAX_MGET_LENGTH) {
+      const part = names.slice(start, start + MAX_MGET_LENGTH);
+      values.push(...(await this.#gateways.runRepeatableCommand("MGET", ...part)));
+    }
+    return values.flatMap((value, index) => (value ? [[drivers[index], JSON.parse(value)]] : []));
   }
 }
 
@@ -139,10 +241,14 @@ function advanceTimestamp(previous = 0) {
   return Math.max(Date.now() * 1000, previous + 1);
 }
 
-/** Returns the equirectangular distance in degrees of latitude. */
+/** Returns Mercator coordinates, whose distances within a city are proportional to the real ones. */
+function projectPoint({ latitude, longitude }) {
+  return [(longitude * Math.PI) / 180, Math.asinh(Math.tan((latitude * Math.PI) / 180))];
+}
+
 function computeDistance(position, trip) {
-  const scale = Math.cos((trip.latitude * Math.PI) / 180);
-  return Math.hypot(position.latitude - trip.latitude, (position.longitude - trip.longitude) * scale);
+  const [from, to] = [projectPoint(position), projectPoint(trip)];
+  return Math.hypot(from[0] - to[0], from[1] - to[1]);
 }
 
 const { values: options } = parseArgs({
@@ -155,8 +261,9 @@ const { values: options } = parseArgs({
 });
 const firstDriver = Number(options["first-driver"]);
 const drivers = Array.from({ length: Number(options["driver-count"]) }, (_, index) => firstDriver + index);
-const gateways = new Gateways(options.gateways.split(","));
-const dispatcher = new Dispatcher(gateways, options.city, drivers);
+const urls = options.gateways.split(",");
+const [gateways, watchGateways] = [new Gateways(urls), new Gateways(urls)];
+const dispatcher = new Dispatcher(gateways, watchGateways, options.city, drivers);
 await dispatcher.recoverAssignments();
 for await (const line of createInterface({ input: process.stdin })) {
   if (line.trim() === "") continue;
@@ -164,3 +271,4 @@ for await (const line of createInterface({ input: process.stdin })) {
   console.log(JSON.stringify({ trip: trip.trip, driver: await dispatcher.assignTrip(trip) }));
 }
 gateways.close();
+watchGateways.close();

@@ -1,5 +1,6 @@
 """Assign each trip on stdin (one JSON object per line) to the nearest free driver.
 
+A watch keeps the positions in an R-tree. That can lag, so the candidates are read again before one is assigned.
 This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
 It first writes each assignment to driver/{<city>}/<first id>/intent, from which a replacement finishes it.
 """
@@ -9,16 +10,22 @@ import json
 import math
 import os
 import sys
+import threading
 import time
 from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
+from rtree.index import Index
 
 TIMEOUT_SECONDS = 3  # Above the gateway's --timeout.
 RETRY_DELAY_SECONDS = 0.1
+PING_INTERVAL_SECONDS = 1
 MAX_ATTEMPT_COUNT = 6
+MAX_MGET_LENGTH = 5000
+CANDIDATE_COUNT = 8
 MAX_POSITION_AGE_SECONDS = 300
 TRANSIENT_ERROR_CODES = ("UNAVAILABLE", "UNKNOWNOUTCOME", "OVERLOADED")
 
@@ -43,23 +50,112 @@ class Gateways:
             try:
                 return self._clients[0].execute_command(*command)
             except redis.RedisError as error:
-                if isinstance(error, redis.ResponseError) and not str(error).startswith(TRANSIENT_ERROR_CODES):
-                    raise
-                print(f"{command[0]} failed, switching gateway: {error}", file=sys.stderr)
-                self._clients.rotate(-1)
-                time.sleep(RETRY_DELAY_SECONDS)
+                self._switch_gateway(command[0], error)
         raise redis.ConnectionError(f"{command[0]} failed in all {MAX_ATTEMPT_COUNT} attempts")
+
+    def watch_names(self, pattern: str) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the channel and payload of each message. Each new connection begins with a snapshot."""
+        while True:
+            try:
+                with self._clients[0].pubsub() as subscription:
+                    subscription.psubscribe(f"__watch__:{pattern}")
+                    yield from receive_messages(subscription)
+            except redis.RedisError as error:
+                self._switch_gateway("PSUBSCRIBE", error)
+
+    def _switch_gateway(self, command: str, error: redis.RedisError) -> None:
+        if isinstance(error, redis.ResponseError) and not str(error).startswith(TRANSIENT_ERROR_CODES):
+            raise error
+        print(f"{command} failed, switching gateway: {error}", file=sys.stderr)
+        self._clients.rotate(-1)
+        time.sleep(RETRY_DELAY_SECONDS)
+
+
+def receive_messages(subscription: redis.client.PubSub) -> Iterator[tuple[bytes, bytes]]:
+    """Yield messages until the gateway fails. Only a PING tells a paused gateway from one without changes."""
+    while True:
+        message = subscription.get_message(timeout=PING_INTERVAL_SECONDS)
+        if message is None:
+            subscription.ping()
+            message = subscription.get_message(timeout=TIMEOUT_SECONDS)
+        if message is None:
+            raise redis.TimeoutError(f"no reply to PING within {TIMEOUT_SECONDS} s")
+        if message["type"] == "pmessage":
+            yield message["channel"], message["data"]
+
+
+class PositionIndex:
+    """Holds the latest known position of each driver."""
+
+    def __init__(self) -> None:
+        self._positions: dict[int, dict] = {}
+        self._tree = Index()
+
+    def set_position(self, driver: int, position: dict | None) -> None:
+        if previous := self._positions.pop(driver, None):
+            self._tree.delete(driver, project_point(previous))
+        if position:
+            self._positions[driver] = position
+            self._tree.insert(driver, project_point(position))
+
+    def find_nearest(self, trip: dict, is_eligible: Callable[[int, dict], bool]) -> list[int]:
+        """Return up to CANDIDATE_COUNT drivers."""
+        search_count = CANDIDATE_COUNT
+        while True:
+            nearest = self._tree.nearest(project_point(trip), search_count)
+            eligible = [driver for driver in nearest if is_eligible(driver, self._positions[driver])]
+            if len(eligible) >= CANDIDATE_COUNT or search_count >= len(self._positions):
+                return eligible[:CANDIDATE_COUNT]
+            search_count *= 4
+
+
+class PositionWatch:
+    """Keeps a PositionIndex current on a thread of its own."""
+
+    def __init__(self, gateways: Gateways, prefix: str, drivers: range) -> None:
+        self._drivers_by_channel = {f"__watch__:{prefix}/{driver}/position".encode(): driver for driver in drivers}
+        self._condition = threading.Condition()
+        self._index: PositionIndex | None = None
+        self._error: Exception | None = None
+        messages = gateways.watch_names(f"{prefix}/*/position")
+        threading.Thread(target=self._apply_messages, args=[messages], daemon=True).start()
+
+    def find_nearest(self, trip: dict, is_eligible: Callable[[int, dict], bool]) -> list[int]:
+        """Wait for the first snapshot, and search the index."""
+        with self._condition:
+            self._condition.wait_for(lambda: self._index or self._error)
+            if self._error:
+                raise self._error
+            return self._index.find_nearest(trip, is_eligible)
+
+    def _apply_messages(self, messages: Iterator[tuple[bytes, bytes]]) -> None:
+        try:
+            for channel, payload in messages:
+                with self._condition:
+                    if payload == b"snapshot":  # It omits deleted names, so it replaces the index once it is complete.
+                        index = PositionIndex()
+                    elif payload == b"synced":
+                        self._index = index
+                        self._condition.notify()
+                    elif (driver := self._drivers_by_channel.get(channel)) is not None:
+                        change, *_, value = payload.split(b" ", 2)
+                        index.set_position(driver, json.loads(value or "null") if change == b"set" else None)
+        except Exception as error:
+            with self._condition:
+                self._error = error
+                self._condition.notify()
 
 
 class Dispatcher:
     """Owns the assignments of a range of the drivers with one home city."""
 
-    def __init__(self, gateways: Gateways, city: str, drivers: range) -> None:
-        self._gateways = gateways
+    def __init__(self, urls: list[str], city: str, drivers: range) -> None:
+        self._gateways = Gateways(urls)
         self._prefix = f"driver/{{{city}}}"  # The hash tag keeps each MGET within one group.
         self._drivers = drivers
+        self._positions = PositionWatch(Gateways(urls), self._prefix, drivers)
         # This process is their only writer, so it reads the assignments once.
-        self._assignments = self._read_records("assignment")
+        self._assignments = self._read_records(drivers, "assignment")
         self._intent_name = f"{self._prefix}/{drivers.start}/intent"
         self._intent_timestamp = 0
         self._finish_previous_intent()
@@ -69,11 +165,10 @@ class Dispatcher:
         for driver, assignment in self._assignments.items():
             if assignment["trip"] == trip["trip"]:  # The trip was delivered twice.
                 return driver
-        positions = self._read_records("position")
-        free_drivers = [driver for driver, position in positions.items() if self._is_free(driver, position)]
-        if not free_drivers:
+        positions = self._read_free_candidates(trip)
+        if not positions:
             return None
-        driver = min(free_drivers, key=lambda candidate: compute_distance(positions[candidate], trip))
+        driver = min(positions, key=lambda driver: math.dist(project_point(positions[driver]), project_point(trip)))
         timestamp = advance_timestamp(self._assignments.get(driver, {}).get("timestamp", 0))
         sequence = positions[driver]["completed_sequence"] + 1
         assignment = {"trip": trip["trip"], "sequence": sequence, "timestamp": timestamp}
@@ -81,6 +176,20 @@ class Dispatcher:
         self._store_assignment(driver, assignment)
         self._store_intent({})
         return driver
+
+    def _read_free_candidates(self, trip: dict) -> dict[int, dict]:
+        """Return the current positions of some of the nearest drivers that are still free."""
+        rejected: set[int] = set()
+
+        def is_eligible(driver: int, position: dict) -> bool:
+            return driver not in rejected and self._is_free(driver, position)
+
+        while candidates := self._positions.find_nearest(trip, is_eligible):
+            positions = self._read_records(candidates, "position")
+            if free := {driver: position for driver, position in positions.items() if self._is_free(driver, position)}:
+                return free
+            rejected.update(candidates)
+        return {}
 
     def _finish_previous_intent(self) -> None:
         """Store the assignment that the previous dispatcher may have sent, which could otherwise appear at any time."""
@@ -113,10 +222,12 @@ class Dispatcher:
         is_recent = time.time() - position["reported_at"] < MAX_POSITION_AGE_SECONDS
         return is_recent and position["completed_sequence"] >= assigned_sequence
 
-    def _read_records(self, suffix: str) -> dict[int, dict]:
-        names = [f"{self._prefix}/{driver}/{suffix}" for driver in self._drivers]
-        values = self._gateways.run_repeatable_command("MGET", *names)
-        return {driver: json.loads(value) for driver, value in zip(self._drivers, values) if value}
+    def _read_records(self, drivers: Sequence[int], suffix: str) -> dict[int, dict]:
+        names = [f"{self._prefix}/{driver}/{suffix}" for driver in drivers]
+        values = []
+        for start in range(0, len(names), MAX_MGET_LENGTH):
+            values += self._gateways.run_repeatable_command("MGET", *names[start : start + MAX_MGET_LENGTH])
+        return {driver: json.loads(value) for driver, value in zip(drivers, values) if value}
 
 
 def advance_timestamp(previous: int) -> int:
@@ -124,10 +235,9 @@ def advance_timestamp(previous: int) -> int:
     return max(time.time_ns() // 1000, previous + 1)
 
 
-def compute_distance(position: dict, trip: dict) -> float:
-    """Return the equirectangular distance in degrees of latitude."""
-    scale = math.cos(math.radians(trip["latitude"]))
-    return math.hypot(position["latitude"] - trip["latitude"], (position["longitude"] - trip["longitude"]) * scale)
+def project_point(location: dict) -> tuple[float, float]:
+    """Return Mercator coordinates, whose distances within a city are proportional to the real ones."""
+    return math.radians(location["longitude"]), math.asinh(math.tan(math.radians(location["latitude"])))
 
 
 def main() -> None:
@@ -139,7 +249,7 @@ def main() -> None:
     options = parser.parse_args()
 
     drivers = range(options.first_driver, options.first_driver + options.driver_count)
-    dispatcher = Dispatcher(Gateways(options.gateways.split(",")), options.city, drivers)
+    dispatcher = Dispatcher(options.gateways.split(","), options.city, drivers)
     for line in filter(str.strip, sys.stdin):
         trip = json.loads(line)
         print(json.dumps({"trip": trip["trip"], "driver": dispatcher.assign_trip(trip)}), flush=True)

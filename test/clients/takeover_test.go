@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -15,23 +16,44 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-// interceptCommand forwards one connection of listener to address, until the client sends a command that contains all
-// of texts. It returns that command instead of forwarding it. The client must not pipeline it.
-func interceptCommand(t *testing.T, listener net.Listener, address string, texts ...string) string {
-	client, err := listener.Accept()
-	testkit.RequireNoError(t, err)
-	t.Cleanup(func() { client.Close() })
-	server := resptest.Dial(t, address)
-	go func() { _, _ = io.Copy(client, server.Conn) }()
-	for buffer := make([]byte, 64<<10); ; {
-		length, err := client.Read(buffer)
-		testkit.RequireNoError(t, err)
-		command := string(buffer[:length])
-		if !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(command, text) }) {
-			return command
+// startInterceptor starts a proxy for address. A connection that sends a command with all of texts forwards no further
+// input, and passes that command to intercepted. The client must not pipeline it.
+func startInterceptor(t *testing.T, address string, texts ...string) (_ string, intercepted <-chan string) {
+	commands := make(chan string, 1)
+	return startProxy(t, address, func(client, server net.Conn) {
+		go func() { _, _ = io.Copy(client, server) }()
+		for buffer := make([]byte, 64<<10); ; {
+			length, err := client.Read(buffer)
+			command := string(buffer[:length])
+			if err != nil {
+				return
+			}
+			if !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(command, text) }) {
+				commands <- command
+				return
+			}
+			_, _ = io.WriteString(server, command) // After an error, the client fails.
 		}
-		server.SendBytes(command)
-	}
+	}), commands
+}
+
+// startProxy returns an address at which each connection runs forward with a new connection to address. Both stay open
+// until the test ends.
+func startProxy(t *testing.T, address string, forward func(client, server net.Conn)) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.RequireNoError(t, err)
+	closeAtEnd := func(closer io.Closer) { context.AfterFunc(t.Context(), func() { closer.Close() }) }
+	closeAtEnd(listener)
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			closeAtEnd(client)
+			if server, err := net.Dial("tcp", address); err == nil {
+				closeAtEnd(server)
+				go forward(client, server)
+			}
+		}
+	}()
+	return listener.Addr().String()
 }
 
 // A dispatcher is killed while one of its writes is in transit, and that write arrives after its replacement has run.
@@ -57,13 +79,12 @@ func TestF90ReplacementOfADispatcherSendsNoSecondCar(t *testing.T) {
 				return slices.Concat(program, []string{"--city", city, "--gateways", "redis://" + gateway})
 			}
 			reportPosition(1, 60.18)
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			testkit.RequireNoError(t, err)
-			defer listener.Close()
-			first := newCommand(t, getArguments(listener.Addr().String())...)
+			proxyAddress, intercepted := startInterceptor(t, address, "trip-1", "/"+delayedName)
+			first := newCommand(t, getArguments(proxyAddress)...)
 			first.Stdin = strings.NewReader(trip)
 			startProcess(t, first)
-			delayedWrite := interceptCommand(t, listener, address, "trip-1", "/"+delayedName)
+			testkit.WaitUntil(t, "the dispatcher sends its write", func() bool { return len(intercepted) > 0 })
+			delayedWrite := <-intercepted
 			testkit.RequireNoError(t, first.Process.Kill())
 
 			reportPosition(2, 60.17)
