@@ -19,6 +19,7 @@ import (
 func runHostSet(t *testing.T, seed uint64, groupCount int, steps func(s *schedule, caller *client, names []string)) {
 	config := newTestConfig()
 	config.relayCount, config.shardCount = quorum.MemberCount, groupCount
+	config.minNarrowOperationCount = groupCount + 1 // Every query goes to all hosts.
 	runSeed(t, seed, config, func(s *schedule) {
 		s.formCluster(groupCount)
 		caller := s.connectClient()
