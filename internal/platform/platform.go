@@ -30,6 +30,9 @@ type Runtime interface {
 	Go(task func())
 	// NewSignal returns a Signal with no pending notification.
 	NewSignal() Signal
+	// Yield lets the other tasks of the process run, also those whose input has just arrived. The caller holds no mutex,
+	// and must not depend on any of them running.
+	Yield()
 }
 
 // Signal is a binary semaphore with at most one waiter at a time.

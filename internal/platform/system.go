@@ -3,6 +3,7 @@ package platform
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"runtime"
 	"time"
 )
 
@@ -29,6 +30,9 @@ func (System) Go(task func()) { go task() }
 
 // NewSignal implements Runtime.
 func (System) NewSignal() Signal { return &channelSignal{notifications: make(chan struct{}, 1)} }
+
+// Yield implements Runtime. While every processor is busy, the Go scheduler polls for input only every 10 ms.
+func (System) Yield() { runtime.Gosched() }
 
 type channelSignal struct {
 	notifications chan struct{}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +32,11 @@ func startPolledSystem(staysArmed bool) (Runtime, error) {
 	if err != nil {
 		return nil, err
 	}
-	system := &polledSystem{descriptor: descriptor, staysArmed: staysArmed, armedDeadline: NoTimeout}
+	yields, err := openYieldEvent()
+	if err != nil {
+		return nil, err
+	}
+	system := &polledSystem{descriptor: descriptor, staysArmed: staysArmed, yields: yields, armedDeadline: NoTimeout}
 	go func() {
 		// The poller is edge-triggered and every expiry raises an edge, so the timerfd is never read. It is never
 		// closed either, so Read does not return.
@@ -47,6 +52,7 @@ type polledSystem struct {
 	System
 	descriptor int
 	staysArmed bool
+	yields     syscall.RawConn
 
 	mutex sync.Mutex
 	// waiters is short: a node has a few tasks that wait at a time.

@@ -16,6 +16,8 @@ const (
 	// comparisonFactor enlarges a chunk of ranges that have been merged from another peer, because few of their
 	// records are sent. Its sender hashes about 14,000 records of 150 bytes, which takes under 1 ms.
 	comparisonFactor = 8
+	// A scan yields after one to three times scanStepBytes, which take about 90 µs for records of 150 bytes.
+	scanStepBytes = 64 << 10
 	// maxListingBytes keeps two requests below the 4 MiB of a send queue. A chunk ends where its listing does.
 	maxListingBytes = 1 << 20
 	// recordBytesPerListingByte sizes the buffer of a listing for records of at least 128 bytes.

@@ -92,7 +92,7 @@ func AppendReply(
 	}
 	payload, reply = appendChunk(buffer, request, func(hashes register.HashRange, visit func(register.Record)) uint64 {
 		request.Hashes = hashes
-		return visitUnlistedRecords(records, request, listing.Ranges, visit)
+		return visitUnlistedRecords(source, request, listing.Ranges, visit)
 	})
 	// The directory is read after the records, so it has every sweep that the records depend on (R28).
 	registers := source.Directory().GetDifference(listing.DirectoryDigests, 0)
@@ -117,10 +117,11 @@ func appendSummary(summary []byte, source *table.Table, hasher register.Hasher) 
 // visitUnlistedRecords visits the records of ranges within request.Hashes that the listings lack. It stops
 // after about chunkBytes, and returns the last hash that it covered.
 func visitUnlistedRecords(
-	source *table.Table, request wire.TransferRequest, ranges []wire.RangeListing, visit func(register.Record),
+	source *replica.Replica, request wire.TransferRequest, ranges []wire.RangeListing, visit func(register.Record),
 ) (lastHash uint64) {
 	hashes, listed, visitedBytes := request.Hashes, make(map[uint64]struct{}), 0
 	var counters listedCounters
+	scan := tableScan{source: source}
 	visitIfUnlisted := func(record register.Record) {
 		if _, isListed := listed[computeRecordDigest(record)]; !isListed && !counters.supersedes(record) {
 			visitedBytes += len(record)
@@ -139,22 +140,37 @@ func visitUnlistedRecords(
 			listed[binary.LittleEndian.Uint64(digests)] = struct{}{}
 			digests = digests[wire.RecordDigestBytes:]
 		}
-		if lastHash := visitInSteps(source, remaining, visitIfUnlisted, isFull); isFull() {
+		if lastHash := scan.visitRange(remaining, visitIfUnlisted, isFull); isFull() {
 			return lastHash
 		}
 	}
 	return hashes.Last
 }
 
-// visitInSteps visits the records from hashes.First to lastHash, and takes the lock of source for chunkBytes of them at
-// a time. lastHash is hashes.Last, unless isFull returns true after an earlier step.
-func visitInSteps(
-	source *table.Table, hashes register.HashRange, visit func(register.Record), isFull func() bool,
+// tableScan visits the records of a replica in steps of about scanStepBytes. Between two steps, it releases the lock
+// of the table and yields, because a node with one processor serves no client during a step.
+type tableScan struct {
+	source *replica.Replica
+	// visitedBytes is the size of the records since the last yield.
+	visitedBytes int
+}
+
+// visitRange visits the records from hashes.First to lastHash. lastHash is hashes.Last, unless isFull returns true after
+// an earlier step.
+func (s *tableScan) visitRange(
+	hashes register.HashRange, visit func(register.Record), isFull func() bool,
 ) (lastHash uint64) {
-	for ; ; hashes.First = lastHash + 1 {
-		source.RLock()
-		lastHash = source.VisitRange(hashes, chunkBytes, visit)
-		source.RUnlock()
+	for records := s.source.Store.Table(); ; hashes.First = lastHash + 1 {
+		records.RLock()
+		lastHash = records.VisitRange(hashes, 2*scanStepBytes, func(record register.Record) {
+			s.visitedBytes += len(record)
+			visit(record)
+		})
+		records.RUnlock()
+		if s.visitedBytes >= scanStepBytes {
+			s.visitedBytes = 0
+			s.source.Runtime.Yield()
+		}
 		if lastHash == hashes.Last || isFull() {
 			return lastHash
 		}

@@ -141,12 +141,13 @@ func (s *stream) listRecords(
 		}
 	}
 	isFull := func() bool { return len(digests) >= maxListingBytes }
+	scan := tableScan{source: s.local}
 	for _, current := range ranges {
 		remaining, start := hashes.Intersect(current.Hashes), len(digests)
 		if remaining.IsEmpty() {
 			continue
 		}
-		lastHash := visitInSteps(s.local.Store.Table(), remaining, appendDigest, isFull)
+		lastHash := scan.visitRange(remaining, appendDigest, isFull)
 		listed := wire.RangeListing{Hashes: current.Hashes, RecordDigests: digests[start:]}
 		listing.Ranges = append(listing.Ranges, listed)
 		if isFull() {

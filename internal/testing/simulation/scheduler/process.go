@@ -47,6 +47,9 @@ func (p *Process) Random() uint64 { return p.scheduler.Random.Uint64() }
 // NewSignal implements platform.Runtime.
 func (p *Process) NewSignal() platform.Signal { return &signal{process: p} }
 
+// Yield implements platform.Runtime. It does nothing, because computation takes no virtual time.
+func (p *Process) Yield() {}
+
 // Go implements platform.Runtime.
 func (p *Process) Go(body func()) {
 	if !p.isTerminated {
