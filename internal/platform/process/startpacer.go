@@ -16,6 +16,9 @@ const (
 	maxSamplesPerStart = 5
 	// minIdleShare is the share of idle cores below which the threads of serving processes begin to wait for a core.
 	minIdleShare = 1.0 / 3
+	// A machine that never has minUnloadedShare of its cores idle during the starts serves other load. Most of the CPU
+	// time of a start follows it by over 100 ms, so such a machine would be saturated before minIdleShare shows it.
+	minUnloadedShare = 2.0 / 3
 	// The restart of a node with 50,000 records takes about 200 ms of CPU time, so starts that are maxStartInterval
 	// apart occupy two cores. All starts together are delayed by at most about maxTotalStartDelay.
 	maxStartInterval   = 100 * time.Millisecond
@@ -27,7 +30,8 @@ const (
 // StartPacer spaces the starts of processes while the machine is busy. Processes that start together each get a fair
 // share of the cores, which starves the relays, gateways and nodes that serve (journal/restarts.md).
 type StartPacer struct {
-	maxInterval time.Duration
+	// maxInterval separates two starts on a saturated machine, and loadedInterval on one that serves other load.
+	maxInterval, loadedInterval time.Duration
 	// readIdleTime returns the mean time for which a core has been idle.
 	readIdleTime func() (time.Duration, error)
 
@@ -35,14 +39,16 @@ type StartPacer struct {
 	// idleTime is the result of readIdleTime at sampleTime.
 	idleTime   time.Duration
 	sampleTime time.Time
+	// maxIdleShare is the highest share of idle cores since the first of the current starts.
+	maxIdleShare float64
 }
 
 // NewStartPacer returns a StartPacer for processCount processes that share coreCount cores.
 func NewStartPacer(processCount, coreCount int) *StartPacer {
 	interval := min(maxStartInterval, maxTotalStartDelay/time.Duration(processCount))
 	return &StartPacer{
-		maxInterval:  interval * referenceCoreCount / time.Duration(min(coreCount, referenceCoreCount)),
-		readIdleTime: readIdleTime,
+		maxInterval:    interval * referenceCoreCount / time.Duration(min(coreCount, referenceCoreCount)),
+		loadedInterval: interval, readIdleTime: readIdleTime,
 	}
 }
 
@@ -51,7 +57,14 @@ func NewStartPacer(processCount, coreCount int) *StartPacer {
 func (p *StartPacer) WaitForTurn(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	deadline := p.sampleTime.Add(p.maxInterval)
+	previousTime := p.sampleTime
+	deadline := previousTime.Add(p.maxInterval)
+	if time.Now().After(deadline) {
+		if idleTime, err := p.readIdleTime(); err == nil {
+			p.idleTime, p.sampleTime, p.maxIdleShare = idleTime, time.Now(), 0
+		}
+		return
+	}
 	for window := idleWindow; ctx.Err() == nil; window = max(idleWindow, p.maxInterval/maxSamplesPerStart) {
 		time.Sleep(min(window-time.Since(p.sampleTime), time.Until(deadline)))
 		idleTime, err := p.readIdleTime()
@@ -59,9 +72,10 @@ func (p *StartPacer) WaitForTurn(ctx context.Context) {
 			return
 		}
 		now := time.Now()
-		isIdle := float64(idleTime-p.idleTime) >= minIdleShare*float64(now.Sub(p.sampleTime))
-		p.idleTime, p.sampleTime = idleTime, now
-		if isIdle || !now.Before(deadline) {
+		idleShare := float64(idleTime-p.idleTime) / float64(max(now.Sub(p.sampleTime), idleWindow))
+		p.idleTime, p.sampleTime, p.maxIdleShare = idleTime, now, max(p.maxIdleShare, idleShare)
+		isDue := p.maxIdleShare >= minUnloadedShare || now.Sub(previousTime) >= p.loadedInterval
+		if (isDue && idleShare >= minIdleShare) || !now.Before(deadline) {
 			return
 		}
 	}

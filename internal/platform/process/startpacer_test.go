@@ -18,10 +18,11 @@ func TestStartsAreSpacedByTheLoadOfTheMachine(t *testing.T) {
 		err              error
 		expectedInterval time.Duration
 	}{
-		"idle":           {processCount: 10, idleShare: 0.5, expectedInterval: idleWindow},
+		"idle":           {processCount: 10, idleShare: 0.75, expectedInterval: idleWindow},
+		"other load":     {processCount: 10, idleShare: 0.5, expectedInterval: maxStartInterval},
 		"busy":           {processCount: 10, idleShare: 0.2, expectedInterval: maxStartInterval},
 		"one busy core":  {processCount: 10, coreCount: 1, expectedInterval: referenceCoreCount * maxStartInterval},
-		"one idle core":  {processCount: 10, coreCount: 1, idleShare: 0.5, expectedInterval: idleWindow},
+		"one idle core":  {processCount: 10, coreCount: 1, idleShare: 0.75, expectedInterval: idleWindow},
 		"many processes": {processCount: 1000, expectedInterval: maxTotalStartDelay / 1000},
 		"unknown load":   {processCount: 10, err: errors.ErrUnsupported},
 	} {
@@ -39,6 +40,22 @@ func TestStartsAreSpacedByTheLoadOfTheMachine(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStartsMayTakeTheCoresOfAMachineWithoutOtherLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const processCount = 10
+		pacer, startTime := NewStartPacer(processCount, 32), time.Now()
+		pacer.readIdleTime = func() (time.Duration, error) { // Half of the cores are idle after the first window.
+			return (time.Since(startTime) + min(time.Since(startTime), idleWindow)) / 2, nil
+		}
+		for range processCount {
+			pacer.WaitForTurn(t.Context())
+		}
+		if actual, expected := time.Since(startTime), (processCount-1)*idleWindow; actual != expected {
+			t.Errorf("%d starts took %v, expected %v", processCount, actual, expected)
+		}
+	})
 }
 
 func TestIdleTimeCoversOnlyAllowedOnlineCores(t *testing.T) {
