@@ -19,6 +19,11 @@ const (
 	cancellationInterval = 100 * time.Millisecond
 	// maxProbeExtension bounds the time for which the replies of other nodes can extend the wait for one node.
 	maxProbeExtension = 30 * time.Second
+	// After the first probeBurstCount of a list, probes start probeInterval apart, and all within maxProbeDelay. A
+	// handshake takes over 1 ms of CPU time, and 200 at once delay the clients of the nodes that share this machine.
+	probeBurstCount = 20
+	probeInterval   = time.Millisecond
+	maxProbeDelay   = 500 * time.Millisecond
 )
 
 // probe is the outcome of one status request.
@@ -104,9 +109,7 @@ func (c *Client) probeFrom(
 		s.startSharedSeedSearch(ctx)
 		if s.connection != nil && s.connection.Directory() != listed {
 			listed = s.connection.Directory()
-			for _, id := range listed.ListLiveGroups() {
-				s.startProbes(ctx, listed.GetGroup(id).Addresses())
-			}
+			s.startProbes(ctx, getMemberAddresses(listMembers(listed)))
 		}
 	}
 	if ctx.Err() != nil {
@@ -138,15 +141,21 @@ func (s *prober) startTask(address string, task func(rpc.Endpoint) (applyResult 
 }
 
 func (s *prober) startProbes(ctx context.Context, addresses []string) {
+	interval := min(probeInterval, maxProbeDelay/time.Duration(len(addresses)+1))
+	firstIndex := len(s.probes)
 	for _, address := range addresses {
 		if s.byAddress[address] != nil {
 			continue
 		}
+		delay := time.Duration(len(s.probes)-firstIndex-probeBurstCount) * interval
 		started := &probe{address: address, err: fmt.Errorf("%s: %w within %v", address, rpc.ErrTimeout, s.timeout)}
 		s.byAddress[address] = started
 		s.probes = append(s.probes, started)
-		s.deadline = s.config.Runtime.Now() + s.timeout
+		s.deadline = max(s.deadline, s.config.Runtime.Now()+max(delay, 0)+s.timeout)
 		s.startTask(address, func(endpoint rpc.Endpoint) func() {
+			if delay > 0 {
+				platform.Sleep(s.config.Runtime, delay)
+			}
 			answer := runProbe(address, endpoint)
 			return func() {
 				*started = *answer
@@ -170,7 +179,7 @@ func (s *prober) mergeDirectory(ctx context.Context, address string) error {
 		return nil
 	}
 	connection, err := cluster.Connect(ctx, s.pool, []string{address})
-	s.deadline = s.config.Runtime.Now() + s.timeout
+	s.deadline = max(s.deadline, s.config.Runtime.Now()+s.timeout)
 	if err == nil {
 		s.connection = connection
 	}
