@@ -89,7 +89,7 @@ func (n *Node) handleExchange(call controlCall[wire.Empty, wire.ExchangeReply]) 
 	}
 	for _, entry := range registers {
 		if call.conn.Role() == platform.RoleClient && !call.snapshot.Directory.Supersedes(entry) &&
-			!entry.IsSigned(call.snapshot.Metadata.Secret) {
+			!entry.IsSigned(call.snapshot.Metadata.Secret) && !entry.EnablesExpiry() {
 			message := fmt.Sprintf("register %v from a client has no valid signature", entry.Key)
 			return wire.StatusForbidden.Refuse(message)
 		}

@@ -32,6 +32,7 @@ func (n *Node) handleForward(call controlCall[wire.ForwardRequest, wire.ForwardR
 	n.config.Runtime.Go(func() {
 		defer n.pendingForwardCount.Add(-1)
 		endpoint := rpc.Endpoint{Peer: n.pool.GetPeer(request.Address), Target: request.Target}
+		endpoint.OmittedFlags = ^call.header.Flags
 		if request.Kind == wire.GetStatus.Kind {
 			endpoint.Timeout = recovery.DuplicateTimeout
 		}

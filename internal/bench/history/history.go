@@ -54,6 +54,10 @@ type Operation struct {
 	// MaxTimestamp bound the clock of R2, and 0 means that a bound is unknown. MaxTimestamp requires End, whatever the
 	// Outcome is.
 	Timestamp, MaxTimestamp uint64
+	// IsExpiring reports that the value of a Put or PutAt has a deadline. It may then disappear once, at any time from
+	// EarliestExpiry on, which is on the clock of Start and End (R33).
+	IsExpiring     bool
+	EarliestExpiry int64
 	// IsSuperseded reports that a PutAt or DeleteAt with OutcomeSuccess found a higher version.
 	IsSuperseded bool
 	// Found reports that the name existed. It applies to every kind but KindPut, KindPutAt and KindDeleteAt.
@@ -80,6 +84,9 @@ func (o Operation) String() string {
 		call += fmt.Sprintf(" at %d", o.Timestamp)
 	} else if o.Timestamp != 0 {
 		call += fmt.Sprintf(" with a clock from %d to %d", o.Timestamp, o.MaxTimestamp)
+	}
+	if o.IsExpiring {
+		call += fmt.Sprintf(" expiring from %d", o.EarliestExpiry)
 	}
 	var result string
 	switch {

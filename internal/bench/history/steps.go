@@ -32,6 +32,8 @@ type stepBuilder struct {
 	observesUnreadValues bool
 	// highestUnknownCounter bounds the versions of all writes with an unknown outcome.
 	highestUnknownCounter uint64
+	// earliestUnknownExpiry bounds their expiries.
+	earliestUnknownExpiry int64
 	lastRanks             [firstReadValue]int
 	steps                 []porcupine.Operation
 }
@@ -45,6 +47,8 @@ func buildSteps(operations []Operation) []porcupine.Operation {
 		writeCounts:   map[string]int{},
 		readCounts:    map[string]int{},
 		firstAttempts: map[timestampedWrite]int{},
+
+		earliestUnknownExpiry: math.MaxInt64,
 	}
 	for index, operation := range operations {
 		builder.indexWrite(index, operation)
@@ -79,6 +83,9 @@ func (b *stepBuilder) indexWrite(index int, operation Operation) {
 	}
 	if operation.Outcome == OutcomeUnknown {
 		b.highestUnknownCounter = max(b.highestUnknownCounter, store.version.highest)
+		if operation.IsExpiring {
+			b.earliestUnknownExpiry = min(b.earliestUnknownExpiry, operation.EarliestExpiry)
+		}
 	}
 }
 
@@ -123,6 +130,7 @@ func (b *stepBuilder) addSuccess(index int, operation Operation) {
 		steps = []step{query}
 	}
 	for _, next := range steps {
+		next.end = operation.End
 		b.steps = append(b.steps, porcupine.Operation{Input: next, Call: operation.Start, Return: operation.End})
 	}
 }
@@ -141,7 +149,11 @@ func (b *stepBuilder) addUnknownOutcome(index int, operation Operation) {
 		// One range for all these writes keeps them interchangeable.
 		end, store.mayNeverApply, store.version = math.MaxInt64, true, versionRange{0, b.highestUnknownCounter}
 	}
-	if !operation.Kind.hasInputValue() || store.value == unreadValue {
+	if store.value == unreadExpiringValue {
+		store.expiry.earliestTime = b.earliestUnknownExpiry
+	}
+	store.end = end
+	if !operation.Kind.hasInputValue() || store.value.isUnread() {
 		b.lastRanks[store.value]++
 		store.rank = b.lastRanks[store.value]
 	}
@@ -162,6 +174,10 @@ func (b *stepBuilder) buildStore(index int, operation Operation) (store step, is
 	store.version = b.bounds.getRange(operation)
 	if operation.Kind.hasInputValue() {
 		store.value = cmp.Or(b.valueIDs[operation.Value], unreadValue)
+		if operation.IsExpiring {
+			store.value = cmp.Or(b.valueIDs[operation.Value], unreadExpiringValue)
+			store.expiry = expiry{isPossible: true, earliestTime: operation.EarliestExpiry}
+		}
 		if b.writeCounts[operation.Value] == 1 {
 			store.readCount = b.readCounts[operation.Value]
 		}

@@ -18,6 +18,8 @@ type Endpoint struct {
 	Target wire.Target
 	// ForwardAddress, if set, is the address of Target, and Peer is another member that forwards each call to it.
 	ForwardAddress string
+	// OmittedFlags are left out of each request, because it is forwarded for a sender that has not set them.
+	OmittedFlags wire.Flags
 	// Timeout bounds each call. Zero means DefaultTimeout. For wire.Transfer and wire.Move, which need a Peer without a
 	// Listener, it bounds the time without progress.
 	Timeout time.Duration

@@ -18,7 +18,7 @@ func CallEncoded(endpoint Endpoint, kind wire.Kind, body []byte) (wire.ForwardRe
 		reply, err := Call(endpoint, wire.Forward, request, body)
 		return reply.Message, reply.Payload, err
 	}
-	request := wire.RequestHeader{Kind: kind, Flags: wire.FlagKnowsExpiry, Target: endpoint.Target}
+	request := wire.RequestHeader{Kind: kind, Flags: wire.FlagKnowsExpiry &^ endpoint.OmittedFlags, Target: endpoint.Target}
 	header, body, err := endpoint.Peer.roundTrip(endpoint, request, body)
 	if errors.Is(err, wire.StatusRebuilt) && endpoint.Peer.onRebuilt != nil {
 		endpoint.Peer.onRebuilt()

@@ -22,6 +22,7 @@ const (
 type memberState struct {
 	tag          register.Tag
 	value        string
+	deadline     uint64
 	isMismatched bool
 }
 
@@ -74,8 +75,17 @@ func (r *trace) sendRequest() (body []byte) {
 	return builder.AppendBody(nil)
 }
 
-// answerQuery sends the next query, which the first len(states) members answer.
+// answerQuery is sendQuery that also starts an admitted write.
 func (r *trace) answerQuery(expected abd.Action, states ...memberState) {
+	r.t.Helper()
+	r.sendQuery(expected, states...)
+	if expected == abd.ActionAdmitWrite {
+		r.checkAction(r.StartWrite(&r.writer, &r.round), abd.ActionSend)
+	}
+}
+
+// sendQuery sends the next query, which the first len(states) members answer.
+func (r *trace) sendQuery(expected abd.Action, states ...memberState) {
 	r.t.Helper()
 	if r.Phase() == abd.PhaseStore {
 		r.t.Fatal("the next request is a store, expected a query")
@@ -92,14 +102,16 @@ func (r *trace) answerQuery(expected abd.Action, states ...memberState) {
 			flags = wire.AnswerExists
 		}
 		answer := wire.AppendAnswer(nil, register.Version{Tag: state.tag}, flags, []byte(state.value))
+		if state.deadline != 0 {
+			version := register.Version{Tag: state.tag}
+			record := register.AppendExpiringRecord(nil, r.Name, version, 0, state.deadline, []byte(state.value))
+			answer = wire.AppendRecordAnswer(nil, record, flags&wire.AnswerHasValue)
+		}
 		testkit.RequireNoError(r.t, r.round.AddReply(memberIndex, &r.header, answer))
 	}
 	var result abd.QueryResult
 	r.round.Select(0, &r.Operation, &result)
 	r.checkAction(r.HandleQueryResult(&result, true), expected)
-	if expected == abd.ActionAdmitWrite {
-		r.checkAction(r.StartWrite(&r.writer, &r.round), abd.ActionSend)
-	}
 }
 
 // sendStore returns the state in the next store.
@@ -112,7 +124,7 @@ func (r *trace) sendStore() memberState {
 	if record.IsTombstone() != expected {
 		r.t.Fatalf("IsTombstone = %t, expected %t", !expected, expected)
 	}
-	return memberState{tag: record.Tag(), value: string(record.Value())}
+	return memberState{tag: record.Tag(), value: string(record.Value()), deadline: record.Deadline()}
 }
 
 // acknowledgeStore sends the next store, which a quorum acknowledges, and returns its state.

@@ -26,6 +26,8 @@ const (
 	// The clock advances by clockStep at each Put, Delete and cycle. A fast clock is ahead by fastClockLead.
 	clockStep, fastClockLead = 10, 1000
 	initialClock             = abd.MinTimestamp + 100
+	// Every deadline is deadlineLead after initialClock, which no clock reaches unless the schedule steps it.
+	deadlineLead = 10 * fastClockLead
 )
 
 // getInitialDirectory returns a directory of one shard and two groups, of which the first owns the shard.
@@ -52,6 +54,8 @@ type cluster struct {
 	tasks    map[string]*task
 	stops    []func()
 	clock    uint64
+	// memberClockLead is the step of the members' clocks.
+	memberClockLead uint64
 	// stepCount is the logical time of history.
 	stepCount int64
 	history   []porcupine.Operation
@@ -68,16 +72,11 @@ type cluster struct {
 // replays the log of X, in both groups. restore1- refuses a swept shard, as the commands do by default.
 // cycle1~ begins with the directories of all members, and so repeats an unfinished cycle. The number of putat50 or
 // deleteat50 is its timestamp, on a clock that starts at 100, and deleteat50= is a repetition. deleteat50- is
-// restored from a backup.
+// restored from a backup. The value of put1! has a deadline, which the members' clocks pass at the statement overdue
+// and fall behind again at rewind.
 func runSchedule(schedule string) (lastResult string, err error) {
 	c := newCluster()
-	for statement := range strings.SplitSeq(schedule, ";") {
-		fields := strings.Fields(statement)
-		c.runStatement(fields[0], fields[1:])
-	}
-	for _, stop := range c.stops {
-		stop()
-	}
+	c.runStatements(schedule)
 	var results []string
 	for _, recorded := range c.history {
 		if operation, _ := recorded.Input.(*abd.Operation); operation.Kind == abd.KindGet && recorded.Output == true {
@@ -87,8 +86,8 @@ func runSchedule(schedule string) (lastResult string, err error) {
 			lastResult = fmt.Sprint(operation.Err)
 		}
 	}
-	model := porcupine.Model{Init: func() any { return absent }, Step: c.applyOperation}
-	if !porcupine.CheckOperations(model, c.history) {
+	model := porcupine.NondeterministicModel{Init: func() []any { return []any{absent} }, Step: c.listNextStates}
+	if !porcupine.CheckOperations(model.ToModel(), c.history) {
 		c.recordViolation(fmt.Errorf("safety violation: the results %q of the Gets are not linearizable", results))
 	}
 	return lastResult, c.violation
@@ -112,7 +111,24 @@ func newCluster() *cluster {
 
 func (c *cluster) recordViolation(err error) { c.violation = errors.Join(c.violation, err) }
 
+// runStatements executes schedule, and then stops its tasks.
+func (c *cluster) runStatements(schedule string) {
+	for statement := range strings.SplitSeq(schedule, ";") {
+		fields := strings.Fields(statement)
+		c.runStatement(fields[0], fields[1:])
+	}
+	for _, stop := range c.stops {
+		stop()
+	}
+}
+
 func (c *cluster) runStatement(name string, deliveries []string) {
+	switch name {
+	case "overdue":
+		c.memberClockLead = deadlineLead
+	case "rewind":
+		c.memberClockLead = 0
+	}
 	for _, members := range c.members {
 		if letters, isRepair := strings.CutPrefix(name, "repair"); isRepair {
 			sender, receiver := members[letters[0]-'A'], members[letters[1]-'A']
@@ -164,7 +180,7 @@ var operationKinds = map[string]abd.Kind{
 }
 
 func (t *task) run(name string) error {
-	verb := strings.TrimRight(name, "0123456789+=-~")
+	verb := strings.TrimRight(name, "0123456789+=-~!")
 	if verb == "put" || verb == "delete" || (verb == "cycle" && !strings.HasSuffix(name, "=")) {
 		t.clock += clockStep
 	}
@@ -185,16 +201,19 @@ func (t *task) run(name string) error {
 	}
 	operation, index := &abd.Operation{Kind: operationKinds[verb], Name: testName, Value: []byte(name)}, len(t.history)
 	operation.AllowsReclaimed = !strings.HasSuffix(name, "-")
+	if strings.HasSuffix(name, "!") {
+		operation.Expiry = abd.ExpireAt(initialClock + deadlineLead)
+	}
 	if operation.Kind.IsTimestamped() {
 		operation.IsRestored = strings.HasSuffix(name, "-")
-		offset, err := strconv.ParseUint(strings.TrimRight(name[len(verb):], "=-"), 10, 64)
+		offset, err := strconv.ParseUint(strings.TrimRight(name[len(verb):], "=-!"), 10, 64)
 		if err != nil {
 			return err
 		}
 		operation.Timestamp = abd.MinTimestamp + offset
 	}
 	t.history = append(t.history, porcupine.Operation{Input: operation, Call: t.stepCount, Return: math.MaxInt64})
-	err := t.runOperation(operation, abd.NewWriter(2*uint64(index+1)))
+	err := t.runOperation(operation, abd.NewWriter(4*uint64(index+1)))
 	if err == nil && operation.Err == nil {
 		t.history[index].Output, t.history[index].Return = true, t.stepCount
 	}
@@ -206,6 +225,20 @@ func describeResult(get *abd.Operation) string {
 		return absent
 	}
 	return string(get.Value)
+}
+
+// listNextStates applies an operation to state, and to the result of its expiry if it has a deadline.
+func (c *cluster) listNextStates(state, input, output any) (nextStates []any) {
+	states := []any{state}
+	if value, _ := state.(string); strings.HasSuffix(value, "!") {
+		states = append(states, absent)
+	}
+	for _, current := range states {
+		if isLegal, next := c.applyOperation(current, input, output); isLegal {
+			nextStates = append(nextStates, next)
+		}
+	}
+	return nextStates
 }
 
 // applyOperation is the sequential specification. output is true if the operation has succeeded.

@@ -26,6 +26,11 @@ var directedSchedules = map[string]string{
 	"create-above-sweep": "put1 ABC E; cycle1 ABC ABC ABC; get1 CDE E; cycle1 ABC*; create1 ABC; get2 CDE*; " +
 		"create1 ABC*; get3 ABC*",
 
+	"expiry-mark-from-deadline": "put1! ABCDE*; overdue; get1 ABC; delete1 ABC*; get1 E; cycle1 ABC*; create1 ABC*; " +
+		"get2 CDE*",
+
+	"create-takes-final-tag": "put1! ABCDE*; overdue; get1 ABCDE*; create1 ABC; cycle1 ABC ABC; create1 ABC*; get2 ABC*",
+
 	"no-first-scan": "put1 ABC*; delete1 ABC E; cycle1 ABC ABC; get1 ABD A; cycle1 CDE*; get2 CDE*; get3 ABC*",
 
 	"cycle-reuses-floor": "put1 ABC*; delete1 ABC E; cycle1 ABC ABC; get1 ABD A; get2 CDE*; cycle2= CDE*; " +

@@ -108,7 +108,7 @@ func (t *task) runRound(operation *abd.Operation, writer *abd.Writer) (abd.Actio
 		} else {
 			reply = m.answerQuery(operation.Name)
 		}
-		header := wire.ReplyHeader{Flags: wire.FlagExpectedStamp, Clock: t.clock}
+		header := wire.ReplyHeader{Flags: wire.FlagExpectedStamp, Clock: t.clock + t.memberClockLead}
 		t.recordViolation(round.AddReply(memberIndex, &header, reply))
 	})
 	if !hasQuorum {

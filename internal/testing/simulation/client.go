@@ -69,7 +69,9 @@ func (c *client) submit(operations ...*operation) *coordinator.Call {
 		c.cluster.tracef("%s: start %v", c.Address, started)
 		call.Operations[index] = coordinator.Operation{
 			Kind: started.kind, Name: started.name, Value: started.encodeValue(), Timestamp: started.timestamp,
+			Expiry: started.expiry,
 		}
+		started.trueStartTime = c.cluster.getTimestamp(0)
 	}
 	startTime, startClock := c.Now(), c.cluster.getTimestamp(c.ClockOffset)
 	call.Done = func() {
@@ -83,6 +85,9 @@ func (c *client) submit(operations ...*operation) *coordinator.Call {
 			ended.minClock = min(startClock, c.cluster.getTimestamp(lowestOffset))
 			ended.maxClock = max(startClock, c.cluster.getTimestamp(nodeOffsets.highest))
 			c.recordResult(ended, &call.Operations[index])
+			if c.cluster.Err() == nil {
+				c.cluster.Fail(c.cluster.checkDeadline(ended, call.Operations[index].Deadline()))
+			}
 			clear(call.Operations[index].Value) // The caller may reuse its buffers.
 		}
 	}
@@ -92,6 +97,7 @@ func (c *client) submit(operations ...*operation) *coordinator.Call {
 }
 
 func (c *client) recordResult(ended *operation, result *coordinator.Operation) {
+	ended.trueEndTime = c.cluster.getTimestamp(0)
 	c.cluster.Fail(c.cluster.recorder.recordEnd(ended, result))
 	c.cluster.tracef("%s: end %v", c.Address, ended)
 }
@@ -132,12 +138,17 @@ func (c *client) scanPage(request coordinator.ScanRequest) (nextCursor uint64, e
 		index := slices.IndexFunc(page.Entries, func(entry transfer.Entry) bool {
 			return string(entry.Record.Name()) == name
 		})
+		var deadline uint64
 		if index >= 0 {
-			result.Found, result.Value = true, page.Entries[index].Record.Value()
+			record := page.Entries[index].Record
+			result.Found, result.Value, deadline = true, record.Value(), record.Deadline()
 			page.Entries = slices.Delete(page.Entries, index, index+1)
 		}
 		log.recordStart(read, c.id, startTime)
 		c.recordResult(read, &result)
+		if c.cluster.Err() == nil {
+			c.cluster.Fail(c.cluster.checkDeadline(read, deadline))
+		}
 	}
 	for _, entry := range page.Entries {
 		c.cluster.Fail(fmt.Errorf("%w: scan listed %q twice or outside the range of its page",

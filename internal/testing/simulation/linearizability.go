@@ -28,8 +28,14 @@ func (c *cluster) checkHistory() error {
 		return nil
 	}
 	converted := make([]history.Operation, len(c.recorder.operations))
+	getEarliestExpiry := c.newExpiryClock()
 	for index, recorded := range c.recorder.operations {
 		converted[index] = recorded.convertToHistory()
+		if recorded.hasInputValue() && recorded.valueID != emptyValueID {
+			if write := c.recorder.puts[recorded.valueID-1]; write.expiry != 0 {
+				converted[index].IsExpiring, converted[index].EarliestExpiry = true, getEarliestExpiry(write)
+			}
+		}
 	}
 	switch err := history.Check(converted, checkTimeout); {
 	case errors.Is(err, history.ErrNotLinearizable):

@@ -121,7 +121,9 @@ func (c *cluster) requireSuccess(caller *client, operations []*operation) {
 			strings.Contains(ended.err.Error(), "raised the fence") &&
 			initial.GetPlacement(shard).Fence < caller.coordinator.Cluster().Directory().GetPlacement(shard).Fence
 		if isOvertaken && c.config.reclamation.FenceDelay > 0 && !ended.kind.IsTimestamped() {
-			operations[index] = &operation{kind: ended.kind, name: ended.name, paddingBytes: ended.paddingBytes}
+			operations[index] = &operation{
+				kind: ended.kind, name: ended.name, paddingBytes: ended.paddingBytes, expiry: ended.expiry,
+			}
 			caller.submit(operations[index])
 			c.awaitProgress("a repeated write of "+caller.Address, caller.isIdle)
 		}

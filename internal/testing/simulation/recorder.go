@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/bench/history"
+	clientcluster "github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -38,6 +39,11 @@ type operation struct {
 	timestamp uint64
 	// minClock and maxClock bound the clock of R2 from the start to the end. maxClock is 0 until the end.
 	minClock, maxClock uint64
+	// expiry is an input of a Put or PutAt, and deadline the first that an operation has reported for its value.
+	expiry   coordinator.Expiry
+	deadline uint64
+	// trueStartTime and trueEndTime are in Unix microseconds, on a clock that is right.
+	trueStartTime, trueEndTime uint64
 
 	// valueID identifies the Put or PutAt, or the one whose value a Get returned.
 	valueID  uint64
@@ -60,6 +66,7 @@ func (o *operation) hasInputValue() bool {
 func (o *operation) repeat() *operation {
 	return &operation{
 		kind: o.kind, name: o.name, paddingBytes: o.paddingBytes, timestamp: o.timestamp, valueID: o.valueID,
+		expiry: o.expiry,
 	}
 }
 
@@ -67,6 +74,9 @@ func (o *operation) repeat() *operation {
 func (o *operation) listDocumentedErrors() []error {
 	documented := []error{
 		nil, register.ErrUnavailable, register.ErrUnknownOutcome, register.ErrOverloaded, register.ErrNoSpace,
+	}
+	if o.expiry != 0 {
+		documented = append(documented, clientcluster.ErrExpiryUnsupported)
 	}
 	if !o.kind.IsTimestamped() {
 		return documented
@@ -96,6 +106,9 @@ func (o *operation) String() string {
 		o.startTime, o.endTime, kindNames[o.kind], o.name, o.valueID, o.isFound)
 	if o.kind.IsTimestamped() {
 		description += fmt.Sprintf(" timestamp=%d", o.timestamp)
+	}
+	if o.expiry != 0 {
+		description += fmt.Sprintf(" expiry=%d", o.expiry)
 	}
 	switch {
 	case o.isWatch:

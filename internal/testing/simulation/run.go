@@ -69,6 +69,9 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r.workload = workload{
 		kinds: drawElement(events, kindMixes...), largeValueProbability: drawElement(events, 0, 0, 0, 0.05),
 	}
+	if hasExpiringWrites(seed) {
+		r.workload.expiryProbability = drawElement(events, 0.3, 0.9)
+	}
 	if seed%hashTagSeedInterval == 0 {
 		r.counts["cluster: hash tags"]++
 		r.config.usesHashTags, r.config.shardCount = true, 1<<bits.Len(uint(r.config.shardCount-1))
@@ -154,7 +157,7 @@ func (r *run) drawFaults() {
 			r.faults = append(r.faults, candidate)
 		}
 	}
-	if slices.ContainsFunc(r.workload.kinds, coordinator.Kind.IsDelete) {
+	if slices.ContainsFunc(r.workload.kinds, coordinator.Kind.IsDelete) || r.workload.expiryProbability > 0 {
 		r.reclaimProbability = drawElement(r.Scheduler, 0, 0.05, 0.2, 0.5)
 	}
 }

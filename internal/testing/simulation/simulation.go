@@ -42,7 +42,8 @@ func Run(seed uint64, trace io.Writer) Result {
 		r.formCluster, r.runWithFaults, r.healFaults, r.restoreGroups, r.checkWatchersAreComplete,
 		r.checkNoWriteIsLost,
 		r.checkLimitsRefuseOnlyGrowth, r.finishCommands, r.checkClockStepsHaveNoLastingEffect,
-		r.checkEveryOperationFinishes, r.checkWatchersAreComplete, r.checkReplicasConverge,
+		r.checkEveryOperationFinishes, r.checkValuesExpireWithoutReads,
+		r.checkWatchersAreComplete, r.checkReplicasConverge,
 	} {
 		if r.Err() == nil && !r.isOver {
 			runPhase()

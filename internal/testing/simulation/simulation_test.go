@@ -42,7 +42,7 @@ func TestSeedSample(t *testing.T) {
 	}
 	workers.Wait()
 	for _, name := range []string{
-		combinedReplyCountName,
+		combinedReplyCountName, expiringWriteCountName, expiringReadCountName,
 		relayedFrameCountName, mirrorAnswerCountName, "operation: repeated PutAt", "outcome: superseded",
 		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
 		commandCycleCountName, automaticCycleCountName, logEntryCountName, logRefusalCountName, logReplayCountName, mirrorBankCountName,

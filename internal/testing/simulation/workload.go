@@ -44,6 +44,8 @@ type workload struct {
 	kinds  []coordinator.Kind
 	// largeValueProbability is the share of the Puts that use the bulk queue.
 	largeValueProbability float64
+	// expiryProbability is the share of the Puts and PutAts that have a deadline.
+	expiryProbability float64
 }
 
 func (r *run) drawNames(prefix string) {
@@ -119,7 +121,7 @@ func (r *run) drawOperation() *operation {
 	if !drawn.hasInputValue() {
 		return drawn
 	}
-	drawn.paddingBytes = drawElement(r.Scheduler, 0, 0, 100, 1500)
+	drawn.paddingBytes, drawn.expiry = drawElement(r.Scheduler, 0, 0, 100, 1500), r.drawExpiry()
 	if r.DrawBool(r.workload.largeValueProbability) {
 		r.counts["operation: Put of a large value"]++
 		drawn.paddingBytes += wire.MaxInlineValueBytes
