@@ -41,7 +41,7 @@ func (s *Supervisor) prefetchLog(ctx context.Context, node *childState) {
 	var stopped []*childState
 	var names []string
 	for _, child := range s.children {
-		if child.isNode() && !child.isRunning.Load() && !child.isPrefetched.Load() {
+		if child.isNode() && child.pid.Load() == 0 && !child.isPrefetched.Load() {
 			stopped, names = append(stopped, child), append(names, filepath.Base(child.DataDirectory))
 		}
 	}

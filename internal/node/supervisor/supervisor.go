@@ -47,7 +47,9 @@ func (c Child) hasRecords(isFirstRun bool) bool {
 // childState is a Child with the outcome of its starts.
 type childState struct {
 	Child
-	isRunning, isRemoved atomic.Bool
+	// pid is 0 unless the process runs.
+	pid       atomic.Int64
+	isRemoved atomic.Bool
 	// isPrefetched is set from a call of prefetchLog that covers the node until the node has run.
 	isPrefetched atomic.Bool
 	restartCount atomic.Uint64
@@ -120,9 +122,19 @@ func (s *Supervisor) Run(ctx context.Context) error {
 	for _, child := range s.children {
 		tasks.Go(func() { s.superviseChild(ctx, group, child) })
 	}
+	tasks.Go(func() { process.PackProcesses(ctx, s.listNodePIDs) })
 	<-ctx.Done() // A service manager would restart a supervisor that exited because all its nodes are removed.
 	tasks.Wait()
 	return nil
+}
+
+func (s *Supervisor) listNodePIDs() (pids []int) {
+	for _, child := range s.children {
+		if pid := child.pid.Load(); pid != 0 && child.isNode() {
+			pids = append(pids, int(pid))
+		}
+	}
+	return pids
 }
 
 func (s *Supervisor) superviseChild(ctx context.Context, group *process.Group, child *childState) {
@@ -169,8 +181,8 @@ func (s *Supervisor) runChild(ctx context.Context, group *process.Group, child *
 	if err != nil {
 		return err
 	}
-	child.isRunning.Store(true)
-	defer child.isRunning.Store(false)
+	child.pid.Store(int64(started.PID()))
+	defer child.pid.Store(0)
 	if err := os.WriteFile(child.PIDFile, fmt.Appendln(nil, started.PID()), 0o600); err != nil {
 		s.config.Logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
 	}

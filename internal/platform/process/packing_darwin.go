@@ -1,0 +1,6 @@
+package process
+
+import "context"
+
+// PackProcesses does nothing, because macOS has no CPU affinity.
+func PackProcesses(context.Context, func() []int) {}

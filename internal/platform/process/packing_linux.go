@@ -1,0 +1,91 @@
+package process
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/pacing"
+)
+
+// packedProcess is what PackProcesses knows of one process.
+type packedProcess struct {
+	cpuTime time.Duration
+	// cpuCount is the number of CPUs that it was last given, or 0.
+	cpuCount int
+}
+
+// PackProcesses keeps the children that listPIDs returns on as few of this process's CPUs as pacing.PackingPolicy
+// allows, until ctx ends.
+func PackProcesses(ctx context.Context, listPIDs func() []int) {
+	var policy pacing.PackingPolicy
+	var previous map[int]packedProcess
+	cpus := listCPUs()
+	cpuCount, previousTime := len(cpus), time.Now()
+	for ticks := time.Tick(pacing.UtilizationWindow); ; {
+		select {
+		case <-ctx.Done():
+			for pid := range previous { // A node copies its log when it stops.
+				setAffinity(pid, cpus)
+			}
+			return
+		case <-ticks:
+		}
+		now, current, cpuTime := time.Now(), make(map[int]packedProcess, len(previous)), time.Duration(0)
+		for _, pid := range listPIDs() {
+			process := packedProcess{cpuTime: readProcessCPUTime(pid), cpuCount: previous[pid].cpuCount}
+			current[pid], cpuTime = process, cpuTime+max(process.cpuTime-previous[pid].cpuTime, 0)
+		}
+		cpuCount = policy.ChooseCPUCount(pacing.PackedLoad{
+			CoreCount: float64(cpuTime) / float64(now.Sub(previousTime)), NodeCount: len(current),
+			CPUCount: cpuCount, MaxCPUCount: len(cpus),
+		})
+		for pid, process := range current {
+			if process.cpuCount == 0 { // A new process has inherited all CPUs, and counts them when it starts.
+				process.cpuCount = len(cpus)
+			} else if process.cpuCount != cpuCount {
+				process.cpuCount = cpuCount
+				setAffinity(pid, cpus[:cpuCount])
+			}
+			current[pid] = process
+		}
+		previous, previousTime = current, now
+	}
+}
+
+// listCPUs returns the CPUs that this process may use. The order is random, so that the hosts which share a machine
+// rarely share more than one.
+func listCPUs() (cpus []int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // After a failure the list is empty, and nothing is packed.
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	rand.Shuffle(len(cpus), func(first, second int) { cpus[first], cpus[second] = cpus[second], cpus[first] })
+	return cpus
+}
+
+// readProcessCPUTime returns 0 for a process that has ended.
+func readProcessCPUTime(pid int) time.Duration {
+	const schedulerClock = 2 // The clock ID is that of clock_getcpuclockid(3).
+	var cpuTime unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpuTime)
+	return time.Duration(cpuTime.Nano())
+}
+
+// setAffinity ignores failures, as for a thread that has ended, because the process runs on any CPUs.
+func setAffinity(pid int, cpus []int) {
+	var allowed unix.CPUSet
+	for _, cpu := range cpus {
+		allowed.Set(cpu)
+	}
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		_ = unix.SchedSetaffinity(thread.PID, &allowed)
+	}
+}
