@@ -13,6 +13,11 @@ const (
 	// the handoffs, 1.3, and of the smaller batches, 1.15.
 	maxOwnedCoreCount  = 1.5
 	acquireWindowCount = 4
+	// After a burst, separate stages can take twice the time of one owner. Below maxTrialCoreCount, they therefore join
+	// after trialWindowCount windows. Each ownership that ends within that time doubles it, up to 32 s.
+	maxTrialCoreCount   = 2.2
+	trialWindowCount    = 20
+	maxFailedTrialCount = 6
 	// They stay separate while the owner's own stage has maxStageUtilization. On a machine that is short of cores, the
 	// CPU time understates the demand.
 	maxStageUtilization = 0.7
@@ -26,6 +31,8 @@ const (
 type OwnershipPolicy struct {
 	// windowCount is the number of consecutive windows that have called for a change.
 	windowCount int
+	// age is the number of windows since the last change.
+	age, failedTrialCount int
 }
 
 // OwnerLoad describes one OwnershipWindow.
@@ -41,8 +48,12 @@ type OwnerLoad struct {
 
 // ChooseOwnership reports whether the next window has an owner. isOwned tells that for the window of load.
 func (p *OwnershipPolicy) ChooseOwnership(isOwned bool, load OwnerLoad) bool {
-	hasLargeValues := load.LargeValueRate >= maxOwnedLargeValueRate
-	needsChange := load.CoreCount < maxOwnedCoreCount && load.Utilization < maxStageUtilization && !hasLargeValues
+	p.age++
+	hasLargeValues, maxCoreCount := load.LargeValueRate >= maxOwnedLargeValueRate, maxOwnedCoreCount
+	if p.age > trialWindowCount<<p.failedTrialCount {
+		maxCoreCount = maxTrialCoreCount
+	}
+	needsChange := load.CoreCount < maxCoreCount && load.Utilization < maxStageUtilization && !hasLargeValues
 	requiredCount := acquireWindowCount
 	if isOwned {
 		needsChange = (load.Utilization >= releaseUtilization || hasLargeValues) && load.ProcessorCount > 1
@@ -53,5 +64,14 @@ func (p *OwnershipPolicy) ChooseOwnership(isOwned bool, load OwnerLoad) bool {
 		return isOwned
 	}
 	p.windowCount = 0
-	return isOwned != needsChange
+	if !needsChange {
+		return isOwned
+	}
+	if isOwned && p.age <= trialWindowCount {
+		p.failedTrialCount = min(p.failedTrialCount+1, maxFailedTrialCount)
+	} else if isOwned {
+		p.failedTrialCount = 0
+	}
+	p.age = 0
+	return !isOwned
 }

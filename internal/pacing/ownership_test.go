@@ -33,6 +33,23 @@ func TestOwnershipEndsAtSaturationAndReturnsAfterFourLowWindows(t *testing.T) {
 	}
 }
 
+func TestSeparateStagesTryOneOwnerAtDoublingIntervals(t *testing.T) {
+	var policy OwnershipPolicy
+	separate, saturated := OwnerLoad{CoreCount: 1.7, ProcessorCount: 4}, OwnerLoad{Utilization: 1, ProcessorCount: 4}
+	for _, expected := range []int{24, 44, 84, 164, 324, 644, 1284, 1284} {
+		actual := 1
+		for actual <= expected && !policy.ChooseOwnership(false, separate) {
+			actual++
+		}
+		if actual != expected {
+			t.Fatalf("the stages joined after %d windows, expected %d", actual, expected)
+		}
+		if !policy.ChooseOwnership(true, saturated) || policy.ChooseOwnership(true, saturated) {
+			t.Fatal("expected the stages to separate after two saturated windows")
+		}
+	}
+}
+
 func TestLargeValuesKeepTheStagesSeparateBelowSaturation(t *testing.T) {
 	for _, testCase := range []struct {
 		load     OwnerLoad
