@@ -35,7 +35,7 @@ type Backend interface {
 	pubsub.Source
 	Submit(call *coordinator.Call)
 	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
-	CountNames(ctx context.Context) (int64, error)
+	CountNames(ctx context.Context) (coordinator.NameCounts, error)
 	// CheckReady returns the reason why no operation can succeed, or nil. It may block.
 	CheckReady() error
 	// SelectNamePerGroup returns copies of at most one of names for each group that they need. It returns none if the
@@ -128,11 +128,11 @@ func (b *ClusterBackend) ScanPage(ctx context.Context, request coordinator.ScanR
 }
 
 // CountNames implements Backend.
-func (b *ClusterBackend) CountNames(ctx context.Context) (int64, error) {
+func (b *ClusterBackend) CountNames(ctx context.Context) (coordinator.NameCounts, error) {
 	if connected := b.connected.Load(); connected != nil {
 		return connected.CountNames(ctx)
 	}
-	return 0, b.getConnectError()
+	return coordinator.NameCounts{}, b.getConnectError()
 }
 
 // SelectNamePerGroup implements Backend.

@@ -148,10 +148,10 @@ func (b *memoryBackend) ScanPage(_ context.Context, request coordinator.ScanRequ
 	return page, injectedErrors[request.Prefix]
 }
 
-func (b *memoryBackend) CountNames(context.Context) (int64, error) {
+func (b *memoryBackend) CountNames(context.Context) (coordinator.NameCounts, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return int64(len(b.values)), nil
+	return coordinator.NameCounts{Total: int64(len(b.values))}, nil
 }
 
 func (b *memoryBackend) CheckReady() error { return nil }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
@@ -25,14 +26,14 @@ func handleInfo(caller *session, arguments []string) ([]byte, error) {
 		sections = append(sections, infoSection{"Commandstats", caller.server.formatCommandStats()})
 	}
 	if isNamed("keyspace") {
-		nameCount, err := caller.server.nameCounter.countNames()
+		counts, err := caller.server.nameCounter.countNames()
 		if err != nil {
 			return nil, err
 		}
-		sections = append(sections, newKeyspaceSection(nameCount))
+		sections = append(sections, newKeyspaceSection(counts))
 	} else if includesDefault {
-		if nameCount, err := caller.server.nameCounter.getRecentCount(); err == nil {
-			sections = append(sections, newKeyspaceSection(nameCount))
+		if counts, err := caller.server.nameCounter.getRecentCount(); err == nil {
+			sections = append(sections, newKeyspaceSection(counts))
 		}
 	}
 	var texts []string
@@ -70,10 +71,10 @@ func (s *Server) listLocalSections() []infoSection {
 }
 
 // newKeyspaceSection omits the line of an empty database, as Redis does.
-func newKeyspaceSection(nameCount int64) infoSection {
+func newKeyspaceSection(counts coordinator.NameCounts) infoSection {
 	section := infoSection{title: "Keyspace"}
-	if nameCount > 0 {
-		section.fields = fmt.Sprintf("db0:keys=%d,expires=0,avg_ttl=0\n", nameCount)
+	if counts.Total > 0 {
+		section.fields = fmt.Sprintf("db0:keys=%d,expires=%d,avg_ttl=0\n", counts.Total, counts.Expiring)
 	}
 	return section
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -34,15 +35,15 @@ type countRequest struct {
 	// startTime is zero while the request waits for its predecessor. nameCounter.mutex guards it.
 	startTime time.Time
 	started   chan struct{} // started is closed when startTime is set.
-	done      chan struct{} // done is closed when nameCount and err are set.
-	nameCount int64
+	done      chan struct{} // done is closed when counts and err are set.
+	counts    coordinator.NameCounts
 	err       error
 }
 
 // countNames returns a count that starts after this call, and therefore includes the caller's own writes. A count
 // limits each of its round trips itself. Only if the previous count fails during this call, the wait for that one and
 // the new count together have one timeout, apart from minCountInterval.
-func (n *nameCounter) countNames() (int64, error) {
+func (n *nameCounter) countNames() (coordinator.NameCounts, error) {
 	endedBeforeCall, timeout := n.getLastEnded(), time.After(minCountInterval+n.timeout)
 	request := n.scheduleCount()
 	<-request.started
@@ -51,9 +52,10 @@ func (n *nameCounter) countNames() (int64, error) {
 	}
 	select {
 	case <-request.done:
-		return request.nameCount, request.err
+		return request.counts, request.err
 	case <-timeout:
-		return 0, fmt.Errorf("%w: not every group has counted its names within the timeout of %v",
+		return coordinator.NameCounts{}, fmt.Errorf(
+			"%w: not every group has counted its names within the timeout of %v",
 			register.ErrUnavailable, n.timeout)
 	}
 }
@@ -65,13 +67,13 @@ func (n *nameCounter) getLastEnded() *countRequest {
 }
 
 // getRecentCount is countNames for a caller that must stay fast while a group is unavailable.
-func (n *nameCounter) getRecentCount() (int64, error) {
+func (n *nameCounter) getRecentCount() (coordinator.NameCounts, error) {
 	request := n.getLastEnded()
 	if request == nil {
 		return n.countNames()
 	}
 	// A stale count of zero would be misleading and not only imprecise.
-	if time.Since(request.startTime) > maxCountAge || (request.nameCount == 0 && request.err == nil) {
+	if time.Since(request.startTime) > maxCountAge || (request.counts.Total == 0 && request.err == nil) {
 		next := n.scheduleCount()
 		select {
 		case <-next.done:
@@ -79,7 +81,7 @@ func (n *nameCounter) getRecentCount() (int64, error) {
 		case <-time.After(maxCountDelay):
 		}
 	}
-	return request.nameCount, request.err
+	return request.counts, request.err
 }
 
 // scheduleCount returns a request that has not started.
@@ -103,13 +105,13 @@ func (n *nameCounter) runCount(request, previous *countRequest) {
 	request.startTime = time.Now()
 	n.mutex.Unlock()
 	close(request.started)
-	request.nameCount, request.err = n.backend.CountNames(context.Background())
+	request.counts, request.err = n.backend.CountNames(context.Background())
 	n.mutex.Lock()
 	n.lastEnded = request
 	n.mutex.Unlock()
 }
 
 func handleDBSize(caller *session, _ []string) ([]byte, error) {
-	nameCount, err := caller.server.nameCounter.countNames()
-	return resp.AppendInteger(nil, int(nameCount)), err
+	counts, err := caller.server.nameCounter.countNames()
+	return resp.AppendInteger(nil, int(counts.Total)), err
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -17,9 +18,9 @@ type blockedCountBackend struct {
 	resume chan struct{}
 }
 
-func (b blockedCountBackend) CountNames(context.Context) (int64, error) {
+func (b blockedCountBackend) CountNames(context.Context) (coordinator.NameCounts, error) {
 	<-b.resume
-	return 0, nil
+	return coordinator.NameCounts{}, nil
 }
 
 // slowCountBackend ends each count with err after duration. Without a quorum, that is the timeout.
@@ -29,9 +30,9 @@ type slowCountBackend struct {
 	err      error
 }
 
-func (b slowCountBackend) CountNames(context.Context) (int64, error) {
+func (b slowCountBackend) CountNames(context.Context) (coordinator.NameCounts, error) {
 	time.Sleep(b.duration)
-	return 0, b.err
+	return coordinator.NameCounts{}, b.err
 }
 
 func TestF190CommandsReportAFailedCount(t *testing.T) {

@@ -112,6 +112,10 @@ func TestGoRedisSetsAndReadsExpiries(t *testing.T) {
 		t.Errorf("PExpireTime(fixed) = %v, %v, expected %d s", actual, err, futureSeconds)
 	}
 	testkit.WaitUntil(t, "DBSIZE omits the unread name", func() bool { return client.DBSize(ctx).Val() == 2 })
+	testkit.RequireNoError(t, client.Set(ctx, "permanent", "1", 0).Err())
+	testkit.WaitUntil(t, "INFO counts the deadlines", func() bool {
+		return strings.Contains(client.Info(ctx, "keyspace").Val(), "db0:keys=3,expires=2,")
+	})
 	if actual, err := client.Get(ctx, "short").Result(); !errors.Is(err, redis.Nil) {
 		t.Errorf("Get(short) = %q, %v, expected redis.Nil", actual, err)
 	}

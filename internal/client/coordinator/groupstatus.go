@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -48,9 +49,12 @@ func (c *Coordinator) ReadQuorumStatus(ctx context.Context, group directory.Grou
 	})
 }
 
+// NameCounts holds the number of existing names, and of those among them whose values have a deadline.
+type NameCounts struct{ Total, Expiring int64 }
+
 // CountNames estimates the number of existing names. The result is exact if no write, move or repair is in progress.
 // It fails if any group has no quorum, because a partial sum would be misleading.
-func (c *Coordinator) CountNames(ctx context.Context) (int64, error) {
+func (c *Coordinator) CountNames(ctx context.Context) (NameCounts, error) {
 	for {
 		owners := c.ListShardOwners()
 		total, err := c.sumNameCounts(ctx, owners)
@@ -60,24 +64,25 @@ func (c *Coordinator) CountNames(ctx context.Context) (int64, error) {
 	}
 }
 
-func (c *Coordinator) sumNameCounts(ctx context.Context, groups []directory.GroupID) (total int64, _ error) {
+func (c *Coordinator) sumNameCounts(ctx context.Context, groups []directory.GroupID) (total NameCounts, _ error) {
 	type countResult struct {
-		nameCount int64
-		err       error
+		counts NameCounts
+		err    error
 	}
 	results := platform.NewInbox[countResult](c.config.Runtime)
 	for _, group := range groups {
 		c.config.Runtime.Go(func() {
-			nameCount, err := c.countGroupNames(ctx, group)
-			results.Put(countResult{nameCount, err})
+			counts, err := c.countGroupNames(ctx, group)
+			results.Put(countResult{counts, err})
 		})
 	}
 	for pendingCount := len(groups); pendingCount > 0; {
 		for _, result := range results.Take(platform.NoTimeout) {
 			if result.err != nil {
-				return 0, result.err
+				return NameCounts{}, result.err
 			}
-			total += result.nameCount
+			total.Total += result.counts.Total
+			total.Expiring += result.counts.Expiring
 			pendingCount--
 		}
 	}
@@ -86,20 +91,22 @@ func (c *Coordinator) sumNameCounts(ctx context.Context, groups []directory.Grou
 
 // countGroupNames returns the median count of a quorum of group. It syncs the directory first, because a coordinator
 // without operations would otherwise not learn that shards have moved to a new group.
-func (c *Coordinator) countGroupNames(ctx context.Context, group directory.GroupID) (int64, error) {
+func (c *Coordinator) countGroupNames(ctx context.Context, group directory.GroupID) (NameCounts, error) {
 	if err := c.client.SyncQuorum(ctx, group, c.config.Timeout); err != nil {
-		return 0, err
+		return NameCounts{}, err
 	}
 	for attempt := 1; ; attempt++ {
 		members, err := c.ReadQuorumStatus(ctx, group)
 		if err != nil {
-			return 0, err
+			return NameCounts{}, err
 		}
-		var counts []int64
+		var counts []NameCounts
 		for _, member := range members {
-			counts = append(counts, member.RecordCount)
+			counts = append(counts, NameCounts{Total: member.RecordCount, Expiring: member.ExpiringCount})
 		}
-		slices.Sort(counts)
+		slices.SortFunc(counts, func(a, b NameCounts) int {
+			return cmp.Or(cmp.Compare(a.Total, b.Total), cmp.Compare(a.Expiring, b.Expiring))
+		})
 		if counts[0] == counts[len(counts)-1] || attempt == maxCountAttempts {
 			return counts[len(counts)/2], nil
 		}
