@@ -52,6 +52,8 @@ func TestF71SavedUsersFileGivesTheRightsOfValkey(t *testing.T) {
 		}
 		for command := range strings.SplitSeq("GET driver/1,GET rider/1,SET driver/1 1,SET rider/1 1,DEL driver/1,"+
 			"UNLINK driver/1,MGET driver/1 rider/1,MSET driver/1 1,SCAN 0,DBSIZE,PING,INFO,ROLE,TIME,CLIENT LIST,"+
+			"SETEX driver/1 900 1,PSETEX rider/1 900000 1,SET rider/1 1 EX 900,SET rider/1 1 EX 0,TTL driver/1,"+
+			"PTTL rider/1,EXPIRETIME driver/1,PEXPIRETIME rider/1,"+
 			"CLIENT SETNAME x,CLIENT ID,CONFIG GET save,SLOWLOG LEN,SLOWLOG RESET,COMMAND COUNT,HELLO 2", ",") {
 			arguments := strings.Fields(command)
 			actual, expected := gateway.RunCommand(arguments...), valkey.RunCommand(arguments...)

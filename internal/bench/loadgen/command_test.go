@@ -36,10 +36,16 @@ func TestBenchCommand(t *testing.T) {
 	// Each run finds the data of the previous one.
 	for _, flags := range []string{
 		"--clients=2 --large-value-share=0.01 --max-size-records=1", "--mode=Batch", "--mode=async", "--timestamps",
-		gatewayFlags + " --timestamps --readers=8",
+		gatewayFlags + " --timestamps --readers=8", gatewayFlags + " --timestamps --readers=8 --ttl=200ms",
 		gatewayFlags + " --mode=single --readers=8 --writers=8", gatewayFlags + " --mode=batch --pipeline-gets",
+		"--ttl=200ms", gatewayFlags + " --readers=8 --ttl=1h",
 	} {
 		runBench(bench + flags)
+	}
+
+	if output, err := cluster.RunCommand(t.Context(), "get", "bench/00000000", "--json"); err != nil ||
+		!strings.Contains(output.Stdout, `"deadline"`) {
+		t.Errorf("get after a run with --ttl = %q, %v, expected a deadline", output.Stdout, err)
 	}
 
 	directory, startTime := t.TempDir(), time.Now().Add(6*time.Second).Unix()
@@ -65,6 +71,7 @@ func TestBenchCommand(t *testing.T) {
 
 	for flags, expected := range map[string]int{
 		"--max-p99=1us": 1, "--zipf=NaN": 2, "--value-size=3": 2, "--phase=x": 2, "--generator-count=2": 2,
+		"--ttl=-1s": 2,
 	} {
 		if output, err := cluster.RunCommand(t.Context(), strings.Fields(bench+flags)...); output.ExitCode != expected {
 			t.Errorf("%s: exit code = %d (%v), expected %d", flags, output.ExitCode, err, expected)
