@@ -96,6 +96,23 @@ func TestExpiringWritesOfOneNameShareAnOperation(t *testing.T) {
 		fmt.Sprintf(":%d\r\n", futureMilliseconds), "$1\r\n3\r\n")
 }
 
+func TestReadsOfTheDeadlineAndTheTimestampShareAnOperation(t *testing.T) {
+	backend := newHoldingBackend()
+	server := startServer(t, Config{Backend: backend, Timeout: time.Minute})
+	client := connectClient(t, server)
+	large := strings.Repeat("v", 2*maxSmallValueBytes)
+	backend.values["a"], backend.deadlines["a"] = large, futureMilliseconds*1000
+	client.SendBytes("GET a\nEXISTS a\nQUOREG.GETAT a\nPEXPIRETIME a\n" +
+		"SET a 1\nQUOREG.GETAT a\nGET a\nSET a 2\nQUOREG.GETAT a\n")
+	for _, expected := range []string{"get a", "put a 1", "put a 2"} {
+		backend.executeCall(backend.expectCall(t, expected))
+	}
+	const header = "*2\r\n:0\r\n" // The memoryBackend has no tags.
+	client.ExpectReplies(resptest.EncodeBulk(large), ":1", header+resptest.EncodeBulk(large),
+		fmt.Sprint(":", futureMilliseconds), resp.OK, header+"$1\r\n1", "$1\r\n1", resp.OK, header+"$1\r\n2")
+	waitUntil(t, "the result is released", func() bool { return server.budgets.results.usedBytes.Load() == 0 })
+}
+
 // The gateway's clock may be wrong, so it neither returns such a value nor deletes it.
 func TestReadAfterTheDeadlineOfItsWriteAsksTheMembers(t *testing.T) {
 	for _, write := range []string{"SET a 1 EXAT 1", fmt.Sprintf("QUOREG.SETAT a %d 1 PX 1", testTimestamp)} {

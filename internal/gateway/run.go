@@ -16,7 +16,7 @@ import (
 //
 // A run that starts with a Put determines the register's state, so it includes the reads and writes that follow, and
 // its operation stores only the final state. timestamped.go describes the runs of PutAt. Any other run consists of
-// accesses of one kind.
+// accesses of one kind, except that a Get also answers an Exists.
 type run struct {
 	first, last *access
 	queueEnd    *access // queueEnd is the last access for which the query of a PutAt that runs alone is valid.
@@ -64,19 +64,25 @@ func planRun(first *access) (run, operationInput) {
 		return run{first: first, last: first, queueEnd: findTimestampedQueueEnd(first)}, first.getInput()
 	default:
 		last := first
-		for last.next != nil && last.next.kind == first.kind {
+		for last.next != nil && (last.next.kind == first.kind ||
+			(first.kind == coordinator.KindGet && last.next.kind == coordinator.KindExists)) {
 			last = last.next
 		}
-		return run{first: first, last: last}, last.getInput()
+		return run{first: first, last: last}, operationInput{first.kind, last.getInput().writeArguments}
 	}
 }
 
 // planPutRun ends the run at the last access after which the name exists. A Delete may be refused for space (R5), so it
-// cannot stand for the Puts before it.
+// cannot stand for the Puts before it. Only the stored version has a timestamp, so no write follows a read of that.
 func planPutRun(first *access) (run, operationInput) {
 	planned, stored := run{first: first, last: first}, first
 	state, lastWrite := registerState{exists: true, value: first.value}, first
+	isTimestampRead := false
 	for next := first.next; next != nil && lastWrite.determinesResult(next); next = next.next {
+		if isTimestampRead && isWriteKind(next.kind) {
+			break
+		}
+		isTimestampRead = isTimestampRead || (next.needsTimestamp && state.exists)
 		state.applyAccess(next)
 		if next.kind.IsOverwrite() {
 			lastWrite = next
@@ -107,7 +113,7 @@ func (a *access) determinesResult(later *access) bool {
 	switch {
 	case later.kind == coordinator.KindPut:
 		return true
-	case a.isOverdue(later.batch.invocationTime), later.needsTimestamp && !a.kind.IsTimestamped():
+	case a.isOverdue(later.batch.invocationTime):
 		return false
 	case later.kind == coordinator.KindGet:
 		return len(a.value) <= maxSmallValueBytes || later.batch == a.batch
@@ -131,10 +137,11 @@ func (r run) setResults(operation *coordinator.Operation) {
 		current.isDone, current.isFound, current.err = true, state.exists, err
 		switch {
 		case err != nil || !state.exists || isWriteKind(current.kind):
-		case current.kind == coordinator.KindExists:
+		case current.kind == coordinator.KindExists && operation.Kind != coordinator.KindGet:
 			current.expiry = state.expiry
-		default:
-			current.value, current.timestamp = state.value, abd.GetVersionTime(operation.Counter())
+		default: // An Exists that ends the run of a Get needs the value too, because it owns that memory.
+			current.value, current.expiry = state.value, state.expiry
+			current.timestamp = abd.GetVersionTime(operation.Counter())
 			prefetch.Bytes(state.value)
 			if r.first.kind == coordinator.KindPut { // The batch of the Put may be released first.
 				current.value = current.batch.retainValue(state.value)
