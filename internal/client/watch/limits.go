@@ -52,8 +52,8 @@ const (
 	// initialSnapshotWindow applies until a value has shown its size.
 	initialSnapshotWindow = 256
 	// maxScannedCount bounds the shards and entries that one iteration examines for snapshots, and again for sweeps and
-	// removals, to about 0.3 ms.
-	maxScannedCount = 4096
+	// removals, to about 0.5 ms.
+	maxScannedCount = 8192
 )
 
 // Timers.
@@ -68,7 +68,7 @@ const (
 	// A watcher whose queue has not been empty for conflationDelay keeps only the latest event of each name.
 	conflationDelay = 100 * time.Millisecond
 	// Iterations are iterationInterval apart, apart from a burst of maxIterationBurst.
-	iterationInterval = time.Millisecond
+	iterationInterval = 3 * time.Millisecond
 	maxIterationBurst = 16
 	// silenceTimeout ends a stream whose request gets no frame.
 	silenceTimeout = 5 * time.Second
