@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"sync"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -11,13 +12,14 @@ import (
 // changeBuffer passes the hints for all changes of the table to the task of a Service. A commit only copies them, so
 // its cost does not depend on the number of streams or selectors.
 type changeBuffer struct {
-	signal platform.Signal
+	runtime platform.Runtime
+	signal  platform.Signal
 
 	mutex         sync.Mutex
 	hints         []byte
 	hasOverflowed bool
-	// isAwaited makes the next change notify signal.
-	isAwaited bool
+	// The first change from wakeTime on notifies signal.
+	wakeTime time.Duration
 }
 
 // addRecords is the table's change handler.
@@ -31,8 +33,8 @@ func (b *changeBuffer) addRecords(records []register.Record) {
 	for _, record := range records {
 		b.hints = wire.AppendHint(b.hints, record)
 	}
-	if b.isAwaited || len(b.hints) >= maxChangeBytes/8 {
-		b.isAwaited = false
+	if b.runtime.Now() >= b.wakeTime || len(b.hints) >= maxChangeBytes/8 {
+		b.wakeTime = platform.NoTimeout
 		b.signal.Notify()
 	}
 }
@@ -42,18 +44,16 @@ func (b *changeBuffer) takeHints(spare []byte) (hints []byte, hasOverflowed bool
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	hints, hasOverflowed = b.hints, b.hasOverflowed
-	b.hints, b.hasOverflowed, b.isAwaited = resetBuffer(spare), false, false
+	b.hints, b.hasOverflowed = resetBuffer(spare), false
 	return hints, hasOverflowed
 }
 
-// requestWakeup notifies signal as soon as the buffer has a hint.
-func (b *changeBuffer) requestWakeup() {
+// requestWakeup makes the first change from wakeTime on notify signal. It reports whether the buffer has earlier ones.
+func (b *changeBuffer) requestWakeup(wakeTime time.Duration) (hasHints bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isAwaited = len(b.hints) == 0
-	if !b.isAwaited {
-		b.signal.Notify()
-	}
+	b.wakeTime = wakeTime
+	return len(b.hints) > 0
 }
 
 // resetBuffer empties buffer, and releases its memory if a burst has enlarged it.

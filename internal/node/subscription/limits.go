@@ -10,6 +10,9 @@ import (
 const (
 	// flushInterval separates the frames of a stream under load. Each costs a wakeup at both ends.
 	flushInterval = 10 * time.Millisecond
+	// The next commit starts a flush that is due, because the node is then awake anyway. A timer does after
+	// maxFlushDelay.
+	maxFlushDelay = 5 * time.Millisecond
 	// idleTimeout ends a stream whose client has sent no heartbeat. It is checked every idleCheckInterval.
 	idleTimeout       = 15 * wire.WatchHeartbeatInterval
 	idleCheckInterval = 5 * wire.WatchHeartbeatInterval

@@ -56,7 +56,8 @@ type sender struct {
 func newSender(service *Service) *sender {
 	return &sender{
 		service: service, table: service.replica.Store.Table(),
-		hasher: service.replica.Directory().Manifest.Hasher, changes: changeBuffer{signal: service.signal},
+		hasher:  service.replica.Directory().Manifest.Hasher,
+		changes: changeBuffer{runtime: service.runtime, signal: service.signal},
 	}
 }
 
@@ -85,10 +86,10 @@ func (s *sender) prepareWait() time.Duration {
 	}
 	s.service.CheckSnapshot()
 	wakeTime := s.idleCheckTime
-	if s.now < s.flushTime {
-		wakeTime = min(wakeTime, s.flushTime)
-	} else {
-		s.changes.requestWakeup()
+	if hasHints := s.changes.requestWakeup(s.flushTime); s.now < s.flushTime {
+		wakeTime = min(wakeTime, s.flushTime+maxFlushDelay)
+	} else if hasHints {
+		return 0
 	}
 	if slices.ContainsFunc(s.listed, canList) {
 		wakeTime = min(wakeTime, s.listingTime)
