@@ -58,7 +58,7 @@ type Event struct {
 	Kind  EventKind
 	Name  string
 	Value []byte
-	// Timestamp is that of the version: the argument of a PutAt or DeleteAt, or about the time of a Put or Delete.
+	// Timestamp is that of the version, as Result.Version is. An expiry has that of its value.
 	Timestamp time.Time
 }
 
@@ -114,9 +114,8 @@ func (c *Client) deliverEvents(ctx context.Context, selection Selection, yield f
 }
 
 func convertEvent(taken watch.Event) Event {
-	event := Event{Kind: taken.Kind, Name: taken.Name, Value: bytes.Clone(taken.Value)}
-	if timestamp := taken.Timestamp(); timestamp != 0 {
-		event.Timestamp = time.UnixMicro(int64(timestamp))
+	return Event{
+		Kind: taken.Kind, Name: taken.Name, Value: bytes.Clone(taken.Value),
+		Timestamp: convertMicroseconds(taken.Timestamp()),
 	}
-	return event
 }

@@ -27,9 +27,10 @@ import (
 
 // Config holds the limits of an Engine. A zero field has a default.
 type Config struct {
-	// MaxPendingBytes bounds the events that one watcher has not taken. It should be at least 8 MiB.
+	// MaxPendingBytes bounds the events that one watcher has not taken. It should be at least 32 MiB.
 	MaxPendingBytes int
-	// MaxTotalPendingBytes bounds those of all watchers. The watcher with the most ends.
+	// MaxTotalPendingBytes bounds those of all watchers, in which a value above 1 KiB counts once. The watcher with the
+	// most ends.
 	MaxTotalPendingBytes int
 	// MaxTableBytes bounds the watched names and the subscriptions. The watchers of the largest selector end.
 	MaxTableBytes int
@@ -174,10 +175,10 @@ func (e *Engine) runIteration(taken *input) {
 		e.feeder.unblockWatchers()
 	}
 	e.feeder.feedWatchers()
+	e.enforceLimits()
 	e.publisher.publishDeliveries()
 	e.groups.maintainStreams()
 	e.reader.startReads()
-	e.enforceLimits()
 	e.publishStats()
 }
 
@@ -342,10 +343,13 @@ func (e *Engine) countTableBytes() int {
 // enforceLimits ends the watchers that use the most memory while all together use too much.
 func (e *Engine) enforceLimits() {
 	config := &e.task.config
-	for totalBytes := &e.publisher.totalBytes; totalBytes.Load() > int64(config.MaxTotalPendingBytes); {
+	for len(e.watchers) > 0 && e.publisher.totalBytes.Load() > int64(config.MaxTotalPendingBytes) {
 		largest := slices.MaxFunc(e.watchers, func(a, b *Watcher) int {
 			return cmp.Compare(a.queue.pendingBytes.Load(), b.queue.pendingBytes.Load())
 		})
+		if largest.queue.pendingBytes.Load() == 0 { // A concurrent Take has yet to update the total.
+			break
+		}
 		largest.fail(fmt.Errorf("%w: the pending events of all watchers exceed %d bytes, and this one has the most",
 			ErrLimit, config.MaxTotalPendingBytes))
 	}

@@ -16,6 +16,8 @@ type version struct {
 	name  string
 	value []byte
 	tag   register.Tag
+	// referenceCount counts the pending events of a value above maxCopiedValueBytes, and is otherwise nil.
+	referenceCount *atomic.Int32
 }
 
 var snapshotMarker, syncedMarker = &version{kind: EventSnapshot}, &version{kind: EventSynced}
@@ -29,7 +31,7 @@ func (v *version) setResult(operation *coordinator.Operation, values []byte) []b
 	case !operation.Found:
 		v.kind = EventDelete
 	case len(operation.Value) > maxCopiedValueBytes:
-		v.value = slices.Clip(operation.Value)
+		v.value, v.referenceCount = slices.Clip(operation.Value), new(atomic.Int32)
 	default:
 		values = append(values, operation.Value...)
 		v.value = slices.Clip(values[len(values)-len(operation.Value):])
@@ -40,7 +42,7 @@ func (v *version) setResult(operation *coordinator.Operation, values []byte) []b
 // detach returns a copy that does not retain the other versions and small values of its batch.
 func (v *version) detach() *version {
 	detached := *v
-	if len(v.value) <= maxCopiedValueBytes {
+	if v.referenceCount == nil {
 		detached.value = bytes.Clone(v.value)
 	}
 	return &detached
@@ -61,7 +63,7 @@ type deliveryKey struct {
 type eventQueue struct {
 	deliveries   fifo[delivery]
 	pendingBytes atomic.Int64
-	// totalBytes is the sum of pendingBytes over all watchers.
+	// totalBytes covers the queues of all watchers.
 	totalBytes *atomic.Int64
 	// fillTime is when the queue last ceased to be empty.
 	fillTime time.Duration
@@ -69,9 +71,23 @@ type eventQueue struct {
 	positions map[deliveryKey]int
 }
 
-func (q *eventQueue) addBytes(deltaBytes int) {
-	q.pendingBytes.Add(int64(deltaBytes))
-	q.totalBytes.Add(int64(deltaBytes))
+// usage is a change of eventQueue.pendingBytes and of eventQueue.totalBytes, which counts a large value only once.
+type usage struct{ pendingBytes, totalBytes int }
+
+// countEvent adds (sign 1) or subtracts (sign -1) one pending event of v.
+func (u *usage) countEvent(v *version, sign int) {
+	u.pendingBytes += sign * v.countBytes()
+	u.totalBytes += sign * v.countBytes()
+	if v.referenceCount != nil && int(v.referenceCount.Add(int32(sign))) != max(sign, 0) {
+		u.totalBytes -= sign * len(v.value)
+	}
+}
+
+func (q *eventQueue) addUsage(change usage) {
+	if change != (usage{}) {
+		q.pendingBytes.Add(int64(change.pendingBytes))
+		q.totalBytes.Add(int64(change.totalBytes))
+	}
 }
 
 // appendDeliveries adds staged, which has stagedBytes. It conflates if the consumer is late or maxBytes is exceeded.
@@ -79,22 +95,24 @@ func (q *eventQueue) appendDeliveries(staged []delivery, stagedBytes, maxBytes i
 	if q.deliveries.len() == 0 {
 		q.fillTime = now
 	}
+	var change usage
 	isFull := int(q.pendingBytes.Load())+stagedBytes > maxBytes
 	if q.positions == nil && (isFull || now-q.fillTime >= conflationDelay) {
 		q.positions = make(map[deliveryKey]int)
 		for range q.deliveries.len() {
-			stagedBytes -= q.pushDelivery(q.deliveries.pop())
+			q.pushDelivery(q.deliveries.pop(), &change)
 		}
 	}
 	for _, next := range staged {
-		stagedBytes -= q.pushDelivery(next)
+		change.countEvent(next.version, 1)
+		q.pushDelivery(next, &change)
 	}
-	q.addBytes(stagedBytes)
+	q.addUsage(change)
 }
 
 // pushDelivery adds next. If the queue conflates, it takes the position of the pending event of its name, so that a
 // name that keeps changing is still delivered.
-func (q *eventQueue) pushDelivery(next delivery) (replacedBytes int) {
+func (q *eventQueue) pushDelivery(next delivery, change *usage) {
 	switch {
 	case q.positions == nil, next.kind == EventSynced:
 	case next.kind == EventSnapshot: // The versions of a successor must not precede its marker.
@@ -103,25 +121,24 @@ func (q *eventQueue) pushDelivery(next delivery) (replacedBytes int) {
 		next.version = next.detach()
 		key := deliveryKey{next.subscription, next.name}
 		if position, exists := q.positions[key]; exists {
-			replaced := q.deliveries.get(position)
-			replacedBytes, *replaced = replaced.countBytes(), next
-			return replacedBytes
+			change.countEvent(q.deliveries.get(position).version, -1)
+			*q.deliveries.get(position) = next
+			return
 		}
 		q.positions[key] = q.deliveries.endPosition
 	}
 	q.deliveries.push(next)
-	return 0
 }
 
 func (q *eventQueue) takeEvents(events []Event, maxBytes int) []Event {
-	removedBytes, takenBytes := 0, 0
-	for q.deliveries.len() > 0 && takenBytes < max(maxBytes, 1) {
+	var change usage
+	for takenBytes := 0; q.deliveries.len() > 0 && takenBytes < max(maxBytes, 1); {
 		position := q.deliveries.firstPosition
 		next := q.deliveries.pop()
 		if key := (deliveryKey{next.subscription, next.name}); q.positions != nil && q.positions[key] == position {
 			delete(q.positions, key)
 		}
-		removedBytes += next.countBytes()
+		change.countEvent(next.version, -1)
 		event := Event{Kind: next.kind, Name: next.name, Value: next.value, Tag: next.tag}
 		if next.subscription != nil {
 			if next.subscription.isRemoved {
@@ -134,13 +151,15 @@ func (q *eventQueue) takeEvents(events []Event, maxBytes int) []Event {
 	if q.deliveries.len() == 0 {
 		q.positions = nil
 	}
-	if removedBytes > 0 {
-		q.addBytes(-removedBytes)
-	}
+	q.addUsage(change)
 	return events
 }
 
 func (q *eventQueue) discardEvents() {
+	var change usage
+	for q.deliveries.len() > 0 {
+		change.countEvent(q.deliveries.pop().version, -1)
+	}
 	q.deliveries, q.positions = fifo[delivery]{}, nil
-	q.addBytes(-int(q.pendingBytes.Load()))
+	q.addUsage(change)
 }

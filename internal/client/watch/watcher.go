@@ -53,12 +53,7 @@ type Event struct {
 }
 
 // Timestamp returns the time of the version in Unix microseconds, or 0 if it has none, as after a Create.
-func (e *Event) Timestamp() uint64 {
-	if e.Tag.Counter < abd.MinTimestamp {
-		return 0
-	}
-	return e.Tag.Counter
-}
+func (e *Event) Timestamp() uint64 { return abd.GetVersionTime(e.Tag.Counter) }
 
 // IsExpiry reports whether e deletes a value because of its deadline (R33). An expiry that has been reclaimed counts as
 // an ordinary deletion.

@@ -120,13 +120,36 @@ func TestWatchLimitsEndOnlyTheLargestWatcher(t *testing.T) {
 				s.putNames(writer, "driver/", 10, 0)
 				s.putNames(writer, "rider/", 200, 0)
 				s.putNames(writer, "driver/", 20, 0)
-				s.RunFor(eventDelay)
+				s.RunFor(2 * wire.WatchHeartbeatInterval)
 				s.expectWatchError(large, watch.ErrLimit, text)
 				small.resume()
 				s.expectComplete(small, 0)
 			})
 		})
 	}
+}
+
+func TestWatchersShareLargeValue(t *testing.T) {
+	runLargeWatchSchedule(t, func(s *schedule, writer *client) {
+		const valueBytes = 30 << 10
+		engine := s.connectClient().startWatchEngine(watch.Config{MaxTotalPendingBytes: 2 * valueBytes})
+		var watchers []*watcher
+		for range 5 {
+			watchers = append(watchers, s.syncWatcher(engine, allNames))
+			watchers[len(watchers)-1].pause()
+		}
+		for range 3 {
+			s.putNames(writer, "driver/", 1, valueBytes)
+			s.RunFor(time.Second)
+		}
+		for _, w := range watchers {
+			w.resume()
+			s.expectEventKinds(w, watch.EventPut)
+		}
+		if pendingBytes := engine.Stats().PendingBytes; pendingBytes != 0 {
+			s.t.Errorf("PendingBytes = %d, expected 0", pendingBytes)
+		}
+	})
 }
 
 func TestClosedWatchersLeaveNoState(t *testing.T) {
