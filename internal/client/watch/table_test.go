@@ -1,0 +1,33 @@
+package watch
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+)
+
+// Eight names share each hash, and the hashes are adjacent, so probes are long and wrap around.
+func TestTableFindsNamesWithEqualHashes(t *testing.T) {
+	const nameCount = 200
+	random, names := rand.New(rand.NewPCG(1, 2)), table{shards: make([]shardIndex, 1)}
+	var model [nameCount]*entry
+	for step := range 20_000 {
+		number, isGrowing := random.IntN(nameCount), step/2000%2 == 0
+		name, keys := strconv.Itoa(number), []lookup{{hash: uint64(number/8 - 10)}}
+		if step%2 == 0 {
+			names.prefetchEntries(keys)
+		}
+		switch found := names.findEntry(keys[0], name); {
+		case found != model[number]:
+			t.Fatalf("step %d: findEntry(%q) = %v, expected %v", step, name, found, model[number])
+		case found == nil && isGrowing:
+			model[number] = names.addEntry(keys[0], name)
+		case found != nil && (!isGrowing || step%3 == 0):
+			names.removeEntry(found, keys[0].hash)
+			model[number] = nil
+		}
+	}
+	if names.countBytes() != 0 || names.shards[0].slots != nil {
+		t.Errorf("the table has %d bytes and %d slots, expected none", names.countBytes(), len(names.shards[0].slots))
+	}
+}
