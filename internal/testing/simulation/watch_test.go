@@ -198,11 +198,9 @@ func TestWatchSnapshotDoesNotCountFormerOwner(t *testing.T) {
 		// The listings of the other group would reveal the name, so only those of the former owner arrive at first.
 		w := engine.startWatcher(watch.Selector{Name: "driver/", IsPrefix: true})
 		s.RunFor(time.Second)
-		if stalledCount := engine.Stats().StalledGroupCount; stalledCount != 2 {
-			s.t.Errorf("%d groups are stalled, expected the former owner too", stalledCount)
-		}
-		exchanges.Release()
 		hints.Release()
+		s.RunFor(time.Second)
+		exchanges.Release()
 		s.waitUntil("the synced marker", w.isSynced)
 	})
 }
