@@ -76,7 +76,7 @@ func newRun(seed uint64, trace io.Writer) *run {
 		r.counts["cluster: hash tags"]++
 		r.config.usesHashTags, r.config.shardCount = true, 1<<bits.Len(uint(r.config.shardCount-1))
 	}
-	r.watches.isEnabled = seed%watchSeedInterval == 2
+	r.watches.isEnabled = seed%watchSeedInterval < 2
 	r.drawNames("driver/")
 	r.drawFaults()
 	return r

@@ -42,7 +42,7 @@ func TestSeedSample(t *testing.T) {
 	}
 	workers.Wait()
 	for _, name := range []string{
-		combinedReplyCountName, expiringWriteCountName, expiringReadCountName,
+		combinedReplyCountName, expiringWriteCountName, expiringReadCountName, watchEventCountName,
 		relayedFrameCountName, mirrorAnswerCountName, "operation: repeated PutAt", "outcome: superseded",
 		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
 		commandCycleCountName, automaticCycleCountName, logEntryCountName, logRefusalCountName, logReplayCountName, mirrorBankCountName,
@@ -52,7 +52,7 @@ func TestSeedSample(t *testing.T) {
 		}
 	}
 	allFaults := slices.Concat(crashFaults, relayFaults, logFaults, logDamageFaults, evidentDamageFaults,
-		silentDamageFaults, operatorActions, lastingClockFaults, getRebuildActions(),
+		silentDamageFaults, operatorActions, lastingClockFaults, getRebuildActions(), watchActions,
 		[]fault{shortClockStep, {name: "interrupted rebuild"}})
 	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {

@@ -336,6 +336,20 @@ func TestWatchDeliversCreateBelowReclaimedDeletion(t *testing.T) {
 	})
 }
 
+// The cycle replaces the tombstone of the expiry with another one, and then sweeps that.
+func TestWatchDeliversExpiryOnce(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		s.enableExpiry()
+		w := s.syncWatcher(s.connectEngine(), testSelector)
+		s.runWrite(s.connectClient(), withTTL(newPut(), testTTL))
+		s.reclaimTombstones()
+		s.RunFor(time.Second)
+		if s.expectEventKinds(w, watch.EventPut, watch.EventDelete); !w.events[1].IsExpiry() {
+			s.t.Errorf("the deletion has the tag %v, expected that of an expiry", w.events[1].Tag)
+		}
+	})
+}
+
 func TestWatchStartsAgainAfterRebuild(t *testing.T) {
 	runRebuildSchedule(t, func(s *rebuildSchedule) {
 		w := s.syncWatcher(s.connectEngine(), allNames)

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// watchSeedInterval gives watchers to every third seed. Their reads write back, and so would hide other faults.
-	watchSeedInterval = 3
+	// Two seeds in watchSeedInterval have watchers, whose reads write back and so would hide other faults. It is prime
+	// to the intervals of the other features.
+	watchSeedInterval = 7
 	maxWatcherCount   = 4
 	// watchProbability is the probability of one of watchActions after each call.
 	watchProbability = 0.15
