@@ -118,13 +118,22 @@ func (s *Supervisor) Run(ctx context.Context) error {
 		return err
 	}
 	defer group.Close()
-	var tasks sync.WaitGroup
+	// The relay stops last. Otherwise every coordinator would repeat its requests directly, after a TLS handshake with
+	// each node that is still draining.
+	relayContext, stopRelay := context.WithCancel(context.WithoutCancel(ctx))
+	var nodeTasks, relayTasks sync.WaitGroup
 	for _, child := range s.children {
-		tasks.Go(func() { s.superviseChild(ctx, group, child) })
+		if child.isNode() {
+			nodeTasks.Go(func() { s.superviseChild(ctx, group, child) })
+		} else {
+			relayTasks.Go(func() { s.superviseChild(relayContext, group, child) })
+		}
 	}
-	tasks.Go(func() { process.PackProcesses(ctx, s.listNodePIDs) })
+	nodeTasks.Go(func() { process.PackProcesses(ctx, s.listNodePIDs) })
 	<-ctx.Done() // A service manager would restart a supervisor that exited because all its nodes are removed.
-	tasks.Wait()
+	nodeTasks.Wait()
+	stopRelay()
+	relayTasks.Wait()
 	return nil
 }
 
