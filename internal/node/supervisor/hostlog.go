@@ -41,7 +41,8 @@ func (s *Supervisor) prefetchLog(ctx context.Context, node *childState) {
 	var stopped []*childState
 	var names []string
 	for _, child := range s.children {
-		if child.isNode() && child.pid.Load() == 0 && !child.isPrefetched.Load() {
+		// Neither the relay nor a node whose directory has been erased replays the log.
+		if child.pid.Load() == 0 && !child.isPrefetched.Load() && child.hasDirectory() {
 			stopped, names = append(stopped, child), append(names, filepath.Base(child.DataDirectory))
 		}
 	}

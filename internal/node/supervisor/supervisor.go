@@ -40,8 +40,12 @@ func (c Child) isNode() bool { return c.DataDirectory != "" }
 
 // hasRecords reports whether the process may have records to replay or to recover.
 func (c Child) hasRecords(isFirstRun bool) bool {
+	return c.hasDirectory() || (c.isNode() && !isFirstRun)
+}
+
+func (c Child) hasDirectory() bool {
 	_, err := os.Stat(c.DataDirectory)
-	return c.isNode() && (err == nil || !isFirstRun)
+	return err == nil
 }
 
 // childState is a Child with the outcome of its starts.
