@@ -108,6 +108,7 @@ func (c *connection) stopReceiving() {
 // runTurn handles the current events. Later ones wait for the next iteration, so that no connection delays the others.
 func (c *connection) runTurn() {
 	events, emptyTime := c.notifier.beginTurn()
+	c.executor.isDelivery = events&eventDelivery != 0
 	if c.phase != phaseClosed {
 		c.socket.stream.Prefetch(events&eventReadable != 0, c.batches.count > 0)
 		c.applyEvents(events, emptyTime)
@@ -123,7 +124,7 @@ func (c *connection) runTurn() {
 		c.scheduler.startDeferredWrites()
 	}
 	if c.session.subscriber != nil {
-		c.serveSubscriptions(events&eventDelivery != 0)
+		c.serveSubscriptions()
 	}
 	c.advanceClosing()
 	c.checkTimeouts()

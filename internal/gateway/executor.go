@@ -16,6 +16,7 @@ type executor struct {
 	session      *session
 	builder      batchBuilder
 	blockingTask *blockingTask
+	isDelivery   bool // isDelivery is true if the current turn has eventDelivery.
 }
 
 func (e *executor) canAcceptCommand() bool {
@@ -30,9 +31,12 @@ func (e *executor) getParserLimits() *resp.Limits {
 	return &unauthenticatedLimits
 }
 
-// executeCommand handles a command, or returns false if the command has to wait for memory or tokens. unparsedBytes is
-// the size of the input from the start of the command on, and includes encodedBytes.
+// executeCommand handles a command, or returns false if the command has to wait for memory, tokens or a delivery.
+// unparsedBytes is the size of the input from the start of the command on, and includes encodedBytes.
 func (e *executor) executeCommand(arguments [][]byte, encodedBytes, unparsedBytes int) bool {
+	if len(arguments[0]) >= len(subscribeSuffix) && e.awaitsDelivery(arguments[0]) {
+		return false
+	}
 	mustWait, err := e.builder.reserveCommand(len(arguments)-1, encodedBytes, unparsedBytes,
 		func() *quorumProbe { return e.newProbe(arguments[0], arguments[1:]) })
 	if mustWait {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -14,6 +15,9 @@ const (
 	keyspaceEventsSetting = "notify-keyspace-events"
 	keyspaceEventsValue   = "AKE"
 )
+
+// subscribeSuffix ends the names of the commands that change subscriptions.
+const subscribeSuffix = "subscribe"
 
 var errProtocolChange = errors.New("HELLO cannot change the protocol of a connection that has subscriptions")
 
@@ -37,6 +41,18 @@ func newUnsubscribeSpec(name string, isPattern bool) commandSpec {
 		defer caller.recordSubscriptions()
 		return caller.getSubscriber().Unsubscribe(caller.version, texts, isPattern), nil
 	})
+}
+
+// awaitsDelivery reports whether the command name changes subscriptions, and must wait for a delivery. After a restart,
+// all clients subscribe at once, which would occupy the dispatcher for much longer than as many reads. name must
+// not be shorter than subscribeSuffix.
+func (e *executor) awaitsDelivery(name []byte) bool {
+	suffix := name[len(name)-len(subscribeSuffix):]
+	if !bytes.EqualFold(suffix, []byte(subscribeSuffix)) || e.isDelivery || !e.session.isAuthenticated {
+		return false
+	}
+	e.session.getSubscriber().RequestDelivery()
+	return true
 }
 
 func (s *session) getSubscriber() *pubsub.Subscriber {
@@ -73,7 +89,7 @@ func (s *session) convertSubscriptionError(err error) error {
 func (s *session) isInSubscribedMode() bool { return s.isSubscribed && s.version == resp.Version2 }
 
 func (s *commandSpec) isAllowedInSubscribedMode() bool {
-	return strings.HasSuffix(s.name, "subscribe") || s.name == "ping" || s.name == "quit" || s.name == "reset"
+	return strings.HasSuffix(s.name, subscribeSuffix) || s.name == "ping" || s.name == "quit" || s.name == "reset"
 }
 
 // newSubscribedModeError begins as in Redis, because client libraries may match it.
@@ -97,8 +113,8 @@ func setKeyspaceEvents(arguments []string) ([]byte, error) {
 
 // serveSubscriptions ends each turn of a connection that has a subscriber. Only a delivery encodes messages, so that
 // the dispatcher's turns stay short.
-func (c *connection) serveSubscriptions(isDelivery bool) {
-	session, subscriber := &c.session, c.session.subscriber
+func (c *connection) serveSubscriptions() {
+	session, subscriber, isDelivery := &c.session, c.session.subscriber, c.executor.isDelivery
 	if !session.isSubscribed {
 		return
 	}
@@ -118,14 +134,14 @@ func (c *connection) serveSubscriptions(isDelivery bool) {
 		c.close()
 		return
 	}
-	if err := subscriber.Err(); err != nil {
-		c.failSubscriptions(err)
-		return
-	}
 	if isDelivery {
 		c.sendReplies() // A confirmation may have waited for this delivery.
 	}
-	if c.phase == phaseOpen && c.responder.canSendMessages() {
+	switch {
+	case c.phase != phaseOpen:
+	case subscriber.Err() != nil:
+		c.failSubscriptions(subscriber.Err())
+	case c.responder.canSendMessages():
 		subscriber.Resume()
 	}
 }

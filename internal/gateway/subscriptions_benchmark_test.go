@@ -15,19 +15,19 @@ import (
 // BenchmarkCommandsBesideSubscribers times a PING per millisecond, while scripted watchers deliver 200-byte values. The
 // CPU time includes the watchers and the clients.
 func BenchmarkCommandsBesideSubscribers(b *testing.B) {
-	for _, load := range []struct{ subscriberCount, watchersPerSubscriber, eventsPerSecond int }{
-		{1, 1, 500_000}, {3000, 1, 500_000}, {10, 10_000, 25_000}, {1, 100_000, 500_000},
+	for _, load := range []struct{ subscriberCount, namesPerSubscriber, eventsPerSecond int }{
+		{1, 1, 500_000}, {3000, 1, 500_000}, {10, 10_000, 25_000},
 	} {
-		name := fmt.Sprintf("subscribers=%d,watchers=%d,rate=%d",
-			load.subscriberCount, load.watchersPerSubscriber, load.eventsPerSecond)
+		name := fmt.Sprintf("subscribers=%d,names=%d,rate=%d",
+			load.subscriberCount, load.namesPerSubscriber, load.eventsPerSecond)
 		b.Run(name, func(b *testing.B) {
 			server, backend := startWatchingServer(b, Config{})
 			var watchers []*scriptedWatcher
 			for range load.subscriberCount {
 				subscriber := connectClient(b, server)
 				go func() { _, _ = io.Copy(io.Discard, subscriber.Conn) }()
-				go subscribeToNames(subscriber, load.watchersPerSubscriber)
-				for range load.watchersPerSubscriber {
+				go subscribeToNames(subscriber, load.namesPerSubscriber)
+				for range load.namesPerSubscriber {
 					watchers = append(watchers, <-backend.started)
 				}
 			}

@@ -37,7 +37,7 @@ func (b *watchingBackend) NewWatcher(notify func()) (pubsub.Watcher, error) {
 	return &scriptedWatcher{started: b.started, notify: notify}, nil
 }
 
-// expectWatcher returns the next watcher, which must have the selectors expected. A prefix ends with a star there.
+// expectWatcher returns the watcher of the next Add, which must have the selectors expected. A prefix ends with a star there.
 func (b *watchingBackend) expectWatcher(t *testing.T, expected string) *scriptedWatcher {
 	t.Helper()
 	waitUntil(t, "a watcher starts", func() bool { return len(b.started) > 0 })
@@ -59,7 +59,9 @@ type scriptedWatcher struct {
 }
 
 func (w *scriptedWatcher) Add(selectors ...watch.Selector) error {
-	w.selectors = selectors
+	w.mutex.Lock()
+	w.selectors = append(w.selectors, selectors...)
+	w.mutex.Unlock()
 	w.addEvents(watch.Event{Kind: watch.EventSnapshot})
 	w.started <- w
 	return nil
@@ -205,9 +207,7 @@ func TestMessagesFollowTheirConfirmationAndPassLaterReplies(t *testing.T) {
 	client := connectClient(t, server)
 	client.RunCommand("HELLO", "3")
 	client.SendBytes("SUBSCRIBE __watch__:a\nGET x\nSUBSCRIBE __watch__:b\nHELLO 2\nPING\n")
-	first, second := backend.expectWatcher(t, "a"), backend.expectWatcher(t, "b")
-	second.addEvents(newPutEvent("b", "2"), syncedEvent)
-	first.addEvents(newPutEvent("a", "1"), syncedEvent)
+	backend.expectWatcher(t, "a").addEvents(newPutEvent("a", "1"), syncedEvent)
 	expectSnapshot := func(name, value string) {
 		t.Helper()
 		client.ExpectReplies(convertToPush(encodeMarker("", "snapshot")), convertToPush(encodePut("", name, value)),
@@ -218,44 +218,34 @@ func TestMessagesFollowTheirConfirmationAndPassLaterReplies(t *testing.T) {
 	backend.executeCall(backend.expectCall(t, "get x"))
 	client.ExpectReplies("_\r\n", convertToPush(encodeConfirmation("subscribe", "__watch__:b", 2)),
 		"-ERR HELLO cannot change the protocol", "+PONG\r\n")
+	backend.expectWatcher(t, "a b").addEvents(newPutEvent("b", "2"), syncedEvent)
 	expectSnapshot("b", "2")
 }
 
-func TestSyncedMarkersOfNamesAreInTheOrderOfTheirCommands(t *testing.T) {
-	server, backend := startWatchingServer(t, Config{})
+func TestRemovedSubscriptionStartsNoSnapshot(t *testing.T) {
+	server, backend := startWatchingServer(t, Config{Backend: newHoldingBackend()})
 	client := connectClient(t, server)
-	var watchers []*scriptedWatcher
-	for index, name := range []string{"a", "b", "c"} {
-		client.SendBytes("SUBSCRIBE __watch__:" + name + "\n")
-		client.ExpectReplies(encodeConfirmation("subscribe", "__watch__:"+name, index+1), encodeMarker("", "snapshot"))
-		watchers = append(watchers, backend.expectWatcher(t, name))
+	client.SendBytes("SUBSCRIBE __watch__:a\nUNSUBSCRIBE\nGET x\nSUBSCRIBE __watch__:a\n")
+	client.ExpectReplies(encodeConfirmation("subscribe", "__watch__:a", 1),
+		encodeConfirmation("unsubscribe", "__watch__:a", 0))
+	if len(backend.started) > 0 {
+		t.Fatal("a snapshot has started, whose messages the client would take for the reply to GET")
 	}
-	watchers[2].addEvents(syncedEvent, newPutEvent("c", "3"))
-	client.ExpectReplies(encodePut("", "c", "3"))
-	watchers[0].addEvents(newPutEvent("a", "1"), syncedEvent)
-	client.ExpectReplies(encodePut("", "a", "1"), encodeMarker("", "synced"))
-	client.SendBytes("UNSUBSCRIBE __watch__:b\n")
-	client.ExpectReplies(encodeConfirmation("unsubscribe", "__watch__:b", 2),
-		encodeMarker("", "synced"), encodeMarker("", "synced"))
+	backend.executeCall(backend.expectCall(t, "get x"))
+	client.ExpectReplies("$-1\r\n", encodeConfirmation("subscribe", "__watch__:a", 1), encodeMarker("", "snapshot"))
 }
 
 func TestChannelsOfOneCommandEndAndRestartSeparately(t *testing.T) {
 	server, backend := startWatchingServer(t, Config{})
 	client := connectClient(t, server)
 	client.SendBytes("SUBSCRIBE __watch__:a __watch__:b __watch__:a __watch__:c\n")
-	first := backend.expectWatcher(t, "a b c")
-	first.addEvents(syncedEvent)
+	backend.expectWatcher(t, "a b c").addEvents(syncedEvent)
 	client.ExpectReplies(encodeConfirmation("subscribe", "__watch__:a", 1), "*3",
 		encodeConfirmation("subscribe", "__watch__:a", 2), "*3", encodeMarker("", "snapshot"), encodeMarker("", "synced"))
 	client.SendBytes("UNSUBSCRIBE __watch__:a\nSUBSCRIBE __watch__:b\n")
 	client.ExpectReplies(encodeConfirmation("unsubscribe", "__watch__:a", 2),
 		encodeConfirmation("subscribe", "__watch__:b", 2), encodeMarker("", "snapshot"))
-	if actual := first.formatSelectors(); actual != "c" {
-		t.Errorf("selectors of the first watcher = %q, expected c", actual)
-	}
-	first.addEvents(newPutEvent("a", "1"), newPutEvent("b", "1"), newPutEvent("c", "1"))
-	client.ExpectReplies(encodePut("", "c", "1"))
-	backend.expectWatcher(t, "b").addEvents(newPutEvent("b", "2"), syncedEvent)
+	backend.expectWatcher(t, "c b").addEvents(newPutEvent("a", "1"), newPutEvent("b", "2"), syncedEvent)
 	client.ExpectReplies(encodePut("", "b", "2"), encodeMarker("", "synced"))
 }
 

@@ -46,12 +46,19 @@ func (s *Subscriber) takeReady() *feed {
 	return taken
 }
 
-// Resume schedules a delivery if a command or an earlier delivery has left messages. The caller must be able to send them.
+// Resume schedules a delivery if an earlier one has left messages. The caller must be able to send them.
 func (s *Subscriber) Resume() {
 	s.mutex.Lock()
-	hasWork := s.taken != nil || s.ready.count() > 0 || s.canEndSnapshot()
+	hasWork := s.taken != nil || s.ready.count() > 0
 	s.mutex.Unlock()
-	if hasWork && s.isScheduled.CompareAndSwap(false, true) {
+	if hasWork {
+		s.RequestDelivery()
+	}
+}
+
+// RequestDelivery schedules a delivery, even without messages.
+func (s *Subscriber) RequestDelivery() {
+	if s.isScheduled.CompareAndSwap(false, true) {
 		s.hub.scheduler.addDue(s)
 	}
 }
@@ -66,10 +73,6 @@ func (s *Subscriber) AppendMessages(output []byte, limitBytes int) (_, unsentVal
 			s.taken.sentCount++
 			s.handleEvent(&messages, source, event)
 			stepCount += len(source.topic.namePattern) * len(event.Name)
-		} else if s.canEndSnapshot() {
-			s.unsynced.pop()
-			s.hub.usedBytes.Add(-subscriptionOverheadBytes)
-			messages.appendMarker("", syncedPayload)
 		} else if current := s.takeReady(); current != nil {
 			s.takeEvents(current)
 		} else {
@@ -79,11 +82,6 @@ func (s *Subscriber) AppendMessages(output []byte, limitBytes int) (_, unsentVal
 	}
 	s.hub.messageCount.Add(messages.messageCount)
 	return messages.output, messages.unsentValue
-}
-
-// canEndSnapshot reports whether the first feed of s.unsynced has sent all that it has to.
-func (s *Subscriber) canEndSnapshot() bool {
-	return s.unsynced.count() > 0 && (s.unsynced.peek().isSynced || s.unsynced.peek().watcher == nil)
 }
 
 // takeEvents takes the next events of current into s.taken, which has no unsent ones.
@@ -111,34 +109,18 @@ func (s *Subscriber) takeEvents(current *feed) {
 }
 
 func (s *Subscriber) handleEvent(messages *encoder, source *feed, event *watch.Event) {
-	switch {
+	switch isMarker := event.Kind == watch.EventSnapshot || event.Kind == watch.EventSynced; {
 	case source.watcher == nil:
-	case event.Kind == watch.EventSnapshot || event.Kind == watch.EventSynced:
-		s.handleMarker(messages, source, event.Kind == watch.EventSynced)
+	case isMarker && source.topic.hasValues:
+		messages.appendMarker(source.pattern, event.Kind.String())
+	case isMarker:
+		// A rebuilt cluster repeats the snapshot. Discarding that one too would lose the changes within it.
+		source.isSynced = source.isSynced || event.Kind == watch.EventSynced
 	case !source.isConfirmed:
 		source.holdEvent(*event)
-	case source.hasLostChannels && s.channels.feeds[source.getChannel(event.Name)] != source:
+	case source.hasLostChannels && s.channels.entries[source.getChannel(event.Name)].feed != source:
 	case source.topic.hasValues || source.isSynced:
 		source.appendEvent(messages, s.user, event)
-	}
-}
-
-func (s *Subscriber) handleMarker(messages *encoder, source *feed, isEnd bool) {
-	if !source.topic.hasValues {
-		// A rebuilt cluster repeats the snapshot. Discarding that one too would lose the changes within it.
-		source.isSynced = source.isSynced || isEnd
-		return
-	}
-	source.isSynced, source.hasSentSnapshot = isEnd, true
-	switch {
-	case !isEnd:
-		messages.appendMarker(source.pattern, snapshotPayload)
-		if source.hasNames() {
-			s.unsynced.push(source)
-			s.hub.usedBytes.Add(subscriptionOverheadBytes)
-		}
-	case !source.hasNames():
-		messages.appendMarker(source.pattern, syncedPayload)
 	}
 }
 

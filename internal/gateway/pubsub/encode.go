@@ -7,12 +7,6 @@ import (
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
-// The payloads of the channel watchFamily.
-const (
-	snapshotPayload = "snapshot"
-	syncedPayload   = "synced"
-)
-
 // encoder appends the messages of one delivery.
 type encoder struct {
 	version      resp.Version

@@ -9,30 +9,59 @@ import (
 	"github.com/korimo/quoreg/internal/gateway/glob"
 )
 
-// feed is one watcher of a subscriber. It serves a pattern, a channel of keyeventFamily, or the channels of another
-// family in one SUBSCRIBE.
+// feed is one watcher of a subscriber. It serves a pattern, a channel of keyeventFamily, all channels of watchFamily,
+// or the channels of keyspaceFamily in one SUBSCRIBE.
 type feed struct {
 	topic   topic   // topic is that of the first channel, if there are several.
 	pattern string  // pattern is empty for channels.
-	watcher Watcher // watcher is nil before the start and after the end.
-	// selectors collects what the watcher selects until it starts.
-	selectors []watch.Selector
-	// startTime is the time of the command, in Unix microseconds.
-	startTime uint64
+	watcher Watcher // watcher is nil once f is closed.
 
 	subscriptionCount int
 	hasLostChannels   bool // hasLostChannels is true if an event may belong to a channel that f no longer serves.
-	isConfirmed       bool // isConfirmed is true once the reply to the command is encoded.
-	hasSentSnapshot   bool // hasSentSnapshot is true from the first marker on.
-	isSynced          bool
-	// earlyEvents holds the notifications that wait for the confirmation.
-	earlyEvents []watch.Event
-	isReady     bool // isReady is true while f is in Subscriber.ready, whose mutex guards it.
+	isConfirmed       bool // isConfirmed is true once the reply to the first command of f is encoded.
+	isReady           bool // isReady is true while f is in Subscriber.ready, whose mutex guards it.
+
+	// The remaining fields are only for notifications. startTime is that of the command, in Unix microseconds.
+	startTime   uint64
+	selectors   []watch.Selector // selectors is nil after the command.
+	isSynced    bool
+	earlyEvents []watch.Event // earlyEvents wait for the confirmation.
+}
+
+func (s *Subscriber) openFeed(selected topic) (*feed, error) {
+	opened := &feed{topic: selected, startTime: uint64(time.Now().UnixMicro())}
+	if err := s.openWatcher(opened); err != nil {
+		return nil, err
+	}
+	if s.feeds == nil {
+		s.feeds = make(map[*feed]struct{})
+	}
+	s.feeds[opened] = struct{}{}
+	s.hub.usedBytes.Add(feedBytes)
+	return opened, nil
+}
+
+func (s *Subscriber) openWatcher(current *feed) error {
+	watcher, err := s.hub.source.NewWatcher(func() { s.markReady(current) })
+	if err == nil {
+		current.watcher = watcher
+	}
+	return err
+}
+
+func (s *Subscriber) closeFeed(ended *feed) {
+	s.hub.closeWatcher(ended.watcher)
+	ended.watcher, ended.earlyEvents = nil, nil
+	delete(s.feeds, ended)
+	s.hub.usedBytes.Add(-feedBytes)
+	if ended == s.namesFeed {
+		s.namesFeed = nil
+	}
 }
 
 func (f *feed) hasNames() bool { return f.topic.name != "" }
 
-// delaysConfirmation reports whether f could still miss a change. With a snapshot, it cannot.
+// delaysConfirmation reports whether notifications could still miss a change.
 func (f *feed) delaysConfirmation() bool {
 	return !f.topic.hasValues && !f.isSynced && f.watcher != nil
 }

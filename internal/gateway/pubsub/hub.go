@@ -69,17 +69,7 @@ func (h *Hub) Stats() Stats {
 	}
 }
 
-// checkBudget returns an error unless the subscriptions to texts fit. Concurrent commands can exceed the budget by one
-// command each.
-func (h *Hub) checkBudget(texts []string) error {
-	neededBytes := h.usedBytes.Load()
-	for _, text := range texts {
-		neededBytes += computeSubscriptionBytes(text)
-	}
-	if neededBytes > subscriptionBudgetBytes {
-		return errSubscriptionLimit
-	}
-	return nil
-}
+// closeWatcher uses another goroutine, because a watcher can have many names.
+func (h *Hub) closeWatcher(watcher Watcher) { h.cleanups.Go(watcher.Close) }
 
 func computeSubscriptionBytes(text string) int64 { return int64(len(text)) + subscriptionOverheadBytes }

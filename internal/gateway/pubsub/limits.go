@@ -10,10 +10,13 @@ import (
 const (
 	// maxPatternBytes allows every byte of a name to be escaped, and bounds the cost of one match.
 	maxPatternBytes = 2 * register.MaxNameBytes
-	// subscriptionBudgetBytes is for the channels and patterns of all subscribers. It admits 900,000 of 40 bytes.
+	// subscriptionBudgetBytes is for the channels and patterns of all subscribers. It admits 900,000 channels of 40
+	// bytes.
 	subscriptionBudgetBytes = 256 << 20
-	// subscriptionOverheadBytes covers an entry of a subscriber's table, and a feed.
+	// subscriptionOverheadBytes covers an entry of a table, its request, and its selector in a watcher.
 	subscriptionOverheadBytes = 256
+	// feedBytes covers a feed and its watcher.
+	feedBytes = 1 << 10
 	// maxEarlyEventCount is the number of notifications that a feed holds for its confirmation.
 	maxEarlyEventCount = 1024
 )

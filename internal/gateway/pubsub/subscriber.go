@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/korimo/quoreg/internal/client/watch"
 	"github.com/korimo/quoreg/internal/gateway/acl"
@@ -26,25 +25,24 @@ type Subscriber struct {
 	user               *acl.User
 	err                error
 	channels, patterns table
-	// unconfirmed holds the new feeds of each command whose reply is not encoded yet.
-	unconfirmed queue[[]*feed]
-	// unsynced holds the feeds for names that have sent snapshot and not synced. Their markers do not differ, so they
-	// are sent in this order. An ended feed can wait there, so each counts in the budget.
-	unsynced queue[*feed]
-	taken    *takenEvents // taken is nil unless a delivery has left events.
+	isCounted          bool // isCounted is true while s is included in Hub.subscriberCount.
+	feeds              map[*feed]struct{}
+	// namesFeed serves all channels of watchFamily, so that their markers are in order. It is nil without those.
+	namesFeed   *feed
+	unconfirmed queue[*request]
+	taken       *takenEvents // taken is nil unless a delivery has left events.
 
 	mutex sync.Mutex
 	ready queue[*feed] // ready holds the feeds that may have something to send.
 }
 
-// table holds the channels or the patterns of a subscriber.
-type table struct {
-	feeds      map[string]*feed // The channel watchFamily has a feed without a watcher.
-	totalCount *atomic.Int64    // totalCount is the counter of the Hub.
-	parse      func(text string) (topic, error)
-	command    *acl.Command
-	// unsubscribeName is the name of the opposite of command.
-	unsubscribeName string
+// request is a SUBSCRIBE or a PSUBSCRIBE. Its fields are cleared when it is confirmed.
+type request struct {
+	table *table
+	// watchTexts holds its subscriptions to watchFamily. They can miss nothing, so their snapshots start at Confirm.
+	watchTexts []string
+	// notificationFeeds serve the others. They start at once, and Confirm waits for their snapshots.
+	notificationFeeds []*feed
 }
 
 // NewSubscriber returns a Subscriber without subscriptions. When it has messages, a goroutine of h calls runDelivery,
@@ -53,21 +51,22 @@ func (h *Hub) NewSubscriber(runDelivery func()) *Subscriber {
 	return &Subscriber{
 		hub: h, runDelivery: runDelivery,
 		channels: table{
-			totalCount: &h.channelCount, parse: parseChannel, command: subscribeCommand, unsubscribeName: "unsubscribe",
+			parse: parseChannel, command: subscribeCommand, unsubscribeName: "unsubscribe",
+			totalCount: &h.channelCount, totalBytes: &h.usedBytes,
 		},
 		patterns: table{
-			totalCount: &h.patternCount, parse: parsePattern, command: psubscribeCommand,
-			unsubscribeName: "punsubscribe",
+			isPattern: true, parse: parsePattern, command: psubscribeCommand, unsubscribeName: "punsubscribe",
+			totalCount: &h.patternCount, totalBytes: &h.usedBytes,
 		},
 	}
 }
 
 // CountSubscriptions returns the numbers of channels and of patterns.
 func (s *Subscriber) CountSubscriptions() (channelCount, patternCount int) {
-	return len(s.channels.feeds), len(s.patterns.feeds)
+	return len(s.channels.entries), len(s.patterns.entries)
 }
 
-func (s *Subscriber) countAll() int { return len(s.channels.feeds) + len(s.patterns.feeds) }
+func (s *Subscriber) countAll() int { return len(s.channels.entries) + len(s.patterns.entries) }
 
 func (s *Subscriber) getTable(isPattern bool) *table {
 	if isPattern {
@@ -84,122 +83,200 @@ func (s *Subscriber) Err() error { return s.err }
 // returns it too. Otherwise the caller must call Confirm before it sends the reply. Repeating a subscription to
 // watchFamily repeats its snapshot.
 func (s *Subscriber) Subscribe(version resp.Version, texts []string, isPattern bool) (reply []byte, _ error) {
-	subscriptions := s.getTable(isPattern)
-	if err := cmp.Or(s.err, s.hub.checkBudget(texts)); err != nil {
+	added := &request{table: s.getTable(isPattern)}
+	if err := cmp.Or(s.err, s.checkTexts(added.table, texts)); err != nil {
 		return nil, err
 	}
-	feeds, feedsByText, err := s.planFeeds(subscriptions, texts)
-	if err != nil {
-		return nil, err
-	}
-	for _, added := range feeds {
-		if err := s.startFeed(added); err != nil {
-			s.closeFeeds(feeds)
+	s.version = version
+	for _, text := range texts {
+		if err := s.addSubscription(added, text); err != nil {
 			s.fail(err)
 			return nil, err
 		}
+		reply = appendConfirmation(reply, version, added.table.command.Name, text, s.countAll())
 	}
-	s.version = version
-	s.unconfirmed.push(feeds)
-	var removed removal
-	for _, text := range texts {
-		if added := feedsByText[text]; added != nil && added != subscriptions.feeds[text] {
-			s.removeSubscription(subscriptions, text, &removed)
-			s.addSubscription(subscriptions, text, added)
-		}
-		reply = appendConfirmation(reply, version, subscriptions.command.Name, text, s.countAll())
+	for _, current := range added.notificationFeeds {
+		s.addSelectors(current, current.selectors...)
+		current.selectors = nil
 	}
-	s.finishRemoval(removed)
+	if s.err != nil {
+		return nil, s.err
+	}
+	s.unconfirmed.push(added)
+	s.finishChange()
 	return reply, nil
 }
 
-// planFeeds checks texts, and returns the feeds that they need.
-func (s *Subscriber) planFeeds(subscriptions *table, texts []string) ([]*feed, map[string]*feed, error) {
-	var feeds []*feed
-	feedsByText, feedsOfNames := make(map[string]*feed, len(texts)), make(map[bool]*feed, 2)
+func (s *Subscriber) checkTexts(subscriptions *table, texts []string) error {
+	neededBytes := s.hub.usedBytes.Load()
 	for _, text := range texts {
 		selected, err := subscriptions.parse(text)
 		if err == nil {
 			err = checkRights(s.user, subscriptions.command, text, selected)
 		}
 		if err != nil {
-			return nil, nil, err
+			return err
 		}
-		if feedsByText[text] != nil || (subscriptions.feeds[text] != nil && !selected.hasValues) {
-			continue
+		neededBytes += computeSubscriptionBytes(text)
+		if subscriptions.isPattern {
+			neededBytes += feedBytes
 		}
-		planned := feedsOfNames[selected.hasValues]
-		if planned == nil || selected.name == "" {
-			planned = &feed{topic: selected}
-			feeds = append(feeds, planned)
-		}
-		if selected.name != "" {
-			feedsOfNames[selected.hasValues] = planned
-		} else if subscriptions == &s.patterns {
-			planned.pattern = text
-		}
-		planned.selectors = append(planned.selectors, selected.getSelector())
-		feedsByText[text] = planned
 	}
-	return feeds, feedsByText, nil
+	if neededBytes > subscriptionBudgetBytes { // Concurrent commands can each pass this check.
+		return errSubscriptionLimit
+	}
+	return nil
 }
 
-func (s *Subscriber) startFeed(started *feed) (err error) {
-	if started.topic == (topic{}) {
+func (s *Subscriber) addSubscription(added *request, text string) (err error) {
+	selected, _ := added.table.parse(text) // checkTexts has accepted it.
+	if existing, exists := added.table.entries[text]; exists && (!selected.hasValues || existing.request == added) {
 		return nil
 	}
-	selectors := started.selectors
-	started.selectors, started.startTime = nil, uint64(time.Now().UnixMicro())
-	started.watcher, err = s.hub.source.NewWatcher(func() { s.markReady(started) })
-	if err != nil {
-		return err
+	var serving *feed
+	if selected != (topic{}) {
+		if serving, err = s.chooseFeed(added, text, selected); err != nil {
+			return err
+		}
+		serving.subscriptionCount++
 	}
-	return started.watcher.Add(selectors...)
+	s.removeSubscription(added.table, text)
+	added.table.addEntry(text, subscription{feed: serving, request: added})
+	if selected.hasValues {
+		added.watchTexts = append(added.watchTexts, text)
+	} else if serving != nil {
+		serving.selectors = append(serving.selectors, selected.getSelector())
+	}
+	return nil
+}
+
+// chooseFeed returns the feed for a new subscription, which it opens if necessary.
+func (s *Subscriber) chooseFeed(added *request, text string, selected topic) (chosen *feed, err error) {
+	switch index := slices.IndexFunc(added.notificationFeeds, (*feed).hasNames); {
+	case selected.name != "" && selected.hasValues && s.namesFeed != nil:
+		return s.namesFeed, nil
+	case selected.name != "" && selected.hasKeyspace && index >= 0:
+		return added.notificationFeeds[index], nil
+	}
+	if chosen, err = s.openFeed(selected); err != nil {
+		return nil, err
+	}
+	if added.table.isPattern {
+		chosen.pattern = text
+	}
+	if !selected.hasValues {
+		added.notificationFeeds = append(added.notificationFeeds, chosen)
+	} else if selected.name != "" {
+		s.namesFeed = chosen
+	}
+	return chosen, nil
 }
 
 // Confirm precedes the reply to each successful Subscribe, in their order. If it returns false, the subscription could
 // still miss a change, and the caller repeats the call after a delivery. isForced excludes that.
 func (s *Subscriber) Confirm(isForced bool) bool {
-	if !isForced && slices.ContainsFunc(s.unconfirmed.peek(), (*feed).delaysConfirmation) {
+	if !isForced && slices.ContainsFunc(s.unconfirmed.peek().notificationFeeds, (*feed).delaysConfirmation) {
 		return false
 	}
-	for _, confirmed := range s.unconfirmed.pop() {
-		confirmed.isConfirmed = true
-		if confirmed.watcher != nil {
-			s.markReady(confirmed)
+	confirmed := s.unconfirmed.pop()
+	for _, current := range confirmed.notificationFeeds {
+		current.isConfirmed = true
+		if current.watcher != nil {
+			s.markReady(current)
 		}
 	}
+	s.startSnapshots(confirmed)
+	*confirmed = request{}
 	return true
+}
+
+// startSnapshots adds the subscriptions of confirmed that no later command has removed or repeated to their watchers.
+func (s *Subscriber) startSnapshots(confirmed *request) {
+	var names []watch.Selector
+	for _, text := range confirmed.watchTexts {
+		switch current := confirmed.table.entries[text]; {
+		case current.request != confirmed:
+		case current.feed.hasNames():
+			current.feed.isConfirmed = true
+			names = append(names, watch.Selector{Name: getName(text)})
+		default:
+			current.feed.isConfirmed = true
+			s.addSelectors(current.feed, current.feed.topic.getSelector())
+		}
+	}
+	if len(names) > 0 {
+		s.addSelectors(s.namesFeed, names...)
+	}
+}
+
+func (s *Subscriber) addSelectors(current *feed, selectors ...watch.Selector) {
+	if s.err != nil {
+		return
+	}
+	if err := current.watcher.Add(selectors...); err != nil {
+		s.fail(err)
+	}
 }
 
 // Unsubscribe runs UNSUBSCRIBE or PUNSUBSCRIBE, and returns its reply.
 func (s *Subscriber) Unsubscribe(version resp.Version, texts []string, isPattern bool) (reply []byte) {
 	subscriptions := s.getTable(isPattern)
 	if len(texts) == 0 {
-		texts = slices.Collect(maps.Keys(subscriptions.feeds))
+		texts = slices.Collect(maps.Keys(subscriptions.entries))
 	}
 	if len(texts) == 0 {
 		reply = resp.AppendBulk(version.AppendPushHeader(nil, 3), subscriptions.unsubscribeName)
 		return resp.AppendInteger(version.AppendNull(reply), s.countAll())
 	}
-	var removed removal
 	for _, text := range texts {
-		s.removeSubscription(subscriptions, text, &removed)
+		s.removeSubscription(subscriptions, text)
 		reply = appendConfirmation(reply, version, subscriptions.unsubscribeName, text, s.countAll())
 	}
-	s.finishRemoval(removed)
+	s.finishChange()
 	return reply
+}
+
+// removeSubscription does nothing if subscriptions lacks text.
+func (s *Subscriber) removeSubscription(subscriptions *table, text string) {
+	serving := subscriptions.removeEntry(text)
+	if serving == nil {
+		return
+	}
+	serving.subscriptionCount--
+	if serving.subscriptionCount == 0 {
+		s.closeFeed(serving)
+		return
+	}
+	serving.watcher.Remove(watch.Selector{Name: getName(text)})
+	serving.hasLostChannels = true
 }
 
 // UnsubscribeAll removes every subscription without a reply. It must be called when the connection ends.
 func (s *Subscriber) UnsubscribeAll() {
-	var removed removal
-	for _, subscriptions := range []*table{&s.channels, &s.patterns} {
-		for text := range subscriptions.feeds {
-			s.removeSubscription(subscriptions, text, &removed)
-		}
+	s.channels.removeAll()
+	s.patterns.removeAll()
+	for current := range s.feeds {
+		s.closeFeed(current)
 	}
-	s.finishRemoval(removed)
+	s.finishChange()
+}
+
+// finishChange follows each change of the subscriptions.
+func (s *Subscriber) finishChange() {
+	switch count := s.countAll(); {
+	case count > 0 && !s.isCounted:
+		s.hub.subscriberCount.Add(1)
+	case count == 0 && s.isCounted:
+		s.hub.subscriberCount.Add(-1)
+		s.releaseTaken()
+		s.feeds = nil
+	}
+	s.isCounted = s.countAll() > 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ready.count() > 2*len(s.feeds) { // Without deliveries, the closed feeds would accumulate.
+		s.ready.removeAll(func(current *feed) bool { return current.watcher == nil })
+	}
 }
 
 // SetUser applies the rights of user from now on. If they exclude a subscription, s fails. A pattern with values may
@@ -211,31 +288,31 @@ func (s *Subscriber) SetUser(user *acl.User) {
 		return
 	}
 	for _, subscriptions := range []*table{&s.channels, &s.patterns} {
-		for text := range subscriptions.feeds {
-			selected, _ := subscriptions.parse(text) // Subscribe has checked text.
+		for text := range subscriptions.entries {
+			selected, _ := subscriptions.parse(text) // checkTexts has accepted it.
 			if err := checkRights(user, subscriptions.command, text, selected); err != nil {
 				s.fail(err)
 				return
 			}
 		}
 	}
-	for pattern, current := range s.patterns.feeds {
-		if current.hasSentSnapshot {
-			s.restartPattern(pattern, current)
+	for current := range s.feeds {
+		if current.topic.hasValues && !current.hasNames() && current.isConfirmed {
+			s.restartPattern(current)
 		}
 	}
 }
 
-func (s *Subscriber) restartPattern(pattern string, previous *feed) {
-	restarted := &feed{
-		topic: previous.topic, pattern: pattern, selectors: []watch.Selector{previous.topic.getSelector()},
-		subscriptionCount: 1, isConfirmed: true,
+func (s *Subscriber) restartPattern(current *feed) {
+	if s.taken != nil && s.taken.source == current {
+		s.releaseTaken()
 	}
-	s.patterns.feeds[pattern] = restarted
-	s.closeFeeds([]*feed{previous})
-	if err := s.startFeed(restarted); err != nil {
+	s.hub.closeWatcher(current.watcher)
+	if err := s.openWatcher(current); err != nil {
 		s.fail(err)
+		return
 	}
+	s.addSelectors(current, current.topic.getSelector())
 }
 
 func (s *Subscriber) fail(err error) {
