@@ -23,7 +23,7 @@ const batchSize = 1000
 type position struct {
 	Latitude  float64 `json:"latitude"`
 	Longitude float64 `json:"longitude"`
-	// ReportedAt, in Unix seconds, replaces expiry: readers ignore an old position.
+	// ReportedAt is in Unix seconds. Dispatchers ignore an old position.
 	ReportedAt int64 `json:"reported_at"`
 	// CompletedSequence is the sequence number of the last assignment that the driver finished or declined.
 	CompletedSequence int `json:"completed_sequence"`

@@ -21,6 +21,8 @@ const (
 	eventPeerClosed
 	eventStop
 	eventAbort
+	// eventDelivery lets the turn change subscriptions and send messages. See notifier.runDelivery.
+	eventDelivery
 )
 
 // waitState tells how to wake the dispatcher.

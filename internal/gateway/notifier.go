@@ -2,9 +2,6 @@ package gateway
 
 import "sync/atomic"
 
-// eventDelivery lets a turn send messages. Unlike the other events, it does not come through the dispatcher.
-const eventDelivery eventSet = 1 << 31
-
 // notifier collects the events of one connection, and asks the dispatcher for a turn that handles them. Any goroutine
 // may add events.
 type notifier struct {
