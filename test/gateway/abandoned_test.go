@@ -59,37 +59,42 @@ func TestF51WriteIsRefusedAlthoughItsFINFollowsTheLaterWrite(t *testing.T) {
 		// The write of the other name gets the timestamp of the FIN as its counter, and ends first.
 		{name: "queued", earlierCommands: []string{"SET unrelated 1\n", "DBSIZE\n"}},
 	} {
-		delayed := resptest.Dial(t, pair.paused.Address)
-		delayed.RunCommand("PING")
-		testkit.RequireNoError(t, pair.paused.Pause())
-		if testCase.isNewConnection {
-			delayed = resptest.Dial(t, pair.paused.Address)
-		}
-		for _, command := range testCase.earlierCommands {
-			delayed.SendBytes(command)
-		}
-		delayed.SendBytes(fmt.Sprintf("SET %s old\nGET %[1]s\n", testCase.name))
-		pair.other.SendBytes("SET " + testCase.name + " new\n")
-		pair.other.ExpectReplies(resp.OK)
-		time.Sleep(70 * time.Millisecond) // Linux coalesces the FIN with the data once it has acknowledged the data.
-		closeOutput(t, delayed)
-		testkit.RequireNoError(t, pair.paused.Resume())
-		for range testCase.earlierCommands {
-			delayed.ReadReply()
-		}
-		reply := delayed.ReadReply()
-		for _, actual := range []string{delayed.ReadReply(), pair.other.RunCommand("GET", testCase.name)} {
-			if actual != resptest.EncodeBulk("new") {
-				t.Errorf("GET %s after the reply %q = %q, expected the newer value", testCase.name, reply, actual)
+		runUntilConclusive(t, func(suffix string) bool {
+			name := testCase.name + suffix
+			delayed := resptest.Dial(t, pair.paused.Address)
+			delayed.RunCommand("PING")
+			pauseTime := time.Now()
+			testkit.RequireNoError(t, pair.paused.Pause())
+			if testCase.isNewConnection {
+				delayed = resptest.Dial(t, pair.paused.Address)
 			}
-		}
+			for _, command := range testCase.earlierCommands {
+				delayed.SendBytes(command)
+			}
+			delayed.SendBytes(fmt.Sprintf("SET %s old\nGET %[1]s\n", name))
+			pair.other.SendBytes("SET " + name + " new\n")
+			pair.other.ExpectReplies(resp.OK)
+			time.Sleep(70 * time.Millisecond) // Linux coalesces the FIN with the data once it has acknowledged the data.
+			closeOutput(t, delayed)
+			testkit.RequireNoError(t, pair.paused.Resume())
+			// The gateway counts a pause from its last heartbeat, which can be 25 ms earlier.
+			isConclusive := time.Since(pauseTime) < maxWriteDelay*3/4
+			for range testCase.earlierCommands {
+				delayed.ReadReply()
+			}
+			reply := delayed.ReadReply()
+			for _, actual := range []string{delayed.ReadReply(), pair.other.RunCommand("GET", name)} {
+				if actual != resptest.EncodeBulk("new") {
+					t.Errorf("GET %s after the reply %q = %q, expected the newer value", name, reply, actual)
+				}
+			}
+			return isConclusive
+		})
 	}
 }
 
 func TestClosedConnectionIsNotRefusedForItsOwnWrites(t *testing.T) {
-	gateway := startGateway(t)
-	client := resptest.Dial(t, gateway.Address)
-	client.SendBytes("SET a 1\nQUOREG.LOOKUP a\nDEL a\nQUOREG.CREATE a\nSET a 2\nGET a\n")
-	closeOutput(t, client)
-	client.ExpectReplies(resp.OK, "$", ":1\r\n", resp.OK, resp.OK, resptest.EncodeBulk("2"))
+	expectRepliesAfterHalfClose(t, startGateway(t).Address,
+		"SET a# 1\nQUOREG.LOOKUP a#\nDEL a#\nQUOREG.CREATE a#\nSET a# 2\nGET a#\n",
+		resp.OK, "$", ":1\r\n", resp.OK, resp.OK, resptest.EncodeBulk("2"))
 }

@@ -202,15 +202,22 @@ func checkWriteBeyondReceiveWindow(t *testing.T, names ...string) {
 func TestF78WriteIsRefusedAfterManyOwnCounters(t *testing.T) {
 	const counterCount = 2000
 	gateway := startGateway(t)
-	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
-	seconds := time.Now().Add(30 * time.Second).Unix()
-	runPipeline(delayed, counterCount, fmt.Sprintf("QUOREG.SETAT %%d %d%%06[1]d 1", seconds), ":1\r\n")
-	delayed.SendBytes("DBSIZE\nDBSIZE\nSET a old\n") // The delay is below the 200 ms after which any write is refused.
-	closeOutput(t, delayed)
-	other.SendBytes("SET a new\n")
-	other.ExpectReplies(resp.OK)
-	discardReplies(delayed, 2)
-	expectNewerValue(t, other, "a", delayed.ReadReply())
+	other, seconds := resptest.Dial(t, gateway.Address), time.Now().Add(30*time.Second).Unix()
+	runUntilConclusive(t, func(suffix string) bool {
+		name, delayed := "a"+suffix, resptest.Dial(t, gateway.Address)
+		runPipeline(delayed, counterCount, fmt.Sprintf("QUOREG.SETAT %s/%%d %d%%06[1]d 1", suffix, seconds), ":1\r\n")
+		startTime := time.Now()
+		delayed.SendBytes("DBSIZE\nDBSIZE\nSET " + name + " old\n")
+		closeOutput(t, delayed)
+		other.SendBytes("SET " + name + " new\n")
+		other.ExpectReplies(resp.OK)
+		precedesQuery := time.Since(startTime) < countInterval
+		discardReplies(delayed, 2)
+		reply := delayed.ReadReply()
+		isConclusive := precedesQuery && time.Since(startTime) < maxWriteDelay
+		expectNewerValue(t, other, name, reply)
+		return isConclusive
+	})
 }
 
 func TestF130OverdueWriteOfOpenConnectionReplacesNoNewerWrite(t *testing.T) {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"io"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -114,11 +113,8 @@ func TestF28ResentTimestampedWriteNeverMovesBackward(t *testing.T) {
 func TestF35WritesBeforeHalfCloseSucceed(t *testing.T) {
 	gateway := startGateway(t)
 	for index := range 20 {
-		client := resptest.Dial(t, gateway.Address)
-		client.SendBytes(fmt.Sprintf("SET a %d\nDEL b\nGET a\n", index))
-		testkit.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-		client.ExpectReplies(resp.OK, ":0\r\n", resptest.EncodeBulk(fmt.Sprint(index)))
-		client.ExpectEOF()
+		expectRepliesAfterHalfClose(t, gateway.Address, fmt.Sprintf("SET a %d\nDEL b\nGET a\n", index),
+			resp.OK, ":0\r\n", resptest.EncodeBulk(fmt.Sprint(index)))
 	}
 }
 

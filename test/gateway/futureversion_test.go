@@ -9,32 +9,26 @@ import (
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 )
 
-// sendAndHalfClose puts DBSIZE before commands, so that the FIN arrives before their queries end.
-func sendAndHalfClose(t *testing.T, address, commands string) *resptest.Client {
-	t.Helper()
-	client := resptest.Dial(t, address)
-	client.SendBytes("DBSIZE\n" + commands)
-	closeOutput(t, client)
-	client.ReadReply()
-	return client
-}
+// countCommand precedes the writes of a half-closing client, so that the FIN arrives before their queries end.
+const countCommand = "DBSIZE\n"
 
 func TestF127HalfClosingClientOverwritesKnownFutureVersion(t *testing.T) {
 	pair := startGatewayPair(t)
 	address, timestamp := pair.paused.Address, fmt.Sprint(time.Now().Add(50*time.Second).UnixMicro())
 	resptest.Dial(t, address).RunCommand("QUOREG.SETAT", "local", timestamp, "0")
 	pair.other.RunCommand("QUOREG.SETAT", "remote", timestamp, "0")
-	sendAndHalfClose(t, address, "SET remote 1\n").ReadReply() // From this attempt on, the gateway knows the version.
+	// From this attempt on, whatever its reply, the gateway knows the version.
+	expectRepliesAfterHalfClose(t, address, countCommand+"SET remote 1\n", ":", "")
 	for range 2 {
 		time.Sleep(2 * countInterval)
-		sendAndHalfClose(t, address, "SET local 1\nSET remote 1\n").ExpectReplies(resp.OK, resp.OK)
+		expectRepliesAfterHalfClose(t, address, countCommand+"SET local 1\nSET remote 1\n", ":", resp.OK, resp.OK)
 	}
 }
 
 func TestF78ClosedConnectionIsNotRefusedForItsOwnTimestampedWrites(t *testing.T) {
 	address, timestamp := startGateway(t).Address, time.Now().Add(50*time.Second).UnixMicro()
-	commands := fmt.Sprintf("QUOREG.SETAT a %d 1\nDEL a\nQUOREG.DELAT b %[1]d\nSET b 2\n", timestamp)
-	sendAndHalfClose(t, address, commands).ExpectReplies(":1\r\n", ":1\r\n", ":1\r\n", resp.OK)
+	commands := fmt.Sprintf("QUOREG.SETAT a# %d 1\nDEL a#\nQUOREG.DELAT b# %[1]d\nSET b# 2\n", timestamp)
+	expectRepliesAfterHalfClose(t, address, countCommand+commands, ":", ":1\r\n", ":1\r\n", ":1\r\n", resp.OK)
 }
 
 func TestF127LaterFutureVersionIsNotReplaced(t *testing.T) {
