@@ -34,6 +34,8 @@ func handleControl[Request, Reply wire.Message](
 	switch {
 	case !r.header.Target.Matches(current.Target): // The node has just adopted a successor.
 		return wire.StatusWrongTarget.Refuse("node is in cluster " + current.Target.Cluster.String())
+	case current.Metadata.Seal.HasSuccessor && method.Kind == wire.Probe.Kind: // The peer then seals itself too (R19).
+		return wire.StatusRebuilt.Refuse("it is sealed, and the successor of its cluster serves")
 	case current.State == wire.StateSealed && !slices.Contains(sealedKinds, method.Kind):
 		return wire.StatusNotServing.Refuse("it is sealed")
 	}

@@ -19,7 +19,8 @@ const (
 	StatusNoSpace
 	// StatusNoRoute is the answer of a relay that has no connection to the target.
 	StatusNoRoute
-	// StatusRebuilt is the answer of a serving node to a request for a predecessor of its cluster (R19).
+	// StatusRebuilt is the answer of a serving node to a request for a predecessor of its cluster (R19). A node
+	// that such an answer has sealed gives it to the probes of its peers.
 	StatusRebuilt
 )
 

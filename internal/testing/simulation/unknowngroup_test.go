@@ -104,6 +104,22 @@ func (s *unknownGroup) reconcile() {
 	s.restoreFromSalvage(s.added, s.recovered)
 }
 
+// Only one member reaches the successor. The other four would keep a quorum in the predecessor.
+func TestSealedMemberTellsItsGroupOfTheSuccessor(t *testing.T) {
+	runWithUnknownGroup(t, nil, func(s *unknownGroup) {
+		first, others := s.added[0], s.added[1:]
+		s.holdPackets(isFrom(listAddresses(others)...), isTo(s.recovered...))
+		s.partition.Discard()
+		s.pollUntil(gossipDuration, first.isSealed)
+		s.RunFor(10 * time.Second) // That covers two heartbeats of an idle group.
+		if slices.ContainsFunc(s.added, negateMachine((*machine).isSealed)) {
+			s.t.Fatalf("a member is not sealed, expected the seal to spread by heartbeats; nodes:%s", s.describeMachines())
+		}
+		s.restoreFromSalvage(s.added, s.recovered)
+		s.readAllNames()
+	})
+}
+
 // salvageRecords returns the values that the salvage command finds through seeds.
 func (s *schedule) salvageRecords(seeds []*machine) map[string][]byte {
 	s.t.Helper()
