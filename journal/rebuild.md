@@ -77,11 +77,25 @@ quorum, five stopped nodes would then have lost their shards, so it needs `--rem
 
 ## Two runs at once on empty nodes
 
-No seal protects an empty node. Two simultaneous runs therefore divided the five empty members of a lost group between their successors, and both failed, in 13 of 96
-processes on an overloaded machine. If all members are empty, the first now joins alone, and so decides, as in R20; the other run waits for the winner. Letting the higher ballot take
-over instead did not help while the joins were concurrent. A plan is also repeated while a node is reopening for the other run's seal.
+No seal protects an empty node. Two simultaneous runs therefore divided the members of a lost group between their successors, and both failed. No later run
+could use the nodes of both. One member now joins before the others, and so decides: the first that has a seal, or else the first empty one, as in R20.
+
+| Option | Two runs on real processes, on overloaded cores |
+|---|---|
+| All members join concurrently | 13 of 96 processes failed, with five empty members. |
+| The higher ballot takes over an empty node | No better while the joins were concurrent |
+| The first member joins alone if all are empty, because "a seal decides otherwise" | That was wrong: the outranked run took the three empty members, and the other the two disks. Both failed in 3 of 24 trials, and the one repetition that was read refused the nodes as not empty. |
+| A sealed member decides if there is one | Chosen. With the change below, both runs succeeded in 120 of 120 trials, 30 each with wiped members, substitutes, only a retired disk, and an intact group. |
+
+A node that is reopening for the other run's seal answers a probe, but refuses a read of its directory, and so counted as silent. In 4 of 16 trials one run then failed with a
+wrong diagnosis, such as "has 0 trusted disks" of an intact group. A failed plan is now repeated while any probed node is reopening, and so is the search for the other run.
 
 A run that a higher ballot supersedes after its load still waits for its whole timeout before it notices that the other has finished.
 
-Joining the first member alone in every case changed the simulator's schedules, and one of them showed an open gap: a member of a left-behind group was still
-serving, without a quorum, after its four peers had sealed themselves (`TestF80CycleOfOneBranchErasesNoValueOfTheOther`, seed 0). Its cause is not known.
+## A member of a left-behind group stayed unsealed
+
+One schedule of `TestF80CycleOfOneBranchErasesNoValueOfTheOther` left a member serving two minutes after its four peers had sealed themselves. Each node had to meet the successor
+itself, by gossip with one random node per minute, and sealed nodes answer that gossip as usual. Three unlucky members thus kept a quorum in the predecessor although their peers knew better.
+
+A node that knows of a successor now says so in its reply to a heartbeat, and its group is sealed within one heartbeat interval of 4 s. The reply to gossip is unchanged, because
+`group recover` and `salvage` read the directory of a sealed node with the same request.

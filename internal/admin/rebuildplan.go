@@ -72,16 +72,15 @@ func (r *rebuild) probeAndPlan(ctx context.Context) (plan *rebuildPlan, err erro
 	return plan, err
 }
 
-func (r *rebuild) probeAndPlanOnce(ctx context.Context) (*rebuildPlan, error) {
+func (r *rebuild) probeAndPlanOnce(ctx context.Context) (_ *rebuildPlan, err error) {
 	// This waits for the listed nodes, and validates their addresses.
 	listed, err := r.fetchCandidates(ctx, slices.Concat(r.EmptyAddresses, r.RetiredAddresses))
 	if err != nil {
 		return nil, err
 	}
 	s, err := r.probeCluster(ctx, r.getCallTimeout())
-	if err != nil && slices.ContainsFunc(listed, isInitialized) { // Another run may be sealing the only disk.
-		return nil, fmt.Errorf("%w: %w", errNodeChanged, err)
-	} else if err != nil {
+	defer func() { err = s.addReopeningNode(err) }()
+	if err != nil {
 		return nil, err
 	}
 	if len(s.getSecret()) == 0 {
@@ -94,6 +93,20 @@ func (r *rebuild) probeAndPlanOnce(ctx context.Context) (*rebuildPlan, error) {
 	}
 	r.readDirectories(ctx, s)
 	return r.planRebuild(ctx, s)
+}
+
+// addReopeningNode adds the refusal of a node that is reopening its data directory to err, unless either s or err is nil.
+// That node counts as silent in s, which may be the only reason for err.
+func (s *probeRound) addReopeningNode(err error) error {
+	if s == nil || err == nil {
+		return err
+	}
+	for _, answer := range s.probes {
+		if errors.Is(answer.err, wire.StatusOverloaded) {
+			return errors.Join(err, answer.err)
+		}
+	}
+	return err
 }
 
 // listDisks returns each node of the cluster and of its predecessors once.

@@ -82,12 +82,21 @@ func (c *Client) RecoverGroups(ctx context.Context, options RecoverOptions) (Rec
 	return result, err
 }
 
-// waitForPlan is probeAndPlan, repeated for up to Config.Timeout while a node is reopening for the seal of another run.
-func (r *rebuild) waitForPlan(ctx context.Context) (*rebuildPlan, error) {
-	for startTime := r.config.Runtime.Now(); ; r.sleepBeforeRetry(startTime) {
-		plan, err := r.probeAndPlan(ctx)
-		if !errors.Is(err, wire.StatusOverloaded) || r.config.Runtime.Now()-startTime >= r.config.Timeout || ctx.Err() != nil {
-			return plan, err
+func (r *rebuild) waitForPlan(ctx context.Context) (plan *rebuildPlan, _ error) {
+	err := r.retryWhileReopening(ctx, func() (err error) {
+		plan, err = r.probeAndPlan(ctx)
+		return err
+	})
+	return plan, err
+}
+
+// retryWhileReopening repeats call for up to Config.Timeout while a node is reopening for the seal of another run.
+func (r *rebuild) retryWhileReopening(ctx context.Context, call func() error) error {
+	runtime := r.config.Runtime
+	for startTime := runtime.Now(); ; r.sleepBeforeRetry(startTime) {
+		err := call()
+		if !errors.Is(err, wire.StatusOverloaded) || runtime.Now()-startTime >= r.config.Timeout || ctx.Err() != nil {
+			return err
 		}
 	}
 }
@@ -113,7 +122,11 @@ func (r *rebuild) waitForOtherRun(ctx context.Context, failed *rebuildPlan) *reb
 	for _, listed := range failed.disks {
 		knownBallot = max(knownBallot, listed.Ballot)
 	}
-	s, err := r.probeCluster(ctx, r.getCallTimeout())
+	var s *probeRound
+	err := r.retryWhileReopening(ctx, func() (err error) {
+		s, err = r.probeCluster(ctx, r.getCallTimeout())
+		return s.addReopeningNode(err)
+	})
 	if err != nil || !slices.ContainsFunc(s.probes, func(answer *probe) bool {
 		node := answer.node
 		return max(node.Ballot, node.Seal.Ballot) > r.ballot || (node.Ballot > knownBallot && node.Ballot != r.ballot)

@@ -39,7 +39,7 @@ func (r *rebuild) sealCluster(ctx context.Context, plan *rebuildPlan) (*rebuildP
 				return plan, cmp.Or(ctx.Err(), err)
 			}
 		}
-		if plan, err = r.probeAndPlan(ctx); err != nil {
+		if plan, err = r.waitForPlan(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -109,16 +109,21 @@ func (r *rebuild) adoptSuccessor(ctx context.Context, plan *rebuildPlan, success
 				register.ErrUnavailable, quorum.Size, id, cmp.Or(joinFirstErrors(failures), errOutranked))
 		}
 	}
-	joinMember := func(index int) error { return r.sendJoin(ctx, members[index].Address, requests[index], encoded) }
-	// If all members are empty, no seal decides between concurrent runs. The first one does, or they would divide them.
-	firstCount := min(len(members), 1)
-	if slices.ContainsFunc(members, isInitialized) {
-		firstCount = 0
+	if len(members) == 0 {
+		return nil
 	}
-	if err := r.runConcurrently(firstCount, joinMember); err != nil {
+	// One member decides between concurrent runs, and joins first. Otherwise:
+	//  1. A run seals the remaining disks, and a second one then seals them with a higher ballot.
+	//  2. The first run takes the empty members, which no seal protects, and the second takes the disks.
+	//  3. Neither successor has five members, and no later run can use the nodes of both.
+	firstIndex := max(slices.IndexFunc(members, isInitialized), 0)
+	joinMember := func(index int) error { return r.sendJoin(ctx, members[index].Address, requests[index], encoded) }
+	if err := joinMember(firstIndex); err != nil {
 		return err
 	}
-	return r.runConcurrently(len(members)-firstCount, func(index int) error { return joinMember(firstCount + index) })
+	return r.runConcurrently(len(members)-1, func(offset int) error {
+		return joinMember((firstIndex + 1 + offset) % len(members))
+	})
 }
 
 // loadLostGroups is steps 4 and 5 of R19.
