@@ -115,7 +115,9 @@ func (c *benchRunCommand) Validate() error {
 		return fmt.Errorf("--generator-count=%d needs --start-at, with the same value for every generator",
 			c.GeneratorCount)
 	}
-	return cmp.Or(c.validateTraffic(len(c.Gateways) > 0, c.Timestamps), c.buildRunDataset().Validate(), load.Validate())
+	dataset := c.buildRunDataset()
+	return cmp.Or(c.validateTraffic(len(c.Gateways) > 0, c.Timestamps), dataset.Validate(), load.Validate(),
+		load.ValidateWatchers(dataset))
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {

@@ -68,6 +68,9 @@ type trafficFlags struct {
 	HotWriters       int           `default:"8" help:"Concurrent writers of each hot record."`
 	HotWriteInterval time.Duration `default:"20ms" help:"Time between two writes of each of those writers."`
 	MaxBacklog       time.Duration `default:"2s" help:"Longest wait for a free goroutine or connection. After it, an operation counts as an error."`
+	WatchAll         int           `placeholder:"N" help:"Watchers of all records, per generator."`
+	WatchRegions     int           `placeholder:"N" help:"Watchers of one region each, per generator. Needs --regions."`
+	WatchNames       int           `placeholder:"N" help:"Drivers that are watched by name, per generator. 100 share a connection or a Watch."`
 }
 
 func (f trafficFlags) validateTraffic(usesGateways, hasTimestamps bool) error {
@@ -92,6 +95,7 @@ func (f trafficFlags) buildLoad(recordCount int, usesGateways bool) loadgen.Load
 	load.StartTime = f.StartAt.time
 	load.HotWriterCount, load.HotWriteInterval = f.HotWriters, f.HotWriteInterval
 	load.MaxBacklog, load.RotateSessions = f.MaxBacklog, usesGateways
+	load.Watchers = loadgen.Watchers{AllCount: f.WatchAll, RegionCount: f.WatchRegions, NameCount: f.WatchNames}
 	if f.Bursts {
 		load.GetRateFactor = loadgen.GetBurstFactor
 	}

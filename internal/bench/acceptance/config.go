@@ -95,7 +95,8 @@ func (c *Config) Validate() error {
 			return fmt.Errorf("--faults has %q, expected some of %s", name, strings.Join(ListFaultNames(), ","))
 		}
 	}
-	if err := cmp.Or(c.validateFleet(), c.Dataset.Validate(), c.Load.Validate()); err != nil {
+	err := cmp.Or(c.validateFleet(), c.Dataset.Validate(), c.Load.Validate(), c.Load.ValidateWatchers(c.Dataset))
+	if err != nil {
 		return err
 	}
 	_, isPhase := planSchedule(c).findPhase(c.ProfilePhase)

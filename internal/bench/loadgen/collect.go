@@ -45,6 +45,7 @@ func (r *Run) collectResults(ctx context.Context) {
 	r.result.CPUSeconds = (readProcessCPUTime() - initialCPUTime).Seconds()
 	r.result.Client = r.store.GetClientStats().Subtract(initialStats)
 	r.closeSessions()
+	r.finishWatchers()
 	r.recordFinalGaps()
 	r.collectCells()
 	for ; secondIndex < r.countSeconds(); secondIndex++ {
@@ -60,21 +61,29 @@ func getWindow(windows *[]report.Window, index int) *report.Window {
 	return &(*windows)[index]
 }
 
+// listWindows returns the windows of r.result that include a slot.
+func (r *Run) listWindows(key slot) (windows []*report.Window) {
+	if key.secondIndex >= 0 {
+		windows = append(windows, &r.result.Total, getWindow(&r.result.Seconds, int(key.secondIndex)))
+	}
+	if key.phaseIndex >= 0 {
+		windows = append(windows, getWindow(&r.result.Phases, int(key.phaseIndex)))
+	}
+	return windows
+}
+
 func (r *Run) collectCells() {
 	for _, current := range r.streams {
 		current.mutex.Lock()
 		cells := current.recorder.takeCells()
 		current.mutex.Unlock()
 		for key, measurements := range cells {
-			if key.secondIndex >= 0 {
-				addCell(&r.result.Total, measurements, current.isWrite)
-				addCell(getWindow(&r.result.Seconds, int(key.secondIndex)), measurements, current.isWrite)
-			}
-			if key.phaseIndex >= 0 {
-				addCell(getWindow(&r.result.Phases, int(key.phaseIndex)), measurements, current.isWrite)
+			for _, window := range r.listWindows(key) {
+				addCell(window, measurements, current.isWrite)
 			}
 		}
 	}
+	r.collectEvents()
 }
 
 // recordFinalGaps records an outage that lasts until the end of the run.

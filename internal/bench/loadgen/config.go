@@ -101,6 +101,14 @@ type Period struct{ Start, End time.Duration }
 // Contains reports whether moment is in the period.
 func (p Period) Contains(moment time.Duration) bool { return moment >= p.Start && moment < p.End }
 
+// Watchers describes the watches of one generator.
+type Watchers struct {
+	// AllCount watchers follow every record, and RegionCount watchers one region each.
+	AllCount, RegionCount int
+	// NameCount drivers are watched by name.
+	NameCount int
+}
+
 // Load describes the traffic of one run. Start from NewLoad.
 type Load struct {
 	// Rate is the operations per second of all generators together, without the writes of hot records.
@@ -136,6 +144,8 @@ type Load struct {
 	RegionTargets []target.Target
 	// StadiumPeriod is the part of the run in which the region of Generator.PlaceStadium has 10 times its reads.
 	StadiumPeriod Period
+	// Watchers need targets that are target.Watchable. They have their snapshots before the warmup.
+	Watchers Watchers
 	// OnSecond, if set, receives each second shortly after its end, without the operations that are still in flight.
 	// It must not retain the argument.
 	OnSecond func(second *report.Window)
@@ -206,6 +216,8 @@ func (l Load) Validate() error {
 		checkRange("hot read share", l.HotReadShare, 0, 1),
 		checkRange("hot writer count", l.HotWriterCount, 0, 1000),
 		checkRange("hot write interval", l.HotWriteInterval, time.Microsecond, maxDuration),
+		checkRange("count of watchers of all records", l.Watchers.AllCount, 0, 1000),
+		checkRange("count of watchers of regions", l.Watchers.RegionCount, 0, maxSessionCount),
 		checkRange("warmup", l.Warmup, 0, maxDuration),
 		checkRange("duration", l.Duration, 0, maxDuration),
 		checkRange("maximum backlog", l.MaxBacklog, max(l.Reads.BatchDelay, l.Writes.BatchDelay)+time.Millisecond,

@@ -150,6 +150,26 @@ func (r *recordSet) getName(index uint32) string {
 	return r.names[int(index)*r.nameBytes:][:r.nameBytes]
 }
 
+// findCandidateIndex returns the index of the only record that can have name, or -1.
+func (r *recordSet) findCandidateIndex(name string) int {
+	if len(name) != r.nameBytes {
+		return -1
+	}
+	number := 0
+	for _, digit := range []byte(name[len(name)-nameDigitCount:]) {
+		number = 10*number + int(digit-'0')
+	}
+	if number >= r.drivers.start && number < r.drivers.end {
+		return number - r.drivers.start
+	}
+	for index := r.driverCount; index < r.totalCount && number >= r.dataset.RecordCount; index++ {
+		if r.getName(uint32(index)) == name {
+			return index
+		}
+	}
+	return -1
+}
+
 func (r *recordSet) getValueBytes(index uint32) int {
 	switch {
 	case r.getClass(index) != classLarge:

@@ -45,6 +45,7 @@ type Run struct {
 	origin     time.Duration // the start of the measurement on readClock
 	timeline   timeline
 	streams    []*stream
+	watchers   watcherSet
 	tasks      sync.WaitGroup
 	firstError atomic.Pointer[string]
 	isFinished chan struct{}
@@ -55,7 +56,7 @@ type Run struct {
 
 // Start opens the sessions and starts the traffic. The end of ctx stops it.
 func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (*Run, error) {
-	if err := load.Validate(); err != nil {
+	if err := cmp.Or(load.Validate(), load.ValidateWatchers(g.records.dataset)); err != nil {
 		return nil, err
 	}
 	run := &Run{load: load, store: store, records: g.records, isFinished: make(chan struct{})}
@@ -72,7 +73,10 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	if dataset.RegionCount == 0 && load.ReadsPerWrite > 0 {
 		run.addStreams(false, store, load.Reads, writeShare*load.ReadsPerWrite, g.records.driverCount)
 	}
-	err := run.openSessions(ctx, g)
+	err := run.startWatchers(ctx, g)
+	if err == nil {
+		err = run.openSessions(ctx, g)
+	}
 	startTime := time.Now().Add(load.Warmup)
 	if lateness := startTime.Sub(load.StartTime); err == nil && !load.StartTime.IsZero() && lateness > 0 {
 		err = fmt.Errorf("start time %s is %v too early for the preload, the connections and the warmup",
@@ -80,10 +84,12 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	}
 	if err != nil {
 		run.closeSessions()
+		run.stopWatchers()
 		return nil, err
 	}
 	startTime = cmp.Or(load.StartTime, startTime)
 	run.origin = readClock() + time.Until(startTime)
+	run.watchers.origin.Store(int64(run.origin))
 	run.result = report.Report{
 		GeneratorIndex: dataset.GeneratorIndex, GeneratorCount: dataset.GeneratorCount, StartTime: startTime.UTC(),
 		RecordCount: g.records.totalCount, OfferedRate: load.Rate / float64(dataset.GeneratorCount),

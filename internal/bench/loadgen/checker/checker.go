@@ -38,13 +38,15 @@ type Checker struct {
 	firstWriteTime int64
 	floors         []atomic.Uint64
 	writes         []writeState
-	getName        func(recordIndex uint32) string
-	sampleMask     uint32
-	firstHotIndex  uint32
-	samples        map[uint32]*sample
-	mutex          sync.Mutex
-	violationCount uint64
-	violations     []string
+	// acknowledgments is nil until the first Watcher.
+	acknowledgments []acknowledgments
+	getName         func(recordIndex uint32) string
+	sampleMask      uint32
+	firstHotIndex   uint32
+	samples         map[uint32]*sample
+	mutex           sync.Mutex
+	violationCount  uint64
+	violations      []string
 }
 
 // New returns a Checker that keeps the histories of up to sampleCount of recordCount records, and of all
@@ -78,6 +80,9 @@ func (c *Checker) PrefetchState(recordIndex uint32, isWrite bool) {
 	prefetch.Value(&c.floors[recordIndex])
 	if isWrite {
 		prefetch.Value(&c.writes[recordIndex])
+		if c.acknowledgments != nil {
+			prefetch.Value(&c.acknowledgments[recordIndex])
+		}
 	}
 }
 
@@ -113,6 +118,9 @@ func (c *Checker) EndWrite(recordIndex uint32, stamp Stamp, outcome history.Outc
 				withWriteTime(time.Duration(interval.Start - c.firstWriteTime))
 		}
 		c.raiseFloor(recordIndex, floor)
+		if c.acknowledgments != nil {
+			c.recordAcknowledgment(recordIndex, stamp.Version, interval.End)
+		}
 	case history.OutcomeUnknown:
 		state.unordered.Or(1 << (stamp.Version % 64))
 	case history.OutcomeNotApplied:
@@ -161,15 +169,24 @@ func (c *Checker) checkVersion(recordIndex uint32, floor Floor, stamp Stamp) {
 			fmt.Sprintf("expired value: got version %d after a read found that it had expired", stamp.Version))
 	case stamp.Version >= floorVersion:
 		c.raiseFloor(recordIndex, newFloor(stamp.Base, evidenceRead))
-	case state.unordered.Load()&(1<<(stamp.Version%64)) != 0:
+	case c.isUnordered(recordIndex, stamp.Version):
 	case floor.getEvidence() != evidenceRead:
 		c.reportViolation(recordIndex,
 			fmt.Sprintf("stale read: got version %d after version %d or later was acknowledged", stamp.Version,
 				floorVersion))
+	case c.acknowledgments != nil:
+		c.reportViolation(recordIndex, fmt.Sprintf(
+			"regressing read: got version %d after version %d or later was read or delivered by a watch", stamp.Version,
+			floorVersion))
 	default:
 		c.reportViolation(recordIndex, fmt.Sprintf("regressing read: got version %d after version %d or later was read",
 			stamp.Version, floorVersion))
 	}
+}
+
+// isUnordered reports whether version may have taken effect after later ones.
+func (c *Checker) isUnordered(recordIndex, version uint32) bool {
+	return c.writes[recordIndex].unordered.Load()&(1<<(version%64)) != 0
 }
 
 func (c *Checker) raiseFloor(recordIndex uint32, floor Floor) {

@@ -92,6 +92,7 @@ func (s *sample) addRead(version uint32, read Interval) (conflictingVersion uint
 	if entry == nil {
 		return 0
 	}
+	read.Start = max(read.Start, min(entry.write.Start, read.End))
 	isFirst := !entry.isRead || read.End < entry.firstRead.End
 	isLast := !entry.isRead || read.Start > entry.lastRead.Start
 	if isFirst {
@@ -105,6 +106,11 @@ func (s *sample) addRead(version uint32, read Interval) (conflictingVersion uint
 		return 0
 	}
 	return s.findConflict(entry)
+}
+
+// addEvent adds the read behind an event, which began at an unknown time and took effect after the write began.
+func (s *sample) addEvent(version uint32, deliveryTime int64) (conflictingVersion uint32) {
+	return s.addRead(version, Interval{Start: math.MinInt64, End: deliveryTime})
 }
 
 // findConflict returns a version that must both precede and follow entry, or 0. This is the zone condition of Gibbons

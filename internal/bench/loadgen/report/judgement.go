@@ -39,6 +39,9 @@ func (r *Report) Judge(maxP99 Milliseconds) {
 	if len(r.Faults) > 0 {
 		r.Judgements = append(r.Judgements, r.judgeFaultImpact())
 	}
+	if r.Total.Events != nil {
+		r.Judgements = append(r.Judgements, r.judgeWatchLag())
+	}
 }
 
 // GetFailure returns an error that names the criteria of the failed Judgements, or nil.

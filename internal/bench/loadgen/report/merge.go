@@ -103,6 +103,9 @@ func (w *Window) add(other *Window) {
 	w.Traffic.add(&other.Traffic)
 	w.Usage.Add(other.Usage)
 	w.RoundTrips.Add(&other.RoundTrips)
+	for kind, events := range other.Events {
+		w.GetEvents(kind).Add(events)
+	}
 	for name := range other.Classes {
 		w.GetClass(name).add(other.GetClass(name))
 	}

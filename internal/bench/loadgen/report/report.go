@@ -56,6 +56,9 @@ type Window struct {
 	Traffic
 	// Classes divides the traffic among the classes of records, unless all are ordinary.
 	Classes map[string]*Traffic `json:"classes,omitempty"`
+	// Events describes the events of each kind of watcher. A latency is a lag, which belongs to the window in which it
+	// began, and an error is a watch that has ended.
+	Events map[WatchKind]*Series `json:"events,omitempty"`
 	// IsOverload, Usage and RoundTrips are set by an acceptance test. RoundTrips holds the times that the workers'
 	// machines took to connect to those of the nodes.
 	IsOverload bool   `json:"is_overload,omitempty"`

@@ -12,9 +12,9 @@ import (
 
 // FormatProgress returns one line that describes a second.
 func (w *Window) FormatProgress() string {
-	return fmt.Sprintf("%4.0fs %9.0f ops/s   p50/p99/p99.9 ms: read %-16s write %-16s errors %d",
+	return fmt.Sprintf("%4.0fs %9.0f ops/s   p50/p99/p99.9 ms: read %-16s write %-16s errors %d%s",
 		w.StartSeconds+w.DurationSeconds, w.GetGoodput(), w.Reads.formatQuantiles(), w.Writes.formatQuantiles(),
-		w.CountErrors())
+		w.CountErrors(), w.formatWatchProgress())
 }
 
 func (s Series) formatQuantiles() string {
@@ -32,6 +32,14 @@ func escapeName(name string) string {
 
 // buildTables returns the tables of the report, each of which starts with its header.
 func (r *Report) buildTables() [][][]string {
+	tables := r.buildTrafficTables()
+	if r.Total.Events != nil {
+		tables = append(tables, r.buildWatchTable())
+	}
+	return tables
+}
+
+func (r *Report) buildTrafficTables() [][][]string {
 	if !r.IsAcceptanceTest() {
 		return [][][]string{r.buildClassTable()}
 	}
@@ -88,6 +96,9 @@ func (r *Report) buildNotes() []string {
 	}
 	if r.IsAcceptanceTest() {
 		notes = append(notes, faultTableLegend, usageTableLegend, stageTableLegend, roleTableLegend)
+	}
+	if r.Total.Events != nil {
+		notes = append(notes, watchTableLegend)
 	}
 	if r.FirstError != "" {
 		notes = append(notes, fmt.Sprintf("First error: %q", r.FirstError))

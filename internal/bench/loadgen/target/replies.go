@@ -113,15 +113,17 @@ func (r *replyReader) readArrayHeader(expectedCount int) error {
 	return err
 }
 
-func (r *replyReader) readValue() ([]byte, error) {
+func (r *replyReader) readValue() ([]byte, error) { return r.readBulk(quoreg.MaxValueBytes) }
+
+func (r *replyReader) readBulk(maxBytes int) ([]byte, error) {
 	length, err := r.readNumber('$')
 	switch {
 	case err != nil:
 		return nil, err
 	case length < 0:
 		return nil, quoreg.ErrNotFound
-	case length > quoreg.MaxValueBytes:
-		r.err = fmt.Errorf("got a value of %d bytes, the limit is %d", length, quoreg.MaxValueBytes)
+	case length > maxBytes:
+		r.err = fmt.Errorf("got a value of %d bytes, the limit is %d", length, maxBytes)
 		return nil, r.err
 	}
 	for len(r.buffer)-r.offset < length+terminatorBytes {

@@ -1,0 +1,151 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/bench/loadgen/target"
+	"github.com/korimo/quoreg/internal/protocol/register"
+)
+
+const (
+	// namesPerWatcher single names share a connection or a call of Watch, like the riders of one backend process.
+	namesPerWatcher = 100
+	// The watchers of one kind share up to maxLagRecorderCount locks.
+	maxLagRecorderCount = 32
+	snapshotTimeout     = 2 * time.Minute
+	// completionTimeout is the time after the last write by which every watcher must have it.
+	completionTimeout      = 30 * time.Second
+	completionPollInterval = 10 * time.Millisecond
+)
+
+// watcherSet holds the watchers of a Run.
+type watcherSet struct {
+	watchers  []*watcher
+	recorders map[report.WatchKind][]*lagRecorder
+	// origin is Run.origin, which is not known during the first snapshots.
+	origin atomic.Int64
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+func (s *watcherSet) getOrigin() time.Duration { return time.Duration(s.origin.Load()) }
+
+// ValidateWatchers returns ErrInvalidArgument if dataset cannot have the watchers of l.
+func (l Load) ValidateWatchers(dataset Dataset) error {
+	if l.Watchers.RegionCount > 0 && dataset.RegionCount == 0 {
+		return fmt.Errorf("%w: %d watchers of regions need a region count above 0", register.ErrInvalidArgument,
+			l.Watchers.RegionCount)
+	}
+	return checkRange("watched name count", l.Watchers.NameCount, 0, dataset.RecordCount/max(dataset.GeneratorCount, 1))
+}
+
+// planWatchers returns the watchers of each kind, without their checkers and recorders.
+func (r *Run) planWatchers() map[report.WatchKind][]*watcher {
+	records, planned := r.records, map[report.WatchKind][]*watcher{}
+	for range r.load.Watchers.AllCount {
+		planned[report.WatchAll] = append(planned[report.WatchAll], &watcher{
+			selection:  target.Selection{Prefix: records.dataset.NamePrefix},
+			indexRange: numberRange{0, records.totalCount},
+		})
+	}
+	for index := range r.load.Watchers.RegionCount {
+		first, last := records.regions.findRegion(records.drivers.start), records.regions.findRegion(records.drivers.end-1)
+		region := first + index*(last-first+1)/r.load.Watchers.RegionCount
+		drivers := records.regions.getDrivers(region).intersect(records.drivers)
+		planned[report.WatchRegion] = append(planned[report.WatchRegion], &watcher{
+			selection:  target.Selection{Prefix: records.dataset.NamePrefix + fmt.Sprintf(regionFormat, region)},
+			indexRange: numberRange{drivers.start - records.drivers.start, drivers.end - records.drivers.start},
+		})
+	}
+	for indexes := range slices.Chunk(records.spreadIndexes(r.load.Watchers.NameCount), namesPerWatcher) {
+		added := &watcher{}
+		for _, index := range indexes {
+			added.recordIndexes = append(added.recordIndexes, uint32(index))
+			added.selection.Names = append(added.selection.Names, records.getName(uint32(index)))
+		}
+		planned[report.WatchNames] = append(planned[report.WatchNames], added)
+	}
+	return planned
+}
+
+// selectWatchTarget returns the gateway or client that serves the first driver of a region, and otherwise all of them.
+func (r *Run) selectWatchTarget(kind report.WatchKind, planned *watcher) target.Target {
+	if stores := r.load.RegionTargets; kind == report.WatchRegion && len(stores) > 0 {
+		return stores[planned.indexRange.start*len(stores)/r.records.driverCount]
+	}
+	return r.store
+}
+
+// startWatchers returns once every watcher has its snapshot. stopWatchers must follow, also after an error.
+func (r *Run) startWatchers(ctx context.Context, generator *Generator) error {
+	set := &r.watchers
+	set.origin.Store(math.MaxInt64)
+	set.recorders = map[report.WatchKind][]*lagRecorder{}
+	// The watchers outlive ctx, so that a shortened run is still checked.
+	watchCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	set.cancel = cancel
+	for kind, watchers := range r.planWatchers() {
+		for index, added := range watchers {
+			store, isWatchable := r.selectWatchTarget(kind, added).(target.Watchable)
+			if !isWatchable {
+				return fmt.Errorf("%w: the target has no watches", register.ErrInvalidArgument)
+			}
+			if index < maxLagRecorderCount {
+				set.recorders[kind] = append(set.recorders[kind],
+					&lagRecorder{timeline: &r.timeline, cells: map[slot]*lagCell{}})
+			}
+			added.run, added.store, added.recorder = r, store, set.recorders[kind][index%maxLagRecorderCount]
+			added.checker, added.synced = generator.checker.NewWatcher(added.countRecords()), make(chan error, 1)
+			set.watchers = append(set.watchers, added)
+			set.tasks.Go(func() { added.followSelection(watchCtx, index) })
+		}
+	}
+	timeout := time.After(snapshotTimeout)
+	for _, started := range set.watchers {
+		select {
+		case err := <-started.synced:
+			if err != nil {
+				return fmt.Errorf("watch: %w", err)
+			}
+		case <-timeout:
+			return fmt.Errorf("watch: a snapshot is not complete after %v", snapshotTimeout)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// finishWatchers checks that every write reaches the watchers, once no operation is in flight.
+func (r *Run) finishWatchers() {
+	deadline := readClock() + completionTimeout
+	for _, current := range r.watchers.watchers {
+		current.waitUntilComplete(deadline)
+	}
+	r.stopWatchers()
+}
+
+func (r *Run) stopWatchers() {
+	r.watchers.cancel()
+	r.watchers.tasks.Wait()
+}
+
+func (r *Run) collectEvents() {
+	for kind, recorders := range r.watchers.recorders {
+		r.result.Total.GetEvents(kind) // The report shows a kind that has had no event too.
+		for _, current := range recorders {
+			for key, series := range current.takeSeries() {
+				for _, window := range r.listWindows(key) {
+					window.GetEvents(kind).Add(series)
+				}
+			}
+		}
+	}
+}
