@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/bench/history"
+	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
@@ -24,9 +25,11 @@ const phaseDuration = 3 * time.Second
 // promiseCheck is the state of TestPromises.
 type promiseCheck struct {
 	*fleet
-	load    *workload
-	phases  []promisePhase
-	mirrors *mirrorMeter
+	load *workload
+	// watchers is nil with mixed versions, because the released binary has no watches.
+	watchers *watcherSet
+	phases   []promisePhase
+	mirrors  *mirrorMeter
 	// allowsGatewayErrors is set while a quorum or a gateway is missing.
 	allowsGatewayErrors atomic.Bool
 	pauseRefusalCount   atomic.Int64
@@ -41,8 +44,8 @@ type promisePhase struct {
 	mirrorAnswerCount int64
 }
 
-// TestPromises checks, in each scenario, a history of Go clients and gateways against P1 to P5, the write order and
-// the errors of docs/guarantees.md, while hosts fail, shards move and tombstones are reclaimed.
+// TestPromises checks, in each scenario, a history of Go clients and gateways against P1 to P5, the write order, the
+// errors and the watches of docs/guarantees.md, while hosts fail, shards move and tombstones are reclaimed.
 func TestPromises(t *testing.T) {
 	if !*checksPromises {
 		t.Skip("enable with: go test ./test/faults -run TestPromises -v -timeout 30m -promise-check")
@@ -74,6 +77,9 @@ func checkPromises(t *testing.T, options fleetOptions) {
 		scanCounts = append(scanCounts, p.load.getScanCount())
 	}
 	p.load.startGatewayCallers(p.Gateways[2], func(error) {})
+	if !options.alternatesVersions {
+		p.watchers = p.load.startWatchers(localcluster.GetAddresses(p.Gateways))
+	}
 	stopReclaiming := p.startReclaiming()
 	defer stopReclaiming()
 	p.runPhase("no fault", phaseDuration)
@@ -93,8 +99,10 @@ func checkPromises(t *testing.T, options fleetOptions) {
 	p.recoverHosts(drawHosts()[:3]...)
 	reader := p.dialClient()
 	p.load.runGetMany(t.Context(), reader, p.load.names)
+	p.waitForWatchers(p.load.names)
 	for _, listNames := range churnListers {
 		p.load.runGetMany(t.Context(), reader, listNames())
+		p.waitForWatchers(listNames())
 	}
 	operations := p.load.history.Operations()
 	for _, phase := range p.phases {
@@ -102,6 +110,9 @@ func checkPromises(t *testing.T, options fleetOptions) {
 	}
 	t.Logf("linearizable operations=%d, writes refused by a starved gateway=%d",
 		p.load.checkHistory(), p.pauseRefusalCount.Load())
+	if p.watchers != nil {
+		p.watchers.checkWatches(operations)
+	}
 	requireStaleReadIsRejected(t, operations, p.load.names[len(p.load.names)-1])
 }
 
@@ -148,10 +159,19 @@ func (p *promiseCheck) recordPhase(name string, hasQuorum bool, run func()) {
 	start, initialAnswerCount := time.Since(p.load.startedAt), p.mirrors.answerCount.Load()
 	p.t.Logf("%v: %s", start.Round(time.Millisecond), name)
 	run()
+	if hasQuorum {
+		p.waitForWatchers(p.load.names)
+	}
 	p.phases = append(p.phases, promisePhase{
 		name: name, start: int64(start), end: int64(time.Since(p.load.startedAt)), hasQuorum: hasQuorum,
 		mirrorAnswerCount: p.mirrors.answerCount.Load() - initialAnswerCount,
 	})
+}
+
+func (p *promiseCheck) waitForWatchers(names []string) {
+	if p.watchers != nil {
+		p.watchers.waitForDelivery(p.load.clients[0], names)
+	}
 }
 
 func (p *promiseCheck) runPhase(name string, duration time.Duration) {
@@ -259,6 +279,9 @@ func (p *promiseCheck) failMajorities() {
 }
 
 func (p *promiseCheck) failGateways() {
+	if p.watchers != nil {
+		p.watchers.mayLoseGateways.Store(true)
+	}
 	for _, gateway := range p.Gateways {
 		testkit.RequireNoError(p.t, gateway.Pause())
 		time.Sleep(time.Second)
