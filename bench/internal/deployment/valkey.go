@@ -16,10 +16,10 @@ func StartValkey(ctx context.Context, d *Deployment, options Options) error {
 		return err
 	}
 	d.GetTarget = func(options TargetOptions) target.Target {
-		return target.RESP{
+		return valkeyTarget{target.RESP{
 			Addresses: addresses[:1], Timeout: operationTimeout, SyncedReplicaCount: 2,
 			PipelineGets: options.PipelineGets, SendsWait: options.SendsWait,
-		}
+		}}
 	}
 	buildArguments := func(index int) []string {
 		host, port, _ := net.SplitHostPort(addresses[index])

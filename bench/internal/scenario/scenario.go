@@ -61,6 +61,10 @@ var Scenarios = map[string]Scenario{
 		NeedsNamespace: true,
 	},
 	"overload": {measure: (*experiment).measureOverload, DefaultSystems: quoregSystems, NeedsRate: true},
+	"watch": {
+		measure: (*experiment).measureWatch, NeedsRate: true,
+		DefaultSystems: []string{"quoreg-batch", "gateway-pipelined", "valkey-pipelined", "etcd-batch"},
+	},
 	"hot": {
 		measure: (*experiment).measureHotRecord, DefaultSystems: quoregSystems, NeedsRate: true,
 		configureDataset: addHotRecord,
