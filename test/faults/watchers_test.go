@@ -54,12 +54,14 @@ func (w *workload) startWatchers(gatewayAddresses []string) *watcherSet {
 	set := &watcherSet{workload: w}
 	set.ctx, set.cancel = context.WithCancel(w.t.Context())
 	w.t.Cleanup(set.stopWatchers)
-	for index, selection := range []target.Selection{{}, {Prefix: w.prefix + "1"}, {Names: w.names[:workloadNameCount/4]}} {
-		gateway := target.RESP{Addresses: gatewayAddresses[index:][:1], TLS: w.cluster.GatewayTLS, Timeout: progressTimeout}
+	selections := []target.Selection{{}, {Prefix: w.prefix + "1"}, {Names: w.names[:workloadNameCount/4]}}
+	for index, selection := range selections {
+		gateway := target.RESP{Addresses: gatewayAddresses[index:][:1], TLS: w.cluster.GatewayTLS}
 		for _, store := range []target.Watchable{target.Clients{w.clients[index]}, gateway} {
 			set.startWatcher(&recordedWatcher{store: store, selection: selection})
 			if index == 0 { // It shares the subscription of the previous watcher.
-				set.startWatcher(&recordedWatcher{store: store, selection: target.Selection{Prefix: w.prefix}, rejoins: true})
+				selection := target.Selection{Prefix: w.prefix}
+				set.startWatcher(&recordedWatcher{store: store, selection: selection, rejoins: true})
 			}
 		}
 	}
@@ -148,14 +150,17 @@ func (s *watcherSet) waitForDelivery(reader *quoreg.Client, names []string) {
 	since := s.readClock()
 	var waits sync.WaitGroup
 	for index, watcher := range s.watchers {
-		missing := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return watcher.rejoins || !watcher.isSelected(name) })
+		missing := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return watcher.rejoins || !watcher.isSelected(name)
+		})
 		waits.Go(func() {
 			for deadline := time.Now().Add(progressTimeout); len(missing) > 0 && !s.t.Failed(); {
 				results := reader.GetMany(s.t.Context(), missing)
 				time.Sleep(burstInterval) // The watcher needs this time to reach the results.
 				missing = s.removeDeliveredNames(watcher, missing, results, since)
 				if len(missing) > 0 && time.Now().After(deadline) {
-					s.t.Errorf("watch %d lacks the last writes of %q after %v", firstWatcherID+index, missing, progressTimeout)
+					s.t.Errorf("watch %d lacks the last writes of %q after %v", firstWatcherID+index, missing,
+						progressTimeout)
 				}
 			}
 		})
@@ -163,7 +168,9 @@ func (s *watcherSet) waitForDelivery(reader *quoreg.Client, names []string) {
 	waits.Wait()
 }
 
-func (s *watcherSet) removeDeliveredNames(w *recordedWatcher, names []string, results []quoreg.Result, since int64) (missing []string) {
+func (s *watcherSet) removeDeliveredNames(
+	w *recordedWatcher, names []string, results []quoreg.Result, since int64,
+) (missing []string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, result := range results {
@@ -172,7 +179,8 @@ func (s *watcherSet) removeDeliveredNames(w *recordedWatcher, names []string, re
 		isFound := hasEvent && last.Kind == history.EventPut
 		isDelivered := errors.Is(result.Err, quoreg.ErrNotFound) && !isFound
 		if result.Err == nil {
-			isDelivered = (isFound && last.Value == read.Value) || (read.Timestamp != 0 && last.Timestamp > read.Timestamp)
+			isDelivered = (isFound && last.Value == read.Value) ||
+				(read.Timestamp != 0 && last.Timestamp > read.Timestamp)
 		}
 		if isDelivered && w.isSynced {
 			w.appendEvent(history.Event{Kind: history.EventComplete, Name: names[index], Since: since, Time: read.Time})
@@ -197,7 +205,8 @@ func (s *watcherSet) checkWatches(operations []history.Operation) {
 		s.t.Logf("watch %d: subscriptions=%d values=%d deletions=%d completions=%d", firstWatcherID+index,
 			len(watcher.watches), counts[history.EventPut], counts[history.EventDelete], counts[history.EventComplete])
 		if len(counts) < 3 {
-			s.t.Errorf("watch %d lacks a kind of event, expected values, deletions and completions", firstWatcherID+index)
+			s.t.Errorf("watch %d lacks a kind of event, expected values, deletions and completions",
+				firstWatcherID+index)
 		}
 		watches = append(watches, watcher.watches...)
 	}
@@ -207,20 +216,25 @@ func (s *watcherSet) checkWatches(operations []history.Operation) {
 
 // requireLostEventIsRejected shows that the check can fail: it removes the last value of one name from watch.
 func requireLostEventIsRejected(t *testing.T, operations []history.Operation, watch history.Watch) {
-	isValue := func(event history.Event) bool { return event.Kind == history.EventPut && event.Value != "" }
 	lastEvents := map[string]history.Event{}
 	for _, event := range watch.Events {
 		if event.Kind != history.EventComplete {
 			lastEvents[event.Name] = event
 		}
 	}
-	name := watch.Events[slices.IndexFunc(watch.Events, func(event history.Event) bool { return isValue(lastEvents[event.Name]) })].Name
+	name := operations[slices.IndexFunc(operations, func(write history.Operation) bool {
+		isAcknowledged := write.Kind == history.KindPut && write.Outcome == history.OutcomeSuccess
+		return isAcknowledged && write.Value == lastEvents[write.Name].Value
+	})].Name
 	watch.IsSelected = func(other string) bool { return other == name }
 	watch.Events = slices.DeleteFunc(slices.Clone(watch.Events), func(event history.Event) bool {
 		return event.Name != name || event == lastEvents[name]
 	})
-	operations = slices.DeleteFunc(slices.Clone(operations), func(operation history.Operation) bool { return operation.Name != name })
-	if err := history.CheckWithWatches(operations, []history.Watch{watch}, progressTimeout); !errors.Is(err, history.ErrNotLinearizable) {
+	operations = slices.DeleteFunc(slices.Clone(operations), func(operation history.Operation) bool {
+		return operation.Name != name
+	})
+	err := history.CheckWithWatches(operations, []history.Watch{watch}, progressTimeout)
+	if !errors.Is(err, history.ErrNotLinearizable) {
 		t.Errorf("check of a watch without the last value of %q = %v, expected ErrNotLinearizable", name, err)
 	}
 }

@@ -56,7 +56,8 @@ func (r *Run) planWatchers() map[report.WatchKind][]*watcher {
 		})
 	}
 	for index := range r.load.Watchers.RegionCount {
-		first, last := records.regions.findRegion(records.drivers.start), records.regions.findRegion(records.drivers.end-1)
+		first := records.regions.findRegion(records.drivers.start)
+		last := records.regions.findRegion(records.drivers.end - 1)
 		region := first + index*(last-first+1)/r.load.Watchers.RegionCount
 		drivers := records.regions.getDrivers(region).intersect(records.drivers)
 		planned[report.WatchRegion] = append(planned[report.WatchRegion], &watcher{

@@ -26,7 +26,9 @@ type pollingTarget struct {
 	editEvents func(batchIndex int, events []quoreg.Event) ([]quoreg.Event, error)
 }
 
-func (p pollingTarget) Watch(ctx context.Context, _ int, selection target.Selection, handle func([]quoreg.Event)) error {
+func (p pollingTarget) Watch(
+	ctx context.Context, _ int, selection target.Selection, handle func([]quoreg.Event),
+) error {
 	deliveredCounts := map[string]int{}
 	for batchIndex := 0; ctx.Err() == nil; batchIndex++ {
 		var events []quoreg.Event
@@ -119,9 +121,10 @@ func TestFaultyWatchesFailTheRun(t *testing.T) {
 			return slices.DeleteFunc(events, func(quoreg.Event) bool { return batchIndex == 90 })
 		},
 		"backward event": func(batchIndex int, events []quoreg.Event) []quoreg.Event {
-			if batchIndex == 0 {
+			switch batchIndex {
+			case 0:
 				oldEvent = events[len(events)-1]
-			} else if batchIndex == 90 {
+			case 90:
 				events = append(events, oldEvent)
 			}
 			return events
@@ -175,8 +178,9 @@ func TestWatchersFollowRealCluster(t *testing.T) {
 		if err != nil || !result.Verdict.IsCorrect {
 			t.Fatalf("%s: error = %v, verdict = %v", flags, err, result.Verdict)
 		}
-		for _, kind := range []report.WatchKind{report.WatchAll, report.WatchNames} {
-			expectInRange(t, flags+": failures", result.Total.GetEvents(kind).ErrorCount, 0, 0)
+		expectInRange(t, flags+": kinds of watchers", len(result.Total.Events), 2, 2)
+		for _, events := range result.Total.Events {
+			expectInRange(t, flags+": failures", events.ErrorCount, 0, 0)
 		}
 	}
 	for _, flag := range []string{"--watch-regions=1", "--watch-names=2001", "--watch-all=-1"} {

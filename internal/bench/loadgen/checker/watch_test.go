@@ -53,7 +53,9 @@ func TestViolationsOfWatchesAreDetected(t *testing.T) {
 			s.deliverValues(second)
 			s.readValues(first, second)
 		}},
-		"refused write": {"refused write", func(s watchScript) { s.deliverValues(s.writeValue(history.OutcomeNotApplied)) }},
+		"refused write": {"refused write", func(s watchScript) {
+			s.deliverValues(s.writeValue(history.OutcomeNotApplied))
+		}},
 		"corrupt value": {"corrupt event", func(s watchScript) { s.deliverValues(s.writeSuccessfully()[1:]) }},
 		"older version": {"backward event", func(s watchScript) {
 			old := s.writeSuccessfully()
@@ -88,7 +90,8 @@ func TestViolationsOfWatchesAreDetected(t *testing.T) {
 	} {
 		s := newWatchScript(hotIndex)
 		scenario.run(s)
-		if _, violations := s.GetViolations(); len(violations) == 0 || !strings.Contains(violations[0], scenario.expected) {
+		_, violations := s.GetViolations()
+		if len(violations) == 0 || !strings.Contains(violations[0], scenario.expected) {
 			t.Errorf("%s: violations = %q, expected %q", description, violations, scenario.expected)
 		}
 	}

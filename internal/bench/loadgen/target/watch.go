@@ -85,10 +85,10 @@ type Message struct{ Channel, Payload []byte }
 // ctx. A message is valid only during that call.
 func (r RESP) Subscribe(ctx context.Context, index int, commands []byte, handle func([]Message) error) error {
 	session, err := r.openSession(ctx, index, nil)
-	defer session.Close()
 	if err != nil {
 		return err
 	}
+	defer session.Close()
 	socket, replies := session.connection.socket, &session.replies
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	replies.buffer, replies.offset = make([]byte, 0, watchBufferBytes), 0
