@@ -66,11 +66,11 @@ var setOptions = []setOption{
 	{name: "GET", group: groupReply},
 }
 
-// parseArguments requires a data command with a valid number of arguments.
-func (s *commandSpec) parseArguments(arguments [][]byte) (parsed writeArguments, err error) {
+// parseArguments requires a write with a valid number of arguments, and a zero parsed.
+func (s *commandSpec) parseArguments(arguments [][]byte, parsed *writeArguments) (err error) {
 	switch {
 	case s.kind.IsTimestamped():
-		return s.parseTimestampedArguments(arguments)
+		return s.parseTimestampedArguments(arguments, parsed)
 	case s.kind != coordinator.KindPut:
 	case len(arguments) == 2:
 		parsed.value = arguments[1]
@@ -85,20 +85,20 @@ func (s *commandSpec) parseArguments(arguments [][]byte) (parsed writeArguments,
 	default:
 		err = errMultipleNames
 	}
-	return parsed, err
+	return err
 }
 
-func (s *commandSpec) parseTimestampedArguments(arguments [][]byte) (parsed writeArguments, err error) {
+func (s *commandSpec) parseTimestampedArguments(arguments [][]byte, parsed *writeArguments) (err error) {
 	parsed.timestamp, err = parseTimestamp(arguments[1])
 	if err != nil || s.kind == coordinator.KindDeleteAt {
-		return parsed, err
+		return err
 	}
 	parsed.value = arguments[2]
 	if len(arguments) > 3 {
 		parsed.expiry, err = s.parseOptions(arguments[3:])
 		parsed.expiry = parsed.expiry.CountFrom(parsed.timestamp)
 	}
-	return parsed, err
+	return err
 }
 
 // parseTimestamp leaves the upper bound to the coordinator, which knows the clocks of the members.

@@ -57,9 +57,10 @@ func newCall(options callOptions, expectedRunCount int) *call {
 	return c
 }
 
-// addOperation adds the operation that answers planned. It sets only the inputs, since Submit resets the other fields.
-func (c *call) addOperation(planned run, input operationInput) {
-	index, kind, value, timestamp := len(c.runs), input.kind, input.value, input.timestamp
+// addOperation adds the operation that answers planned, with the value and the expiry of source. It sets only the
+// inputs, since Submit resets the other fields.
+func (c *call) addOperation(planned run, kind coordinator.Kind, source *access, timestamp uint64) {
+	index, value := len(c.runs), source.value
 	if kind == coordinator.KindGet {
 		// The last batch of the run is released last, so all accesses can share its buffer.
 		value = planned.last.batch.allocateResult(c.owner.results.smallResultBytes)
@@ -71,14 +72,7 @@ func (c *call) addOperation(planned run, input operationInput) {
 	c.Operations = slices.Grow(c.Operations, 1)[:index+1]
 	operation := &c.Operations[index]
 	operation.Kind, operation.Name, operation.Value, operation.Timestamp = kind, planned.first.name, value, timestamp
-	operation.EarliestTimestamp, operation.MinCounter, operation.Expiry = c.arrival.earliestTime, 0, input.expiry
-}
-
-// getOperationInput returns the arguments that repeat an operation that has failed.
-func getOperationInput(operation *coordinator.Operation) operationInput {
-	return operationInput{operation.Kind, writeArguments{
-		value: operation.Value, timestamp: operation.Timestamp, expiry: operation.Expiry,
-	}}
+	operation.EarliestTimestamp, operation.MinCounter, operation.Expiry = c.arrival.earliestTime, 0, source.expiry
 }
 
 func (c *call) hasTimedOutOperation() bool {

@@ -13,17 +13,19 @@ import (
 // Invariant: a late write replaces a later one only once the client's send buffer has been empty. That also holds for
 // the writes that are queued behind a deferred one, so the wait lets none of them pass a close.
 type deferredWrite struct {
-	run        run
-	input      operationInput
-	minCounter uint64
-	deadline   time.Duration
+	run                   run
+	kind                  coordinator.Kind
+	source                *access // source has the value and the expiry of the operation.
+	timestamp, minCounter uint64
+	deadline              time.Duration
 	// startTime is 0 until the end of the turn that has added the write, because that turn may yet read the socket.
 	startTime, maxStartTime time.Duration
 }
 
 func (s *scheduler) deferWrite(ended run, operation *coordinator.Operation, deadline time.Duration) {
 	s.deferredWrites = append(s.deferredWrites, deferredWrite{
-		run: ended, input: getOperationInput(operation),
+		run: ended, kind: operation.Kind, timestamp: operation.Timestamp,
+		source:     &access{value: operation.Value, expiry: operation.Expiry},
 		minCounter: cmp.Or(operation.MinCounter, operation.HighestCounter()+1),
 		deadline:   deadline, maxStartTime: s.clock.now + s.clock.getMaxDeferralTime(),
 	})
@@ -41,7 +43,7 @@ func (s *scheduler) startDeferredWrites() {
 			break
 		}
 		open := s.calls.getOpenCall(next.run.first, next.deadline)
-		open.addOperation(next.run, next.input)
+		open.addOperation(next.run, next.kind, next.source, next.timestamp)
 		open.isRetry, open.Operations[len(open.runs)-1].MinCounter = true, next.minCounter
 		s.deferredWrites = s.deferredWrites[1:]
 	}

@@ -140,9 +140,11 @@ func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) error {
 	if index := e.session.user.FindDeniedName(spec.aclCommand, names); index >= 0 {
 		return e.session.refuseName(spec.name, names[index])
 	}
-	parsed, err := spec.parseArguments(arguments)
-	if err != nil {
-		return err
+	var parsed writeArguments
+	if isWriteKind(spec.kind) {
+		if err := spec.parseArguments(arguments, &parsed); err != nil {
+			return err
+		}
 	}
 	open := e.builder.getOpenBatch(len(names))
 	open.accesses = reserveCapacity(open.accesses, len(names))

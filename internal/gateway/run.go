@@ -26,27 +26,12 @@ type run struct {
 type registerState struct {
 	exists bool
 	value  []byte
-	expiry coordinator.Expiry
-}
-
-// operationInput holds the arguments of the operation that answers a run.
-type operationInput struct {
-	kind coordinator.Kind
-	writeArguments
-}
-
-// getInput returns the arguments with which a runs alone.
-func (a *access) getInput() operationInput {
-	if a.kind.IsTimestamped() {
-		return operationInput{a.kind, writeArguments{value: a.value, timestamp: a.timestamp, expiry: a.expiry}}
-	}
-	return operationInput{a.kind, writeArguments{value: a.value, timestamp: a.batch.invocationTime, expiry: a.expiry}}
 }
 
 func (s *registerState) applyAccess(applied *access) {
 	switch applied.kind {
 	case coordinator.KindPut:
-		*s = registerState{exists: true, value: applied.value, expiry: applied.expiry.CountFrom(applied.batch.invocationTime)}
+		*s = registerState{exists: true, value: applied.value}
 	case coordinator.KindDelete:
 		*s = registerState{}
 	case coordinator.KindCreate:
@@ -55,27 +40,29 @@ func (s *registerState) applyAccess(applied *access) {
 	}
 }
 
-// planRun returns the longest run that starts at first, and the inputs of its operation.
-func planRun(first *access) (run, operationInput) {
+// planRun returns the longest run that starts at first, and the inputs of its operation. source has the value and the
+// expiry.
+func planRun(first *access) (planned run, kind coordinator.Kind, source *access, timestamp uint64) {
 	switch first.kind {
 	case coordinator.KindPut:
 		return planPutRun(first)
 	case coordinator.KindPutAt, coordinator.KindDeleteAt:
-		return run{first: first, last: first, queueEnd: findTimestampedQueueEnd(first)}, first.getInput()
+		planned = run{first: first, last: first, queueEnd: findTimestampedQueueEnd(first)}
+		return planned, first.kind, first, first.timestamp
 	default:
 		last := first
 		for last.next != nil && (last.next.kind == first.kind ||
 			(first.kind == coordinator.KindGet && last.next.kind == coordinator.KindExists)) {
 			last = last.next
 		}
-		return run{first: first, last: last}, operationInput{first.kind, last.getInput().writeArguments}
+		return run{first: first, last: last}, first.kind, first, last.batch.invocationTime
 	}
 }
 
 // planPutRun ends the run at the last access after which the name exists. A Delete may be refused for space (R5), so it
 // cannot stand for the Puts before it. Only the stored version has a timestamp, so no write follows a read of that.
-func planPutRun(first *access) (run, operationInput) {
-	planned, stored := run{first: first, last: first}, first
+func planPutRun(first *access) (planned run, kind coordinator.Kind, stored *access, timestamp uint64) {
+	planned, stored = run{first: first, last: first}, first
 	state, lastWrite := registerState{exists: true, value: first.value}, first
 	isTimestampRead := false
 	for next := first.next; next != nil && lastWrite.determinesResult(next); next = next.next {
@@ -92,7 +79,7 @@ func planPutRun(first *access) (run, operationInput) {
 		}
 	}
 	// After a Delete and a Create, stored is the Delete, whose arguments are those of an empty value.
-	return planned, operationInput{coordinator.KindPut, stored.getInput().writeArguments}
+	return planned, coordinator.KindPut, stored, stored.batch.invocationTime
 }
 
 // takeWhile returns the first access of r, and those after it up to the first for which isIncluded is false.
@@ -126,44 +113,49 @@ func (a *access) isOverdue(now uint64) bool { return a.expiry > 0 && uint64(a.ex
 
 // setResults completes the accesses of r from its ended operation.
 func (r run) setResults(operation *coordinator.Operation) {
-	state, err := registerState{exists: operation.Found, value: operation.Value, expiry: operation.Expiry}, operation.Err
+	state, err := registerState{exists: operation.Found, value: operation.Value}, operation.Err
 	if operation.Kind == coordinator.KindLookup && err == nil {
 		state.value, err = json.Marshal(operation.Location())
 	}
-	if operation.Expiry != 0 && r.first != r.last && operation.Kind == coordinator.KindPut {
-		r.findStoredPut().expiry = operation.Expiry // The operation has converted a TTL to the stored deadline.
-	}
 	for current := r.first; ; current = current.next {
 		current.isDone, current.isFound, current.err = true, state.exists, err
-		switch {
-		case err != nil || !state.exists || isWriteKind(current.kind):
-		case current.kind == coordinator.KindExists && operation.Kind != coordinator.KindGet:
-			current.expiry = state.expiry
-		default: // An Exists that ends the run of a Get needs the value too, because it owns that memory.
-			current.value, current.expiry = state.value, state.expiry
-			current.timestamp = abd.GetVersionTime(operation.Counter())
+		// An Exists that ends the run of a Get needs the value too, because it owns that memory.
+		hasResult := operation.Kind == coordinator.KindGet || current.kind == coordinator.KindGet ||
+			current.kind == coordinator.KindLookup
+		if err == nil && state.exists && hasResult {
+			current.value = state.value
 			prefetch.Bytes(state.value)
 			if r.first.kind == coordinator.KindPut { // The batch of the Put may be released first.
 				current.value = current.batch.retainValue(state.value)
 			}
 		}
+		if current.needsTimestamp {
+			current.timestamp = abd.GetVersionTime(operation.Counter())
+		} else if current.kind == coordinator.KindExists {
+			current.expiry = operation.Expiry
+		}
 		if current == r.last {
-			return
+			break
 		}
 		state.applyAccess(current)
 	}
+	if r.first != r.last && r.first.kind == coordinator.KindPut {
+		r.setReplacedDeadlines()
+	}
 }
 
-// findStoredPut returns the last Put of r, which starts with one.
-func (r run) findStoredPut() *access {
-	stored := r.first
-	for current := r.first; current != r.last; {
-		current = current.next
-		if current.kind == coordinator.KindPut {
-			stored = current
+// setReplacedDeadlines corrects the deadline of each Exists that precedes the last overwrite in the run of a Put.
+func (r run) setReplacedDeadlines() {
+	replaced := r.first
+	for current := r.first.next; current != r.last.next; current = current.next {
+		if !current.kind.IsOverwrite() {
+			continue
 		}
+		for read := replaced.next; read != current; read = read.next {
+			read.expiry = replaced.expiry.CountFrom(replaced.batch.invocationTime)
+		}
+		replaced = current
 	}
-	return stored
 }
 
 func isWriteKind(kind coordinator.Kind) bool { return !kind.IsRead() }

@@ -172,7 +172,7 @@ func (s *scheduler) finishRefusedRun(ended run, operation *coordinator.Operation
 	}
 	if first := ended.first; !isRefused(first) {
 		open := s.calls.getOpenCall(first, options.fullDeadline)
-		open.addOperation(run{first: first, last: first}, first.getInput())
+		open.addOperation(run{first: first, last: first}, first.kind, first, first.batch.invocationTime)
 		return
 	}
 	s.finishRun(ended.takeWhile(isRefused), operation)
@@ -240,7 +240,7 @@ func (s *scheduler) resumeReads(accesses []access) bool {
 	first := &accesses[0]
 	first.isRunnable = false
 	due := s.calls.getOpenCall(first, s.clock.computeDeadline())
-	due.addOperation(run{first: first, last: first}, first.getInput())
+	due.addOperation(run{first: first, last: first}, coordinator.KindGet, first, 0)
 	due.hasReservation = true
 	due.reservedBytes.Add(register.MaxValueBytes)
 	s.calls.submitCalls()

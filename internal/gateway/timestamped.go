@@ -77,7 +77,7 @@ func (s *scheduler) continueTimestampedQueue(stored, queueEnd *access) {
 	}
 	remainder := run{first: lastAnswered.next, last: queueEnd}
 	open := s.calls.getOpenCall(remainder.first, s.clock.computeDeadline())
-	open.addOperation(remainder, newest.getInput())
+	open.addOperation(remainder, newest.kind, newest, newest.timestamp)
 }
 
 // setTimestampedResults completes a run whose first access is a PutAt that has taken effect.
