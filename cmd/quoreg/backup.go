@@ -15,15 +15,16 @@ import (
 )
 
 type backupResult struct {
-	RecordCount int64  `json:"record_count"`
-	FileBytes   int64  `json:"file_bytes"`
-	Checksum    string `json:"checksum"`
+	RecordCount          int64  `json:"record_count"`
+	FileBytes            int64  `json:"file_bytes"`
+	Checksum             string `json:"checksum"`
+	OmittedDeadlineCount int64  `json:"omitted_deadline_count,omitempty"`
 }
 
 func newBackupResult(summary backup.Summary) backupResult {
 	return backupResult{
 		RecordCount: summary.RecordCount, FileBytes: summary.FileBytes,
-		Checksum: hex.EncodeToString(summary.Checksum[:]),
+		Checksum: hex.EncodeToString(summary.Checksum[:]), OmittedDeadlineCount: summary.OmittedDeadlineCount,
 	}
 }
 
@@ -46,6 +47,10 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	result, err := file.writeRecords(ctx, "Backing up", bulk.NewBackupSource(cluster))
 	if err != nil {
 		return err
+	}
+	if result.OmittedDeadlineCount > 0 {
+		fmt.Fprintf(os.Stderr, "Notice: --format-version=%d omits the deadlines of %s, which a restore makes permanent.\n",
+			c.FormatVersion, formatCount(result.OmittedDeadlineCount, "record"))
 	}
 	return c.writeResult(file.getResultOutput(), result, func(output io.Writer) { file.printSummary(output, result) })
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -97,6 +98,25 @@ func (t *timestamp) UnmarshalText(text []byte) error {
 			text)
 	}
 	*t = timestamp(parsed)
+	return nil
+}
+
+// timeToLive is a positive duration that may begin with a whole number of days, such as 30s, 7d or 1d12h.
+type timeToLive time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *timeToLive) UnmarshalText(text []byte) error {
+	remainder, days := strings.ToLower(strings.TrimSpace(string(text))), uint64(0)
+	var daysErr error
+	if daysText, rest, hasDays := strings.Cut(remainder, "d"); hasDays {
+		days, daysErr = strconv.ParseUint(daysText, 10, 16)
+		remainder = cmp.Or(rest, "0")
+	}
+	duration, err := time.ParseDuration(remainder)
+	*t = timeToLive(time.Duration(days)*24*time.Hour + duration) // An overflow is negative.
+	if daysErr != nil || err != nil || duration < 0 || *t <= 0 {
+		return fmt.Errorf("invalid TTL %q: expected a positive duration with a unit, such as 500ms, 30s, 1h or 7d", text)
+	}
 	return nil
 }
 

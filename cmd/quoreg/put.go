@@ -14,17 +14,14 @@ import (
 
 type putCommand struct {
 	nameArgument
-	Value rawArgument    `arg:"" help:"Value of at most 1 MiB, or - to read it from stdin. Precede one that begins with a hyphen by --."`
-	At    *timestamp     `placeholder:"TIME" help:"Version of the value, in RFC 3339 or Unix microseconds. Exits with 6 if the name holds a later one."`
-	TTL   *time.Duration `name:"ttl" env:"-" placeholder:"DURATION" help:"Let the value expire this long after the write, or after the time of --at."`
+	Value rawArgument `arg:"" help:"Value of at most 1 MiB, or - to read it from stdin. Precede one that begins with a hyphen by --."`
+	At    *timestamp  `placeholder:"TIME" help:"Version of the value, in RFC 3339 or Unix microseconds. Exits with 6 if the name holds a later one."`
+	TTL   timeToLive  `name:"ttl" env:"-" placeholder:"DURATION" help:"Let the value expire this long after the write, or after the time of --at. Examples: 30s, 7d."`
 	clientFlags
 }
 
 // Validate is called by kong after parsing.
 func (c *putCommand) Validate() error {
-	if c.TTL != nil && *c.TTL <= 0 {
-		return fmt.Errorf("--ttl=%v: expected a positive duration; without --ttl, the value does not expire", *c.TTL)
-	}
 	if c.At != nil && time.Time(*c.At).IsZero() { // Entry.Timestamp would take it for none.
 		return errors.New("--at is in the year 1, expected a time since 2001")
 	}
@@ -32,10 +29,7 @@ func (c *putCommand) Validate() error {
 }
 
 func (c *putCommand) Run(ctx context.Context) (err error) {
-	entry := quoreg.Entry{Name: string(c.Name), Value: []byte(c.Value)}
-	if c.TTL != nil {
-		entry.TTL = *c.TTL
-	}
+	entry := quoreg.Entry{Name: string(c.Name), Value: []byte(c.Value), TTL: time.Duration(c.TTL)}
 	if c.At != nil {
 		entry.Timestamp = time.Time(*c.At)
 	}

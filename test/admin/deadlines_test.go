@@ -39,6 +39,7 @@ func TestCopiesKeepDeadlines(t *testing.T) {
 		t.Fatalf("scan = %q, expected three records with two deadlines", expected)
 	}
 	backupPath, salvagePath, linesPath := directory+"/backup", directory+"/salvage", directory+"/lines"
+	source.requireExit(0, "omits the deadlines of 2 records", "backup", backupPath, "--format-version=2")
 	source.requireExit(0, "Wrote 3 records", "backup", backupPath)
 	source.requireExit(0, "Wrote ", "salvage", salvagePath)
 	source.requireSuccess(os.WriteFile(linesPath, []byte(source.listSortedLines("restore", backupPath, "--print")), 0o600))
@@ -82,12 +83,18 @@ func TestValuesThatExpiredSinceTheBackupStayAbsent(t *testing.T) {
 	c.requireExit(6, "superseded", "put", "stamped", "late", "--at", fmt.Sprint(timestamp-1))
 }
 
-func TestPutRefusesAnInvalidTTL(t *testing.T) {
+func TestPutParsesItsTTL(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{})
-	for _, ttl := range []string{"0", "0s", "-1s", "30", "", "soon"} {
+	for _, ttl := range []string{"0", "0s", "-1s", "30", "", "soon", "0d", "1d-1h", "1.5d", "65535d1000000h"} {
 		c.requireExit(2, "--ttl", "put", "a", "1", "--ttl="+ttl)
 	}
 	c.requireExit(2, "2001", "put", "a", "1", "--at=0001-01-01T00:00:00Z")
 	c.requireExit(4, "", "get", "a")
+	timestamp := time.Now().UnixMicro()
+	for ttl, expected := range map[string]int64{" 7D\r\n": 7 * 86400e6, "1d12h": 36 * 3600e6, "90m": 5400e6} {
+		timestamp++
+		c.requireExit(0, "", "put", "a", "1", "--ttl="+ttl, "--at", fmt.Sprint(timestamp))
+		c.requireExit(0, fmt.Sprintf(`"deadline":%d}`, timestamp+expected), "get", "a", "--json")
+	}
 }

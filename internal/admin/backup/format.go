@@ -66,6 +66,8 @@ type Summary struct {
 	Checksum    [sha256.Size]byte
 	// Floor is the time below which timestamps had expired in the source, including those of its reclaimed tombstones.
 	Floor uint64
+	// OmittedDeadlineCount counts the deadlines that the format lacks. It is known only to the writer.
+	OmittedDeadlineCount int64
 }
 
 // checksummer is an io.Writer that computes the Summary of a file.
@@ -104,6 +106,9 @@ func (f Format) Write(
 	err := source(ctx, func(record bulk.Record) error {
 		buffer = f.appendEntry(buffer, record)
 		sum.countRecord(record)
+		if f < Format3 && record.Deadline != 0 {
+			sum.OmittedDeadlineCount++
+		}
 		if len(buffer) < bufferBytes {
 			return nil
 		}
