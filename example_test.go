@@ -30,6 +30,23 @@ func Example() {
 	// Output: 52.52,13.40
 }
 
+// A driver that stops reporting becomes absent after the TTL of its last report.
+func ExampleClient_PutEntry() {
+	ctx, client := context.Background(), dialExampleCluster()
+	defer client.Close()
+
+	report := quoreg.Entry{Name: "driver/8", Value: []byte("free"), Timestamp: time.Now(), TTL: time.Hour}
+	if err := client.PutEntry(ctx, report); err != nil {
+		log.Fatal(err)
+	}
+	entry, err := client.GetEntry(ctx, "driver/8")
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("%s for %v\n", entry.Value, entry.Deadline.Sub(entry.Version))
+	// Output: free for 1h0m0s
+}
+
 // A failed write was not applied, unless its error matches ErrUnknownOutcome.
 func ExampleClient_Put() {
 	client := dialExampleCluster()
