@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -31,20 +32,16 @@ func NewLogOptions(runtime platform.Runtime, hostDirectory string) hostlog.Optio
 	}
 }
 
-// prefetchLog returns when hostlog.Prefetch has run for node. One call serves all nodes that are stopped at that time.
+// prefetchLog returns when hostlog.Prefetch has run for node. One call serves all nodes that are stopped when it ends.
 func (s *Supervisor) prefetchLog(ctx context.Context, node *childState) {
 	s.prefetchMutex.Lock()
 	defer s.prefetchMutex.Unlock()
 	if node.isPrefetched.Load() {
 		return
 	}
-	var stopped []*childState
 	var names []string
-	for _, child := range s.children {
-		// Neither the relay nor a node whose directory has been erased replays the log.
-		if child.pid.Load() == 0 && !child.isPrefetched.Load() && child.hasDirectory() {
-			stopped, names = append(stopped, child), append(names, filepath.Base(child.DataDirectory))
-		}
+	for _, child := range s.listUnprefetchedNodes() {
+		names = append(names, filepath.Base(child.DataDirectory))
 	}
 	options, startTime := NewLogOptions(platform.System{}, filepath.Dir(node.DataDirectory)), time.Now()
 	readBytes, err := hostlog.Prefetch(ctx, options, names)
@@ -57,9 +54,16 @@ func (s *Supervisor) prefetchLog(ctx context.Context, node *childState) {
 		s.config.Logger.Info("host log was read", "bytes", readBytes,
 			"duration", time.Since(startTime).Round(time.Millisecond))
 	}
-	for _, child := range stopped {
+	for _, child := range s.listUnprefetchedNodes() { // Those that have exited meanwhile need the same files.
 		child.isPrefetched.Store(true)
 	}
+}
+
+// listUnprefetchedNodes omits the relay and the nodes whose directories have been erased, which replay no log.
+func (s *Supervisor) listUnprefetchedNodes() []*childState {
+	return slices.DeleteFunc(slices.Clone(s.children), func(child *childState) bool {
+		return child.pid.Load() != 0 || child.isPrefetched.Load() || !child.hasDirectory()
+	})
 }
 
 // RemoveLogIfUnused is hostlog.RemoveIfUnused for the log below hostDirectory, whose nodes have stopped.
