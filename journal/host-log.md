@@ -23,7 +23,7 @@ Forty nodes that each read 450 MB would need 13 s. On this disk:
 | Option | Result |
 |---|---|
 | The supervisor or the relay divides the log | Not built. A node could not start alone. |
-| Reads through the page cache | Not built. R21 excludes it, and cached pages slow the relay's direct writes. |
+| Reads through the page cache | Added [later](#a-hosts-restart). I had thought that R21 excludes it. |
 | An index at the end of each file | Not built. The last file of a run has none, so each node would read up to 32 MiB. |
 | **Each entry locates the previous one, and the marker the last** | Kept. The pointers are also the chain that shows damage. |
 
@@ -79,7 +79,7 @@ zeros, which would double the writes while the log grows.
 
 ## Costs
 
-A start after a crash reads scattered entries, and a clean stop copies the live records and removes the files.
+In the first version, a start after a crash read scattered entries, and a clean stop copied the live records and removed the files.
 
 | Case, under load | 0.4.0 | With the log |
 |---|---|---|
@@ -89,12 +89,12 @@ A start after a crash reads scattered entries, and a clean stop copies the live 
 | A host of 8 nodes on 5 cores is killed: time until it is ready | 1.65 to 1.67 s | 1.58 to 2.11 s |
 | The same host stops cleanly and starts | 1.61 to 1.80 s | 1.27 to 1.95 s |
 
-The third row is open. Five hosts share this disk, and the 160,000 small reads of replay keep it 85 to 96% busy. Replay takes 120 ms of CPU time per
+Five hosts share this disk, and the 160,000 small reads of replay kept it 85 to 96% busy. Replay took 120 ms of CPU time per
 node, half of it in those reads. The supervisor counted I/O wait as idle time, so it started all nodes within 2 s, and their recoveries overlapped.
 
 It now counts I/O wait as busy. In one run of each, with other jobs on the machine, that p99 went from 1,520 and 760 ms to 160 and 196, against 61 and 104 for
 0.4.0. The nodes served after 4.7 s instead of 3.4, against 4.6. The pacer delays all starts together by at most 4 s; a host with a disk of its own was not
-measured. Not tried: to read the log once through the page cache, with a direct read before any evidence.
+measured.
 
 ## Two promises that the first version weakened
 
@@ -117,3 +117,35 @@ only within a second.
 
 The relay checks the directories, with one `statx` per entry, because it runs them in a row with warm caches and a node's cycle must not block. inotify
 would need one call per cycle, but misses a mount over the directory.
+
+## A host's restart
+
+`bench acceptance --faults kill,roll` had a write p99 of 136 ms after a kill, and 1,200 ms during a rolling restart. A timeline of the disk showed three causes:
+40,000 to 50,000 reads per second for 4 s, 40 evacuations at once, and up to 1.5 s in which a write took 10 to 80 ms, because the volume discarded
+the log's files that a clean stop had removed.
+
+A benchmark ran four writers like the relay's, with 172 KiB and a marker every 2.3 ms, beside each kind of background work. Without any, a commit took 0.97 ms.
+
+| Background work | Its speed | Commit, p50 / p90 in ms |
+|---|---|---|
+| One read of 128 KiB at a time, into the page cache | 520 MB/s | 1.2 / 1.5 |
+| **The same with 256 KiB** | 670 MB/s | 1.5 / 1.8 |
+| The same with 1 MiB | 830 MB/s | 1.9 / 2.5 |
+| 256 KiB, each followed by a pause of its duration | 290 MB/s | 1.1 / 1.4 |
+| 40 evacuations without a pause | 1,630 MB/s | 5.6 / 6.9 |
+| The same with a fixed pause of 20 ms per step | 390 MB/s | 0.9 / 4.0 to 5.6 |
+| Discards of 1, 4 and 32 MiB | | Slowest: 1.4, 12 and 10 |
+
+A fixed pause fails, because the nodes fall into step. A pause in proportion to the number of nodes would slow a single evacuation 40 times, and a lock
+would let a paused node stop the others. The nodes therefore reserve intervals on one shared word.
+
+| Change, one run at full size | Before | After |
+|---|---|---|
+| The supervisor reads the log once: disk reads while two hosts start | 160,000 in 4 s | 3,500 in 1.2 s, and about 6,000 of segments and headers |
+| The same: replay of one node | 0.33 to 0.85 s | 0.045 to 0.12 s |
+| Evacuations share a schedule: mean duration of a disk write while a host stops | 0.5 to 0.6 ms for 0.6 s | 0.1 to 0.2 ms for 1.0 s |
+| A clean stop keeps the files: the worst such mean over 0.2 s | 19 ms | 0.3 ms |
+| The last two together: write p99 of the rolling restart's worst second | 1,180 ms | 162 ms |
+
+The first version of the read ran only when the supervisor started, and so missed the case in which it restarts all its children. Reads through the page cache
+without it gained nothing. What remains of that p99 is CPU time: transfers, the copies of mirrors, and TLS handshakes.
