@@ -30,6 +30,9 @@ const (
 	// because a recovery replaces the records of several segments at once.
 	minRecyclableCount = preparedSegmentCount + 1
 	maxRecyclableCount = 8
+	// maxSurplusFileCount bounds the further files that a store removes at one per volumePollInterval. It covers the
+	// files of a table that has grown to 32 times its size.
+	maxSurplusFileCount = 12
 
 	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction
 	// starts.

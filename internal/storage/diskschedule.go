@@ -34,12 +34,13 @@ func OpenDiskSchedule(memory platform.SharedMemory, name string) (DiskSchedule, 
 	return DiskSchedule{(*atomic.Uint64)(unsafe.Pointer(&content[0]))}, nil
 }
 
-// reserveWrite returns the earliest start, on the clock of runtime.Now, of a write that takes about duration.
-func (s DiskSchedule) reserveWrite(runtime platform.Runtime, duration time.Duration) (startTime time.Duration) {
+// reserveWrite returns the earliest start, on the clock of runtime.Now, of a write that takes about duration. If all
+// nodes pass the same concurrency, that is the mean number of their writes in progress.
+func (s DiskSchedule) reserveWrite(runtime platform.Runtime, duration time.Duration, concurrency uint64) time.Duration {
 	if s.endTime == nil {
 		return 0
 	}
-	interval := uint64(min(duration, maxScheduledWriteDuration) / scheduledWriteCount)
+	interval := uint64(min(duration, maxScheduledWriteDuration)) / concurrency
 	for {
 		previous := s.endTime.Load()
 		now := runtime.WallClock()
@@ -47,12 +48,5 @@ func (s DiskSchedule) reserveWrite(runtime platform.Runtime, duration time.Durat
 		if s.endTime.CompareAndSwap(previous, start+interval) {
 			return runtime.Now() + time.Duration(start-now)
 		}
-	}
-}
-
-// awaitWrite returns at the start of a write that takes about duration.
-func (s DiskSchedule) awaitWrite(runtime platform.Runtime, duration time.Duration) {
-	if delay := s.reserveWrite(runtime, duration) - runtime.Now(); delay > 0 {
-		platform.Sleep(runtime, delay)
 	}
 }

@@ -135,7 +135,7 @@ func (c *committer) startEvacuation(spanCount int) {
 	c.evacuation = evacuation{
 		spanCount: spanCount, pass: table.CompactionPass{Through: log.spans[spanCount-1].generation},
 		stepPartitionCount: int(partitionCount*scanStepRecordCount/(stats.RecordCount+stats.TombstoneCount+1)) + 1,
-		stepTime:           store.options.DiskSchedule.reserveWrite(store.runtime, firstWriteDuration),
+		stepTime:           store.options.DiskSchedule.reserveWrite(store.runtime, firstWriteDuration, scheduledWriteCount),
 	}
 }
 
@@ -167,7 +167,11 @@ func (c *committer) finishEvacuationStep(written writtenBatch, copiedBytes int) 
 	}
 	e.hasStep = false
 	if !e.pass.IsComplete() {
-		e.stepTime = store.options.DiskSchedule.reserveWrite(store.runtime, written.syncDuration)
+		concurrency := uint64(scheduledWriteCount)
+		if e.isUrgent {
+			concurrency = urgentWriteCount
+		}
+		e.stepTime = store.options.DiskSchedule.reserveWrite(store.runtime, written.syncDuration, concurrency)
 	}
 	c.nextBulkTime = store.runtime.Now() + max(evacuationPause, c.policy.ComputeBulkPause(written.getSync()))
 	c.compactor.lastCleanupOrdinal = c.active.ordinal + preparedSegmentCount

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -205,5 +206,34 @@ func TestUnusedFilesOfTheLogShrinkGradually(t *testing.T) {
 				t.Fatalf("the log keeps %v, expected no file", host.listLogFiles())
 			}
 		}
+	})
+}
+
+func TestNodeOnASharedDiskRemovesOneSegmentPerSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newVirtualClockHarness(t, 1)
+		h.options.NodesPerDisk, h.options.MinSegmentBytes, h.options.MaxSegmentBytes = 2, 16<<10, 1<<20
+		h.restartStore()
+		var removalCount atomic.Int64
+		h.disk.SetHook(func(kind vfstest.OperationKind, path string) error {
+			if kind == vfstest.OperationRemove && strings.Contains(path, segmentNamePrefix) {
+				removalCount.Add(1)
+			}
+			return nil
+		})
+		synctest.Wait()
+		for index := range 3 * 30 { // The first round leaves small files, which the later ones compact.
+			h.requireSuccess(h.commitRequests(h.makeRecord(fmt.Sprint("name/", index%30), 0, 4000)))
+		}
+		h.requireSuccess(h.store.Close())
+		h.restartStore()
+		time.Sleep(volumePollInterval / 2)
+		initialCount := removalCount.Load()
+		time.Sleep(time.Minute)
+		if initialCount > 2 || removalCount.Load() < initialCount+3 {
+			t.Errorf("the node removed %d segments at once and %d in a minute, expected at most 2 and then at least 3 more",
+				initialCount, removalCount.Load())
+		}
+		h.restartStore()
 	})
 }

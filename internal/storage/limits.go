@@ -84,14 +84,13 @@ const (
 // Limits of a DiskSchedule.
 const (
 	// scheduledWriteCount is the mean number of background writes that a host has in progress. One leaves an idle disk
-	// unused half of the time, and each further one adds about 0.4 ms to a commit.
+	// unused half of the time, and each further one adds about 0.4 ms to a commit. A stop uses urgentWriteCount.
 	scheduledWriteCount = 2
+	urgentWriteCount    = 3
 	// firstWriteDuration is the estimate for the first step of an evacuation. Later ones use that of the previous step,
 	// up to maxScheduledWriteDuration, above which the disk has stalled.
 	firstWriteDuration        = time.Millisecond
 	maxScheduledWriteDuration = 10 * time.Millisecond
-	// removalDuration is the time for which the disk discards the blocks of a segment of a few MiB, and the sync after it.
-	removalDuration = 3 * time.Millisecond
 	// maxScheduleDelay lets each of 1,000 nodes write once. It also bounds the effect of a step of the wall clock.
 	maxScheduleDelay = 500 * time.Millisecond
 )

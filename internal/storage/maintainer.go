@@ -29,6 +29,8 @@ type maintainer struct {
 	// recyclable and obsoleteFileNames hold files that the durable manifest does not list.
 	recyclable        []*segment
 	obsoleteFileNames []string
+	// surplusFileNames become obsolete at one per poll.
+	surplusFileNames []string
 
 	lastGeneration  uint64
 	lastOrdinal     uint64
@@ -88,6 +90,12 @@ func (m *maintainer) pollDirectory() error {
 		m.store.mutex.Unlock()
 		m.keepRecyclableFiles(nil, segmentBytes)
 	}
+	removedCount := len(m.surplusFileNames)
+	if current := m.store.getUsage(); !current.isSpaceScarce() {
+		removedCount = min(removedCount, 1)
+	}
+	m.obsoleteFileNames = append(m.obsoleteFileNames, m.surplusFileNames[:removedCount]...)
+	m.surplusFileNames = m.surplusFileNames[removedCount:]
 	m.store.updateState(func() { m.store.usage.isVolumeFull = false })
 	return m.cleanDirectory()
 }
@@ -211,7 +219,8 @@ func (m *maintainer) publishSegments(segmentBytes int64) error {
 }
 
 // keepRecyclableFiles divides unlisted and recyclable into the files that are worth reusing and obsolete ones. Removing
-// a segment can stall the commits of every node on a volume that discards freed blocks, for 10 to 100 ms.
+// a segment can stall the commits of every node on a volume that discards freed blocks, for 10 to 100 ms. A node that
+// shares its disk and has space to spare therefore spreads the removals over time.
 func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64) {
 	m.store.mutex.Lock()
 	// The listed files would grow by spareBytes before compaction has to start.
@@ -226,6 +235,7 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 	unused := slices.Concat(m.recyclable, unlisted)
 	m.recyclable = nil
 	maxCount := min(minRecyclableCount+int(max(spareBytes, 0)/segmentBytes), maxRecyclableCount)
+	defersRemovals := m.store.options.NodesPerDisk > 1 && !current.isSpaceScarce()
 	for _, file := range unused {
 		hasSimilarSize := 3*file.fileBytes >= 2*segmentBytes && 2*file.fileBytes <= 3*segmentBytes
 		// Another program may take the space of a removed file, so a file of any size is kept while it is needed.
@@ -233,13 +243,17 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 			(current.isVolumeNearlyFull() && len(m.listed)+len(m.recyclable) < minRetainedFileCount)
 		isUsable := !file.isUntrusted && file.fileBytes >= current.computeMinFileBytes() &&
 			!current.isOversized(file.fileBytes)
-		if isUsable && (isNeeded || (hasSimilarSize && len(m.recyclable) < maxCount)) {
+		switch {
+		case isUsable && (isNeeded || (hasSimilarSize && len(m.recyclable) < maxCount)):
 			missingBytes -= file.fileBytes
 			m.recyclable = append(m.recyclable, file)
-			m.lastGeneration = max(m.lastGeneration, file.fileNumber) // A new file must get another number.
-		} else {
+		case isUsable && defersRemovals && len(m.surplusFileNames) < maxSurplusFileCount:
+			m.surplusFileNames = append(m.surplusFileNames, file.fileName())
+		default:
 			m.obsoleteFileNames = append(m.obsoleteFileNames, file.fileName())
+			continue
 		}
+		m.lastGeneration = max(m.lastGeneration, file.fileNumber) // A new file must get another number.
 	}
 }
 
@@ -365,7 +379,6 @@ func (m *maintainer) removeObsoleteFiles() error {
 		return nil
 	}
 	for _, name := range m.obsoleteFileNames {
-		m.store.options.DiskSchedule.awaitWrite(m.store.runtime, removalDuration)
 		if err := m.store.directory.removeFile(name); err != nil {
 			return err
 		}
