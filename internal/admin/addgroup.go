@@ -49,6 +49,9 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 			err = errors.Join(err, describeGroupsInUse(s.connection.Directory(), options.Addresses, nodes))
 		}
 	}()
+	if err := checkExpirySupport(s.connection.Directory(), nodes); err != nil {
+		return result, err
+	}
 	if err := c.repairAbandonedGroups(ctx, s, nodes, options.DryRun); err != nil {
 		return result, err
 	}
@@ -209,4 +212,15 @@ func checkExtension(extended *directory.Directory, groups []directory.GroupManif
 
 func newAddressInUseError(address string, group directory.GroupID) error {
 	return fmt.Errorf("%s is already the address of a member of group %v", address, group)
+}
+
+// checkExpirySupport refuses nodes that could not receive the shards of a cluster that has used a TTL (R33).
+func checkExpirySupport(current *directory.Directory, nodes []wire.NodeStatus) error {
+	for _, node := range nodes {
+		if !node.SupportsExpiry && current.IsExpiryEnabled() {
+			return fmt.Errorf("%w, and %s runs %s; the cluster has used one", cluster.ErrExpiryUnsupported,
+				node.Address, node.Version)
+		}
+	}
+	return nil
 }

@@ -34,6 +34,7 @@ func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() hi
 				float64(status.ServingMemberCount-status.UnusableMemberCount-quorum.Size))
 		}
 		s.addGauge("node_records", "Names that exist.", float64(status.RecordCount))
+		s.addGauge("node_expiring_records", "Existing names with a deadline.", float64(status.ExpiringCount))
 		s.addGauge("node_tombstones", "Deleted names.", float64(status.TombstoneCount))
 		s.addGauge("node_record_bytes", "Size of the records and tombstones.", float64(status.RecordBytes))
 		s.addCounter("node_recovery_received_bytes_total", "Bytes received in recovery.",

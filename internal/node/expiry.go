@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -75,10 +76,12 @@ func (e *expirer) runPass() (pause time.Duration) {
 }
 
 func (e *expirer) addName(name []byte) {
-	e.call.Operations = append(e.call.Operations, coordinator.Operation{Kind: coordinator.KindExists, Name: string(name)})
+	read := coordinator.Operation{Kind: coordinator.KindExists, Name: string(name)}
+	e.call.Operations = append(e.call.Operations, read)
 }
 
-// readNames reads the added names if there are at least minCount. After a failure it discards them.
+// readNames reads the added names if there are at least minCount. After a failure it discards them. It then pauses
+// while the stores of clients are delayed.
 func (e *expirer) readNames(minCount int) {
 	if len(e.call.Operations) < minCount {
 		return
@@ -105,6 +108,7 @@ func (e *expirer) readNames(minCount int) {
 			}
 		}
 	}
+	platform.Sleep(runtime, pacing.ComputeBackgroundPause(e.node.storeLatency.getExcess(runtime.Now())))
 	e.lastReadTime = runtime.Now()
 	e.readDuration += e.lastReadTime - startTime
 }

@@ -59,10 +59,8 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		n.hotNames.sample(scratch.queries[:count], snapshot.Directory, n.config.Runtime)
 	}
 	if r.header.Flags&wire.FlagKnowsExpiry == 0 {
-		var hiddenCount int
-		scratch.answers, hiddenCount = wire.HideExpiry(scratch.answers)
-		if hiddenCount > 0 && hiddenCount == entryCount { // Only a refusal can tell the client the reason.
-			return wire.ErrExpiryUnknown
+		if err := n.hideExpiry(scratch, entryCount); err != nil {
+			return err
 		}
 	}
 	n.queryFrameCount.Add(1)
@@ -86,6 +84,21 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		}
 	}
 	r.reply(snapshot, wire.StatusOK, scratch.answers)
+	return nil
+}
+
+// hideExpiry adapts the answers in scratch to a client without R33. If none remains, a refusal spares that client the
+// directory syncs that follow a mismatch.
+func (n *Node) hideExpiry(scratch *queryScratch, entryCount int) error {
+	var hiddenCount int
+	scratch.answers, hiddenCount = wire.HideExpiry(scratch.answers)
+	if hiddenCount == 0 {
+		return nil
+	}
+	n.config.Logger.Warn("a client or gateway has to be upgraded", "error", wire.ErrExpiryUnknown)
+	if hiddenCount == entryCount {
+		return wire.ErrExpiryUnknown
+	}
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -22,6 +23,7 @@ var (
 	nameRateFlag    = flag.Int("names-per-second", 20_000, "rate at which names are created and deleted")
 	driverCountFlag = flag.Int("drivers", 50_000, "number of drivers, each with one operation per second")
 	groupCountFlag  = flag.Int("groups", 1, "number of groups")
+	ttlFlag         = flag.Duration("ttl", 0, "let the names of BenchmarkChurn expire after this time, and delete none")
 )
 
 // BenchmarkChurn creates and deletes names under a memory limit of 64 MiB per node, beside the load of quoreg bench.
@@ -50,6 +52,7 @@ func BenchmarkChurn(b *testing.B) {
 	fmt.Printf("%d batches were refused; the first group ran %d cycles\n",
 		refusalCount.Load(), c.getStatus().Groups[0].ReclamationCycleCount)
 	testkit.RequireNoError(b, err)
+	time.Sleep(*ttlFlag)
 	if result, err := c.RunCommand(b.Context(), "scan", "trip/"); result.Stdout != "" || err != nil {
 		b.Fatalf("scan of the deleted names = %.100q, %v, expected no name", result.Stdout, err)
 	}
@@ -59,15 +62,22 @@ func BenchmarkChurn(b *testing.B) {
 func (c *testCluster) churnNames(batchCount int, duration time.Duration, refusalCount *atomic.Int64) error {
 	batches, ctx := errgroup.WithContext(c.t.Context())
 	batches.SetLimit(64)
+	var expiry abd.Expiry
+	if *ttlFlag > 0 {
+		expiry = abd.ExpireAfter(uint64(ttlFlag.Microseconds()))
+	}
 	for batchIndex, startTime := 0, time.Now(); batchIndex < batchCount && ctx.Err() == nil; batchIndex++ {
 		time.Sleep(duration/time.Duration(batchCount)*time.Duration(batchIndex) - time.Since(startTime))
 		batches.Go(func() error {
-			_, err := c.runBatch(coordinator.KindPut, batchIndex)
+			_, err := c.runExpiringBatch(coordinator.KindPut, batchIndex, expiry)
 			deadline := time.Now().Add(testkit.Timeout)
 			for errors.Is(err, register.ErrNoSpace) && time.Now().Before(deadline) {
 				refusalCount.Add(1)
 				time.Sleep(time.Second)
-				_, err = c.runBatch(coordinator.KindPut, batchIndex)
+				_, err = c.runExpiringBatch(coordinator.KindPut, batchIndex, expiry)
+			}
+			if expiry != 0 {
+				return err
 			}
 			foundCount, deleteErr := c.runBatch(coordinator.KindDelete, batchIndex)
 			if err := errors.Join(err, deleteErr); err != nil || foundCount == namesPerBatch {

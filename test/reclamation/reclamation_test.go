@@ -16,6 +16,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/reclaimer"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -42,11 +43,19 @@ func startCluster(t testing.TB, options localcluster.Options) *testCluster {
 
 // runBatch runs one operation on each name of a batch. It returns the number of names that existed, and one error.
 func (c *testCluster) runBatch(kind coordinator.Kind, batchIndex int) (foundCount int, err error) {
+	return c.runExpiringBatch(kind, batchIndex, 0)
+}
+
+// runExpiringBatch is runBatch for writes with expiry.
+func (c *testCluster) runExpiringBatch(
+	kind coordinator.Kind, batchIndex int, expiry abd.Expiry,
+) (foundCount int, err error) {
 	done, value := make(chan struct{}), make([]byte, 100)
 	call := coordinator.Call{Done: func() { close(done) }}
 	for offset := range namesPerBatch {
 		name := fmt.Sprintf("trip/%09d", batchIndex*namesPerBatch+offset)
-		call.Operations = append(call.Operations, coordinator.Operation{Kind: kind, Name: name, Value: value})
+		operation := coordinator.Operation{Kind: kind, Name: name, Value: value, Expiry: expiry}
+		call.Operations = append(call.Operations, operation)
 	}
 	c.client.Submit(&call)
 	<-done

@@ -28,7 +28,9 @@ func TestCheckExpiry(t *testing.T) {
 			"unreported Create precedes": {put, unreportedCreate(11, 12), newGet("a", 13, 14), newMiss(15, 16)},
 			"Delete misses":              {put, newOperation(KindDelete, false, 11, 12)},
 			"unknown write expires":      {newPut("b", 1, 2), unknownPut, newMiss(11, 12)},
-			"repetition is superseded":   {putAt, newGet("a", 3, 4), setExpiry(newSupersededPutAt("a", 500, 11, 12), 10)},
+			"repetition is superseded": {
+				putAt, newGet("a", 3, 4), setExpiry(newSupersededPutAt("a", 500, 11, 12), 10),
+			},
 		},
 		ErrNotLinearizable: {
 			"expires early":               {put, newMiss(8, 9)},

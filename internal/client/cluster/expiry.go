@@ -15,15 +15,16 @@ import (
 )
 
 const (
-	// silentNodeTimeout is the time for which a check awaits the other nodes after the first quorum of answers. It leaves
-	// the first expiring write most of the default timeout of an operation.
+	// silentNodeTimeout is the time for which a check awaits the other nodes after the first quorum of answers. It
+	// leaves the first expiring write most of the default timeout of an operation.
 	silentNodeTimeout = 500 * time.Millisecond
 	// refusalLifetime is the time for which the result of a failed check refuses writes without a new check.
 	refusalLifetime = time.Second
 )
 
 // ErrExpiryUnsupported refuses an expiring write, as not applied, while a node runs release 0.4.0 or earlier (R33).
-var ErrExpiryUnsupported = fmt.Errorf("%w: a TTL needs a release after 0.4.0 on every node", register.ErrInvalidArgument)
+var ErrExpiryUnsupported = fmt.Errorf("%w: a TTL needs a release after 0.4.0 on every node",
+	register.ErrInvalidArgument)
 
 // expiryCheck is the state of EnableExpiry.
 type expiryCheck struct {

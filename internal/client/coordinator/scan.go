@@ -195,7 +195,9 @@ func (c *Coordinator) FinalizeTombstones(ctx context.Context, provisional []regi
 }
 
 // confirmEntries replaces each entry that is not confirmed with the result of a read of kind.
-func (c *Coordinator) confirmEntries(ctx context.Context, entries []transfer.Entry, kind Kind) ([]transfer.Entry, error) {
+func (c *Coordinator) confirmEntries(
+	ctx context.Context, entries []transfer.Entry, kind Kind,
+) ([]transfer.Entry, error) {
 	signal := c.config.Runtime.NewSignal()
 	call, confirmed := Call{Done: signal.Notify}, entries[:0]
 	for _, entry := range entries {

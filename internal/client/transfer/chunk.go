@@ -58,7 +58,8 @@ func ReadChunk(
 		for _, reply := range replies[:quorum.Size] {
 			chunk.LastHash = min(chunk.LastHash, reply.Message.LastHash)
 			chunk.StoreDelay = max(chunk.StoreDelay, reply.Message.StoreDelay)
-			chunk.LowestClock, chunk.HighestClock = min(chunk.LowestClock, reply.Clock), max(chunk.HighestClock, reply.Clock)
+			chunk.LowestClock = min(chunk.LowestClock, reply.Clock)
+			chunk.HighestClock = max(chunk.HighestClock, reply.Clock)
 			payloads = append(payloads, reply.Payload)
 		}
 	}

@@ -18,7 +18,8 @@ func CallEncoded(endpoint Endpoint, kind wire.Kind, body []byte) (wire.ForwardRe
 		reply, err := Call(endpoint, wire.Forward, request, body)
 		return reply.Message, reply.Payload, err
 	}
-	request := wire.RequestHeader{Kind: kind, Flags: wire.FlagKnowsExpiry &^ endpoint.OmittedFlags, Target: endpoint.Target}
+	flags := wire.FlagKnowsExpiry &^ endpoint.OmittedFlags
+	request := wire.RequestHeader{Kind: kind, Flags: flags, Target: endpoint.Target}
 	header, body, err := endpoint.Peer.roundTrip(endpoint, request, body)
 	if errors.Is(err, wire.StatusRebuilt) && endpoint.Peer.onRebuilt != nil {
 		endpoint.Peer.onRebuilt()

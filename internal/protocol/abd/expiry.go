@@ -78,9 +78,9 @@ func (r *Round) isOverdue(deadline uint64) bool {
 	return deadline != 0 && r.getClocks().thirdHighest >= deadline
 }
 
-// expireIfDue follows the last query result of a read, a Create or a Delete. It replaces the selected value with the tombstone of
-// its expiry if the query began after three clocks had reached its deadline. If isDecided is false, action continues
-// the query phase.
+// expireIfDue follows the last query result of a read, a Create or a Delete. It replaces the selected value with its
+// provisional tombstone if the query began after three clocks had reached its deadline. If isDecided is false, action
+// continues the query phase.
 //
 // The query that shows those clocks cannot decide: its replies may precede a write that completed before the deadline.
 func (o *Operation) expireIfDue(round *Round, isFinal bool) (action Action, isDecided bool) {
@@ -97,8 +97,8 @@ func (o *Operation) expireIfDue(round *Round, isFinal bool) (action Action, isDe
 	return ActionNone, true
 }
 
-// selectNextTombstone continues as if the query had found, at a minority, a tombstone that directly follows the selected
-// version. That tombstone can replace no other write.
+// selectNextTombstone continues as if the query had found, at a minority, a tombstone that directly follows the
+// selected version. That tombstone can replace no other write.
 func (o *Operation) selectNextTombstone() {
 	o.selection.Tag, o.selection.IsConfirmed = o.selection.Tag.Successor(), false
 	o.exists, o.Value, o.Expiry = false, o.Value[:0], 0

@@ -90,7 +90,8 @@ func TestR33RepeatedRestoreAcceptsItsOwnExpiry(t *testing.T) {
 				r.IsRestored = kind == abd.KindPutAt
 				r.answerQuery(abd.ActionReturn, state, state, state)
 				if actual := r.Found || r.Err != nil; actual != isConflict {
-					t.Errorf("conflict of kind %d with deadline %d = %t, expected %t", kind, deadline, actual, isConflict)
+					t.Errorf("conflict of kind %d with deadline %d = %t, expected %t",
+						kind, deadline, actual, isConflict)
 				}
 			}
 			if kind == abd.KindPutAt {
@@ -121,7 +122,8 @@ func TestR33ExpiryAndCreateBelongToTheWriteThatTheyFollow(t *testing.T) {
 	create.answerQuery(abd.ActionAdmitWrite, stored, stored, stored)
 	created := create.acknowledgeStore(abd.ActionReturn)
 	if created.deadline != 0 || created.value != "" || create.Found {
-		t.Fatalf("Create has stored %+v with Found=%t, expected an empty value without a deadline", created, create.Found)
+		t.Fatalf("Create has stored %+v with Found=%t, expected an empty value without a deadline",
+			created, create.Found)
 	}
 	created.value = "created" // A memberState without a value would be a tombstone.
 	for _, state := range append(listExpiries(stored), created) {

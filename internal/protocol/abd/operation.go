@@ -130,8 +130,8 @@ type Operation struct {
 	// ActionAdmitWrite and sent nothing. The write then need not exceed the counters of its new query (R24).
 	MinCounter uint64
 	// Expiry is an input of a Put, PutAt or Restore, and other kinds overwrite it (R33). The TTL of a PutAt or Restore
-	// counts from Timestamp, and that of a Put from its query. The operation then replaces it with the deadline, which a
-	// repeated attempt may keep.
+	// counts from Timestamp, and that of a Put from its query. The operation then replaces it with the deadline, which
+	// a repeated attempt may keep.
 	Expiry Expiry
 	// Err wraps one of the errors of package register, or the cause given to Fail.
 	Err error

@@ -144,7 +144,8 @@ func (o *Operation) needsValue(result *QueryResult) bool {
 
 // addsData reports whether the operation's own version would enlarge a replica that holds answer.
 func (o *Operation) addsData(answer wire.Answer) bool {
-	return answer.Tag().IsZero() || (o.Kind.HasInputValue() && o.Expiry.GetContentBytes(o.Value) > answer.GetContentBytes())
+	return answer.Tag().IsZero() ||
+		(o.Kind.HasInputValue() && o.Expiry.GetContentBytes(o.Value) > answer.GetContentBytes())
 }
 
 // mergeResult combines the result of one group with those of the earlier groups of the placement (R10).

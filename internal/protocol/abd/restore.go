@@ -15,15 +15,15 @@ const (
 )
 
 // hasReadOwnRestore reports whether a Restore has selected its value at the tag of an earlier Restore. It then stores
-// again, because a Restore of another value may have been abandoned with a higher tag (R5). With a deadline it does not,
-// because the new version could follow the expiry of the selected one (R33).
+// again, because a Restore of another value may have been abandoned with a higher tag (R5). With a deadline it does
+// not, because the new version could follow the expiry of the selected one (R33).
 func (o *Operation) hasReadOwnRestore() bool {
 	return o.Kind == KindRestore && o.exists && isRestoreTag(o.selection.Tag) &&
 		bytes.Equal(o.rare.selectedValue, o.Value) && o.Expiry == 0 && o.rare.selectedDeadline == 0
 }
 
-// hasReadOwnExpiry reports whether a Restore, or a restored PutAt or DeleteAt, has selected the expiry of the version that
-// it restores. A backup holds the expiry of a PutAt as a DeleteAt.
+// hasReadOwnExpiry reports whether a Restore, or a restored PutAt or DeleteAt, has selected the expiry of the
+// version that it restores. A backup holds the expiry of a PutAt as a DeleteAt.
 func (o *Operation) hasReadOwnExpiry() bool {
 	switch expired := o.GetWriteTag(); {
 	case o.exists:

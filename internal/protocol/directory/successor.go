@@ -94,6 +94,7 @@ func (d *Directory) Covers(earlier *Directory, group GroupID) bool {
 		if entry.Key.Kind == KindMember {
 			entry.Tag.WriterID = 0
 		}
-		return !d.Supersedes(entry) && !entry.EnablesExpiry() && (entry.Key.Kind != KindMember || entry.Key.Group != group)
+		return !d.Supersedes(entry) && !entry.EnablesExpiry() &&
+			(entry.Key.Kind != KindMember || entry.Key.Group != group)
 	})
 }

@@ -33,7 +33,8 @@ func TestR33CycleSweepsOnlyTheOldProvisionalTombstones(t *testing.T) {
 	c := newQuietCluster()
 	for _, mark := range []uint64{testThreshold - 1, testThreshold} {
 		tombstone := register.Record(c.encodeTombstone(3, mark))
-		c.table.Merge(register.AppendRecord(nil, tombstone.Name(), tombstone.Tag().Successor(), tombstone.Flags(), nil), 0)
+		provisionalTag := tombstone.Tag().Successor()
+		c.table.Merge(register.AppendRecord(nil, tombstone.Name(), provisionalTag, tombstone.Flags(), nil), 0)
 	}
 	c.runCycles(t, reclamation.Result{CycleCount: 1, SweptShardCount: 1, ReclaimedCount: 1, RecentCount: 1})
 	c.table.VisitRange(allHashes, 1<<10, func(record register.Record) {

@@ -13,7 +13,8 @@ func TestRecordKeepsItsMarkAndDeadline(t *testing.T) {
 	for _, deadline := range []uint64{0, 1, register.MaxDeadline} {
 		record := register.Record(register.AppendExpiringRecord(nil, name, register.Version{Tag: tag}, 0, deadline,
 			[]byte(value)))
-		if plain := register.AppendRecord(nil, name, tag, 0, []byte(value)); bytes.Equal(record, plain) != (deadline == 0) {
+		plain := register.AppendRecord(nil, name, tag, 0, []byte(value))
+		if bytes.Equal(record, plain) != (deadline == 0) {
 			t.Errorf("record with deadline %d = %x, and one without = %x", deadline, record, plain)
 		}
 		for mark, derived := range map[uint64]register.Record{5: record, 9: record.WithMark(9)} {
@@ -23,7 +24,8 @@ func TestRecordKeepsItsMarkAndDeadline(t *testing.T) {
 			}
 			if derived.Deadline() != deadline || derived.Mark() != mark || string(derived.Value()) != value ||
 				listed.Deadline() != deadline || listed.Mark() != mark || len(listed.Value()) > 0 {
-				t.Errorf("record = %x and its listing = %x, expected mark %d and deadline %d", derived, listed, mark, deadline)
+				t.Errorf("record = %x and its listing = %x, expected mark %d and deadline %d",
+					derived, listed, mark, deadline)
 			}
 		}
 	}

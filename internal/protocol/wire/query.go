@@ -197,9 +197,15 @@ func (a Answer) ComputeRecordBytes(nameBytes int) int {
 }
 
 func (a Answer) getValueOffset() int {
-	flags := AnswerFlags(a[AnswerHeaderBytes-1])
-	return AnswerHeaderBytes + int(flags&answerHasMark/(answerHasMark/register.MarkBytes)+
-		flags&AnswerHasDeadline/(AnswerHasDeadline/register.DeadlineBytes))
+	// Branches are predicted, whereas arithmetic on the flags would lengthen the chain of loads in AppendAnswerOffsets.
+	switch AnswerFlags(a[AnswerHeaderBytes-1]) & (answerHasMark | AnswerHasDeadline) {
+	case 0:
+		return AnswerHeaderBytes
+	case answerHasMark | AnswerHasDeadline:
+		return AnswerHeaderBytes + register.MarkBytes + register.DeadlineBytes
+	default: // Both fields have the same size.
+		return AnswerHeaderBytes + register.MarkBytes
+	}
 }
 
 func getAnswerSize(body Answer) int {

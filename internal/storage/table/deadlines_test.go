@@ -36,9 +36,9 @@ func TestBoundsFindEveryOverdueValue(t *testing.T) {
 			if random.IntN(8) > 0 {
 				deadline = round + 1 + random.Uint64N(roundCount)
 			}
-			if stored := source.Find(source.makeKey(register.AppendRecord(nil, name, version.Tag, 0, nil))); stored == nil ||
-				stored.Counter() <= round {
-				source.Merge(register.AppendExpiringRecord(nil, name, version, 0, deadline, []byte("free")), 0)
+			record := register.AppendExpiringRecord(nil, name, version, 0, deadline, []byte("free"))
+			if stored := source.Find(source.makeKey(record)); stored == nil || stored.Counter() <= round {
+				source.Merge(record, 0)
 				deadlines[name] = deadline
 			}
 		}

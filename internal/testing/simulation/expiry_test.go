@@ -88,7 +88,9 @@ func TestR33WriteBackKeepsTheDeadline(t *testing.T) {
 		for _, writeBack := range []func(){
 			func() { s.runThrough(s.connectClient(), coordinator.KindGet, a, b, c) },
 			func() { s.runThrough(s.connectClient(), coordinator.KindCreate, a, b, c) },
-			func() { s.expectWriteThrough(register.ErrSuperseded, s.connectClient(), s.newPutAt(-time.Hour), a, b, c) },
+			func() {
+				s.expectWriteThrough(register.ErrSuperseded, s.connectClient(), s.newPutAt(-time.Hour), a, b, c)
+			},
 		} {
 			put := withTTL(newPut(), time.Hour)
 			s.abandonWrite(s.connectClient(), put)
@@ -226,7 +228,8 @@ func TestR33NodesExpireValuesWithoutReads(t *testing.T) {
 				}
 				s.requireSuccess(caller, puts)
 				s.RunFor(time.Second - settleDuration)
-				if actual, expected := s.countExpiringValues(), int64(nameCount*(quorum.MemberCount-downCount)); actual != expected {
+				expected := int64(nameCount * (quorum.MemberCount - downCount))
+				if actual := s.countExpiringValues(); actual != expected {
 					s.t.Errorf("the members hold %d values before the deadline, expected %d", actual, expected)
 				}
 				s.RunFor(maxDelay)

@@ -93,7 +93,9 @@ func TestR33EarlierClientGetsNoExpiringRecord(t *testing.T) {
 func (s *schedule) expectRefusedScan(old *client) {
 	s.t.Helper()
 	err := errNoProgress
-	old.Go(func() { _, err = old.coordinator.ScanPage(context.Background(), coordinator.ScanRequest{MinEntryCount: 1000}) })
+	old.Go(func() {
+		_, err = old.coordinator.ScanPage(context.Background(), coordinator.ScanRequest{MinEntryCount: 1000})
+	})
 	s.waitUntil("the scan to end", func() bool { return !errors.Is(err, errNoProgress) })
 	if !strings.Contains(fmt.Sprint(err), wire.ErrExpiryUnknown.Error()) {
 		s.t.Errorf("scan error = %v, expected %v", err, wire.ErrExpiryUnknown)
@@ -113,5 +115,18 @@ func TestR33EarlierNodeRecoversNoExpiringRecord(t *testing.T) {
 		}
 		s.network.OnArrival = nil
 		s.waitUntilServing(old)
+	})
+}
+
+func TestR33GroupAddRefusesAnEarlierNodeAfterTheFirstTTL(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		s.enableExpiry()
+		founders := s.addMachines(quorum.MemberCount)
+		s.imitateEarlierRelease(founders[2].address)
+		refused := s.startCommand(newGroupAdd(founders))
+		s.waitUntil("group add to end", refused.IsTerminated)
+		if !errors.Is(refused.err, clientcluster.ErrExpiryUnsupported) {
+			s.t.Errorf("group add = %v, expected %v", refused.err, clientcluster.ErrExpiryUnsupported)
+		}
 	})
 }
