@@ -4,16 +4,21 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/admin/jsonlines"
 	"github.com/korimo/quoreg/internal/client/watch"
 )
 
-// watchBufferBytes is the size of the events that are printed with one write.
-const watchBufferBytes = 256 << 10
+const (
+	// watchBufferBytes is the size of the events that are printed with one write.
+	watchBufferBytes   = 256 << 10
+	stallCheckInterval = 2 * time.Second
+)
 
 type watchCommand struct {
 	Names    []rawArgument `arg:"" optional:"" help:"Names to watch."`
@@ -52,7 +57,7 @@ func (c *watchCommand) listSelectors() (selectors []watch.Selector) {
 	return selectors
 }
 
-func (c *watchCommand) Run(ctx context.Context) error {
+func (c *watchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.connectCoordinator(ctx, c.Timeout, c.Zone)
 	if err != nil {
 		return err
@@ -70,11 +75,28 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	if err := watcher.Add(c.listSelectors()...); err != nil {
 		return err
 	}
+	go logStalls(ctx, engine, logger)
 	err = c.printEvents(ctx, watcher, ready, bulk.NewCancelableWriter(ctx, os.Stdout))
 	if ctx.Err() != nil { // A signal is the normal end of a watch.
 		return nil
 	}
 	return err
+}
+
+// logStalls tells an outage from a period without changes, until ctx ends.
+func logStalls(ctx context.Context, engine *watch.Engine, logger *slog.Logger) {
+	for previousCount := 0; ctx.Err() == nil; {
+		time.Sleep(stallCheckInterval)
+		count := engine.Stats().StalledGroupCount
+		switch {
+		case count == previousCount:
+		case count == 0:
+			logger.Info("all watched groups report changes")
+		default:
+			logger.Warn("waiting for groups in which fewer than 3 members report changes", "group_count", count)
+		}
+		previousCount = count
+	}
 }
 
 func (c *watchCommand) printEvents(

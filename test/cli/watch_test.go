@@ -3,6 +3,10 @@ package cli_test
 import (
 	"bufio"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,9 +16,9 @@ import (
 )
 
 // startWatch returns a function that checks the next lines of the command. It must exit with 0 at a SIGINT.
-func startWatch(s shell, arguments ...string) (expectLines func(expected ...string)) {
+func startWatch(s shell, stderr io.Writer, arguments ...string) (expectLines func(expected ...string)) {
 	command := s.newCommand(append([]string{"watch"}, arguments...)...)
-	command.Stderr, command.Cancel = s.t.Output(), func() error { return command.Process.Signal(syscall.SIGINT) }
+	command.Stderr, command.Cancel = stderr, func() error { return command.Process.Signal(syscall.SIGINT) }
 	stdout, err := command.StdoutPipe()
 	testkit.RequireNoError(s.t, err)
 	testkit.RequireNoError(s.t, command.Start())
@@ -41,7 +45,8 @@ func TestWatchPrintsTheSnapshotAndThenEachChange(t *testing.T) {
 	startTime := time.Now().UnixMicro()
 	first, second, third := fmt.Sprint(startTime), fmt.Sprint(startTime+1), fmt.Sprint(startTime+2)
 	s.expectOutput("", "put", "--at", first, "driver/1,a", "60.17 24.94")
-	expectText, expectJSON := startWatch(s, "--prefix", "driver/1,", "rider/1"), startWatch(s, "--prefix=", "--json")
+	expectText := startWatch(s, t.Output(), "--prefix", "driver/1,", "rider/1")
+	expectJSON := startWatch(s, t.Output(), "--prefix=", "--json")
 	expectText("snapshot", "set\tdriver/1,a\t"+first+"\t60.17 24.94", "synced")
 	expectJSON(`{"event":"snapshot"}`,
 		`{"event":"set","name":"driver/1,a","value":"60.17 24.94","timestamp":`+first+"}", `{"event":"synced"}`)
@@ -54,6 +59,30 @@ func TestWatchPrintsTheSnapshotAndThenEachChange(t *testing.T) {
 	s.expectOutput("", "delete", "--at", third, "driver/1,a")
 	expectText("del\tdriver/1,a\t" + third)
 	expectJSON(`{"event":"del","name":"driver/1,a","timestamp":` + third + "}")
+}
+
+func TestWatchWarnsOfALostQuorumAndContinues(t *testing.T) {
+	cluster := localcluster.StartForTest(t, localcluster.Options{})
+	s := newShell(t, cluster.Seeds()...)
+	stderr, err := os.Create(filepath.Join(s.directory, "stderr"))
+	testkit.RequireNoError(t, err)
+	defer stderr.Close()
+	expectLines := startWatch(s, stderr, "a")
+	expectLines("snapshot", "synced")
+	for _, node := range cluster.Nodes[:3] {
+		testkit.RequireNoError(t, node.Kill())
+	}
+	testkit.WaitUntil(t, "the command warns", func() bool {
+		text, err := os.ReadFile(stderr.Name())
+		return err == nil && strings.Contains(string(text), "waiting for groups")
+	})
+	for _, node := range cluster.Nodes[:3] {
+		testkit.RequireNoError(t, node.Start())
+	}
+	testkit.RequireNoError(t, localcluster.WaitUntilReady(t.Context(), cluster.Nodes...))
+	timestamp := fmt.Sprint(time.Now().UnixMicro())
+	s.expectOutput("", "put", "--at", timestamp, "a", "1")
+	expectLines("set\ta\t" + timestamp + "\t1")
 }
 
 func TestWatchRefusesMissingAndEmptyNames(t *testing.T) {

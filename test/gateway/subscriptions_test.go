@@ -76,3 +76,16 @@ func TestStalledSubscriberSkipsToTheLatestVersionsAndDelaysNoOther(t *testing.T)
 	}
 	waitForInfoField(t, writer, "pubsub_patterns", 0)
 }
+
+func TestKeyeventChannelsTellAnExpiryFromADeletion(t *testing.T) {
+	address := startGateway(t).Address
+	subscriber, writer := resptest.Dial(t, address), resptest.Dial(t, address)
+	writer.SendBytes("SET deleted 1\nSET expiring 1\n")
+	writer.ExpectReplies(resp.OK, resp.OK)
+	subscriber.SendBytes("SUBSCRIBE __keyevent@0__:del __keyevent@0__:expired\n")
+	subscriber.ExpectReplies("*3", "*3")
+	writer.RunCommand("DEL", "deleted")
+	subscriber.ExpectReplies(resptest.EncodeCommand("message", "__keyevent@0__:del", "deleted"))
+	writer.RunCommand("SET", "expiring", "2", "PX", "100")
+	subscriber.ExpectReplies(resptest.EncodeCommand("message", "__keyevent@0__:expired", "expiring"))
+}
