@@ -88,9 +88,9 @@ func logStalls(ctx context.Context, engine *watch.Engine, logger *slog.Logger) {
 	for previousCount := 0; ctx.Err() == nil; {
 		time.Sleep(stallCheckInterval)
 		count := engine.Stats().StalledGroupCount
-		switch {
-		case count == previousCount:
-		case count == 0:
+		switch count {
+		case previousCount:
+		case 0:
 			logger.Info("all watched groups report changes")
 		default:
 			logger.Warn("waiting for groups in which fewer than 3 members report changes", "group_count", count)

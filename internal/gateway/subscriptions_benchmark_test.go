@@ -16,7 +16,7 @@ import (
 // CPU time includes the watchers and the clients.
 func BenchmarkCommandsBesideSubscribers(b *testing.B) {
 	for _, load := range []struct{ subscriberCount, namesPerSubscriber, eventsPerSecond int }{
-		{1, 1, 500_000}, {3000, 1, 500_000}, {10, 10_000, 25_000},
+		{1, 1, 500_000}, {300, 1, 200_000}, {3000, 1, 500_000}, {10, 10_000, 25_000},
 	} {
 		name := fmt.Sprintf("subscribers=%d,names=%d,rate=%d",
 			load.subscriberCount, load.namesPerSubscriber, load.eventsPerSecond)
