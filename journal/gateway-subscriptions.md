@@ -34,8 +34,8 @@ runs of each version, on five real nodes:
 
 The two changes were measured only together. A watcher per command had seemed simplest, because it could wait for its own confirmation. It cost
 1.3 KiB per name, five times what the budget counted, and needed a queue to order the markers. Adding names to the shared watcher only when
-their reply is encoded gives the same order without that queue. The remaining 40 ms also occur with 1,000 names per command, while the
-nodes and the engine saturate the cores; their cause was not isolated.
+their reply is encoded gives the same order without that queue. The remaining 40 ms also occur with 1,000 names per command. Their
+cause was not isolated.
 
 ## Other sizes, on five real nodes
 

@@ -37,7 +37,8 @@ func (b *watchingBackend) NewWatcher(notify func()) (pubsub.Watcher, error) {
 	return &scriptedWatcher{started: b.started, notify: notify}, nil
 }
 
-// expectWatcher returns the watcher of the next Add, which must have the selectors expected. A prefix ends with a star there.
+// expectWatcher returns the watcher of the next Add, which must have the selectors expected. A prefix ends with a
+// star there.
 func (b *watchingBackend) expectWatcher(t *testing.T, expected string) *scriptedWatcher {
 	t.Helper()
 	waitUntil(t, "a watcher starts", func() bool { return len(b.started) > 0 })
@@ -128,7 +129,8 @@ func (w *scriptedWatcher) waitUntilClosed(t *testing.T) {
 var syncedEvent = watch.Event{Kind: watch.EventSynced}
 
 func newPutEvent(name, value string) watch.Event {
-	return watch.Event{Kind: watch.EventPut, Name: name, Value: []byte(value), Tag: register.Tag{Counter: testTimestamp}}
+	tag := register.Tag{Counter: testTimestamp}
+	return watch.Event{Kind: watch.EventPut, Name: name, Value: []byte(value), Tag: tag}
 }
 
 func newDeleteEvent(name string) watch.Event {
@@ -241,7 +243,8 @@ func TestChannelsOfOneCommandEndAndRestartSeparately(t *testing.T) {
 	client.SendBytes("SUBSCRIBE __watch__:a __watch__:b __watch__:a __watch__:c\n")
 	backend.expectWatcher(t, "a b c").addEvents(syncedEvent)
 	client.ExpectReplies(encodeConfirmation("subscribe", "__watch__:a", 1), "*3",
-		encodeConfirmation("subscribe", "__watch__:a", 2), "*3", encodeMarker("", "snapshot"), encodeMarker("", "synced"))
+		encodeConfirmation("subscribe", "__watch__:a", 2), "*3",
+		encodeMarker("", "snapshot"), encodeMarker("", "synced"))
 	client.SendBytes("UNSUBSCRIBE __watch__:a\nSUBSCRIBE __watch__:b\n")
 	client.ExpectReplies(encodeConfirmation("unsubscribe", "__watch__:a", 2),
 		encodeConfirmation("subscribe", "__watch__:b", 2), encodeMarker("", "snapshot"))

@@ -142,7 +142,8 @@ func TestClientLibrariesWatchAcrossAReconnect(t *testing.T) {
 
 	testkit.RequireNoError(t, gateway.Kill())
 	subscribers.writeName("driver/1", "")
-	driverMessage, riderMessage = subscribers.writeName("driver/2", "second"), subscribers.writeName("rider/1", "second")
+	driverMessage = subscribers.writeName("driver/2", "second")
+	riderMessage = subscribers.writeName("rider/1", "second")
 	testkit.RequireNoError(t, gateway.Restart(t.Context()))
 	subscribers.checkConnection(driverMessage, riderMessage)
 }

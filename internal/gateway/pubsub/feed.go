@@ -90,7 +90,7 @@ func (f *feed) holdEvent(event watch.Event) {
 	}
 }
 
-// appendEvent appends the messages that a set or a deletion causes. The right to the name of a channel is already checked.
+// appendEvent appends the messages that a set or a deletion causes. checkRights has covered a single name.
 func (f *feed) appendEvent(messages *encoder, user *acl.User, event *watch.Event) {
 	if !f.hasNames() && !canDiscover(user, event.Name) {
 		return

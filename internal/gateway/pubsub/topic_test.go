@@ -19,8 +19,10 @@ func TestPatternSelectsItsFamiliesAndTheNarrowestNames(t *testing.T) {
 		"__keyspace@*__:a?":   {topic{hasKeyspace: true, namePattern: "a?"}, newPrefix("a")},
 		"__keyevent@*__:exp*": {topic{keyeventTypes: changeExpiry, namePattern: "exp*"}, newPrefix("")},
 		"__keyevent@*":        {topic{keyeventTypes: allTypes, namePattern: "*"}, newPrefix("")},
-		"__key*__:del":        {topic{hasKeyspace: true, keyeventTypes: changeDelete, namePattern: "del"}, newPrefix("")},
-		"*":                   {topic{hasKeyspace: true, keyeventTypes: allTypes, namePattern: "*"}, newPrefix("")},
+		"__key*__:del": {
+			topic{hasKeyspace: true, keyeventTypes: changeDelete, namePattern: "del"}, newPrefix(""),
+		},
+		"*": {topic{hasKeyspace: true, keyeventTypes: allTypes, namePattern: "*"}, newPrefix("")},
 	} {
 		actual, err := parsePattern(pattern)
 		if err != nil || actual != expected.topic || actual.getSelector() != expected.selector {
