@@ -21,7 +21,7 @@ var (
 	errShutdown    = wire.StatusNotServing.Refuse("it is shutting down")
 	errRecovered   = wire.StatusNotServing.Refuse("it has another incarnation")
 	errOverflow    = wire.StatusOverloaded.Refuse("its changes have exceeded their buffer")
-	errUnprocessed = wire.StatusOverloaded.Refuse(fmt.Sprintf("over %d bytes of hints are unprocessed", maxUnprocessedBytes))
+	errUnprocessed = wire.StatusOverloaded.Refuse("too many of its hints are unprocessed")
 	errTooMany     = wire.StatusNoSpace.Refuse(fmt.Sprintf("its watched names exceed %d bytes", maxSelectorBytes))
 )
 
@@ -248,6 +248,8 @@ func (s *sender) listSlice() {
 	s.listingTime = s.service.runtime.Now() + listingPause
 }
 
+func awaitsFlush(pending *stream) bool { return !pending.isUrgent }
+
 func (s *sender) requestFrame(target *stream, isUrgent bool) {
 	if !target.isPending {
 		target.isPending, s.pending = true, append(s.pending, target)
@@ -270,7 +272,7 @@ func (s *sender) sendFrames() {
 	}
 	s.announceState(placements, current)
 	isFlushDue := s.now >= s.flushTime
-	if isFlushDue && (hasChanges || slices.ContainsFunc(s.pending, func(other *stream) bool { return !other.isUrgent })) {
+	if isFlushDue && (hasChanges || slices.ContainsFunc(s.pending, awaitsFlush)) {
 		s.flushTime = s.now + flushInterval
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(target *stream) bool {
