@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,4 +116,60 @@ func TestWatchEndsWithOneError(t *testing.T) {
 			t.Errorf("Watch yielded %d errors, expected one %v", errorCount, testCase.expected)
 		}
 	}
+}
+
+// Each writer counts upward in a name of its own, while overlapping watches start and end.
+func TestConcurrentWatchesNeverGoBackwardOrAhead(t *testing.T) {
+	const writerCount, lastCount = 8, 100
+	client, _ := startClient(t, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var tasks sync.WaitGroup
+	for index := range writerCount {
+		name := fmt.Sprint("counter/", index)
+		tasks.Go(func() {
+			for count := 1; count <= lastCount && !t.Failed(); count++ {
+				if err := client.Put(ctx, name, fmt.Appendf(nil, "%03d", count)); err != nil {
+					t.Errorf("Put returned %v", err)
+				}
+			}
+		})
+		tasks.Go(func() {
+			selections := []quoreg.Selection{quoreg.Names(name), quoreg.Prefix("counter/"), quoreg.Prefix(name)}
+			for round, latest := index, ""; latest != fmt.Sprint(lastCount) && !t.Failed(); round++ {
+				latest = followCounter(ctx, t, client, selections[round%len(selections)], name, fmt.Sprint(lastCount))
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+// followCounter returns the value of name after its snapshot and one later change, or once it is lastValue.
+func followCounter(
+	ctx context.Context, t *testing.T, client *quoreg.Client, selection quoreg.Selection, name, lastValue string,
+) (latest string) {
+	initial, _ := client.Get(ctx, name) // An absent name counts as empty.
+	isSynced := false
+	for event, err := range client.Watch(ctx, selection) {
+		if err != nil {
+			t.Errorf("Watch returned %v after %s=%q", err, name, latest)
+			break
+		}
+		if event.Kind == quoreg.EventSynced {
+			isSynced = true
+			if latest < string(initial) {
+				t.Errorf("%s=%q at the synced marker, expected at least %q", name, latest, initial)
+			}
+		} else if event.Name == name {
+			read, err := client.Get(ctx, name)
+			if err != nil || string(event.Value) <= latest || string(event.Value) > string(read) {
+				t.Errorf("%s=%q follows %q, and a later Get returned %q, %v", name, event.Value, latest, read, err)
+			}
+			latest = string(event.Value)
+		}
+		if isSynced && (event.Name == name || latest == lastValue) {
+			break
+		}
+	}
+	return latest
 }
