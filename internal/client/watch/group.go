@@ -82,6 +82,8 @@ type groupTable struct {
 	byID           map[directory.GroupID]*group
 	// ownerCount is the number of distinct owners.
 	ownerCount int
+	// listingBytes is the share of each stream in maxListingBytes.
+	listingBytes uint32
 }
 
 // applyDirectory follows a change of taskContext.directory.
@@ -169,6 +171,7 @@ func (t *groupTable) updateBarriers() (isChanged bool) {
 // maintainStreams opens, continues and closes the streams of all groups.
 func (t *groupTable) maintainStreams() {
 	t.stats.StreamCount, t.stats.StalledGroupCount = 0, 0
+	t.listingBytes = uint32(max(maxListingBytes/max(t.countListings(), 1), minListingBytes))
 	for _, g := range t.groups {
 		isUsed := g.topics.Len() > 0
 		if isUsed {
@@ -195,6 +198,17 @@ func (t *groupTable) maintainStreams() {
 	}
 }
 
+func (t *groupTable) countListings() (listingCount int) {
+	for _, g := range t.groups {
+		for index := range g.streams {
+			if g.streams[index].isListing() {
+				listingCount++
+			}
+		}
+	}
+	return listingCount
+}
+
 func (t *groupTable) maintainStream(s *stream) {
 	g := s.group
 	isSuperseded := s.isOpen() && s.stamp.Incarnation.Less(g.View[s.memberIndex])
@@ -214,7 +228,7 @@ func (t *groupTable) maintainStream(s *stream) {
 		t.stats.StreamCount++
 	}
 	target := wire.Target{Cluster: t.directory.Manifest.ClusterID, Group: g.ID, MemberIndex: s.memberIndex}
-	if (s.requestID == 0 || t.isDue(s.getRequestTime())) && !s.sendRequest(target, t.now) {
+	if (s.requestID == 0 || t.isDue(s.getRequestTime())) && !s.sendRequest(target, t.listingBytes, t.now) {
 		t.endStream(s, nil)
 		t.wakeAt(s.redialTime)
 	} else {

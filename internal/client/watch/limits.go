@@ -37,14 +37,18 @@ const (
 	maxFreeBatchCount = 256
 	// maxChangeReadCount reads of changes per group sustain 500,000 per second at a round trip of 8 ms.
 	maxChangeReadCount = 4096
-	// The groups share maxBackgroundReadCount reads for snapshots and sweeps, within the two bounds below.
+	// The groups share maxBackgroundReadCount reads for snapshots and sweeps. Each can use an equal part whatever the
+	// others do, because a group without a quorum keeps its reads until their timeout. Two bounds apply per group.
 	maxBackgroundReadCount      = 8192
 	minGroupBackgroundReadCount = 64
-	maxGroupBackgroundReadCount = 2048
+	maxGroupBackgroundReadCount = 1024
 )
 
 // Limits on snapshots.
 const (
+	// The streams share maxListingBytes per round trip. The 25,000 hints of that size delay a change by 4 ms.
+	maxListingBytes = 1 << 20
+	minListingBytes = 4 << 10
 	// A snapshot requests reads while its watcher has less than snapshotBytes pending, and as many as would return that
 	// much. It drops their results, and reads again later, at maxSnapshotBytes.
 	snapshotBytes    = 1 << 20

@@ -185,11 +185,16 @@ func (r *reader) runTimers() {
 
 // startReads submits the queued reads, in one call per group so that a group without a quorum delays no other.
 func (r *reader) startReads() {
-	backgroundLimit := maxBackgroundReadCount / r.groups.ownerCount
-	backgroundLimit = min(max(backgroundLimit, minGroupBackgroundReadCount), maxGroupBackgroundReadCount)
+	share := max(maxBackgroundReadCount/r.groups.ownerCount, minGroupBackgroundReadCount)
+	unusedCount := maxBackgroundReadCount
+	for _, g := range r.groups.groups {
+		unusedCount -= g.backgroundReads.inFlightCount
+	}
 	for _, g := range r.groups.groups {
 		r.drainQueue(&g.changeReads, maxChangeReadCount)
-		r.drainQueue(&g.backgroundReads, backgroundLimit)
+		availableCount := g.backgroundReads.inFlightCount + unusedCount
+		r.drainQueue(&g.backgroundReads, min(max(share, availableCount), maxGroupBackgroundReadCount))
+		unusedCount = availableCount - g.backgroundReads.inFlightCount
 	}
 }
 

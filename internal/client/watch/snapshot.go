@@ -2,6 +2,10 @@ package watch
 
 import "slices"
 
+// shardStride spreads the reads of a walk over the groups, which own consecutive shards. As a prime above
+// directory.MaxShardCount, it reaches every shard.
+const shardStride = 40_507
+
 // snapshot is the current state of the selectors of one Add. It reads each of their names once, after the Add.
 type snapshot struct {
 	// remainingCount counts its walks and its waiters.
@@ -184,7 +188,7 @@ func (f *feeder) advanceWalk(w *Watcher, current *walk) (hasEnded bool) {
 			break
 		}
 		index := current.nextIndex
-		current.nextIndex = (index + 1) % len(current.isPending)
+		current.nextIndex = (index + shardStride) % len(current.isPending)
 		shard, barrier := owner.topic.firstShard+index, max(owner.startSequence, owner.topic.barrier)
 		if current.isPending[index] && f.reader.groups.hasListed(shard, barrier) {
 			current.isPending[index] = false

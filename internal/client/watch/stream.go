@@ -49,6 +49,8 @@ type memberState struct {
 
 func (s *stream) isOpen() bool { return s.lastReplyID > 0 }
 
+func (s *stream) isListing() bool { return s.isOpen() && s.listedBarrier < s.group.barrier }
+
 func (s *stream) queueCommand(queued wire.WatchCommand) {
 	if s.isOpen() {
 		s.commands = queued.Append(s.commands)
@@ -97,7 +99,7 @@ func (s *stream) getRequestTime() time.Duration {
 	case s.confirmedID != s.requestID:
 		return platform.NoTimeout
 	case len(s.commands) > 0, s.sentBarrier < s.group.barrier,
-		s.processedBytes-s.reportedBytes >= wire.WatchCreditBytes:
+		s.processedBytes-s.reportedBytes >= wire.WatchCreditBytes, s.isListing() && s.processedBytes > s.reportedBytes:
 		return 0
 	}
 	return s.requestTime.Truncate(wire.WatchHeartbeatInterval) + wire.WatchHeartbeatInterval
@@ -112,7 +114,7 @@ func (s *stream) getSilenceDeadline() time.Duration {
 }
 
 // sendRequest sends the next commands. The barrier follows the last of them. It returns false if the connection fails.
-func (s *stream) sendRequest(target wire.Target, now time.Duration) bool {
+func (s *stream) sendRequest(target wire.Target, listingBytes uint32, now time.Duration) bool {
 	commands, remaining := wire.CutWatchCommands(s.commands)
 	s.commands = remaining
 	if len(remaining) == 0 && s.isOpen() {
@@ -121,7 +123,7 @@ func (s *stream) sendRequest(target wire.Target, now time.Duration) bool {
 	s.requestID++
 	s.requestTime, s.reportedBytes = now, s.processedBytes
 	header := wire.RequestHeader{Kind: wire.KindWatch, ID: s.requestID, Target: target}
-	request := wire.WatchRequest{Barrier: s.sentBarrier, ProcessedBytes: s.processedBytes}
+	request := wire.WatchRequest{Barrier: s.sentBarrier, ProcessedBytes: s.processedBytes, ListingBytes: listingBytes}
 	isSent := s.link.conn.Send(request.AppendHeader(header.Append(nil)), commands)
 	s.link.conn.Flush()
 	return isSent

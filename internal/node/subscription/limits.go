@@ -26,8 +26,8 @@ const (
 	maxChangeBytes = 8 << 20
 	// maxUnprocessedBytes bounds the hints that one client has not processed: 4 s of 12,500 writes per second.
 	maxUnprocessedBytes = 2 << 20
-	// A listing pauses at maxListedBytes, which leaves the remainder to changes.
-	maxListedBytes = 4 * wire.WatchCreditBytes
+	// maxListedBytes bounds wire.WatchRequest.ListingBytes. The listings of two requests can be unprocessed.
+	maxListedBytes = 256 << 10
 	// maxSelectorBytes bounds the selectors of all streams, at about 2.5 million short ones.
 	maxSelectorBytes = 512 << 20
 	// maxIdleBufferBytes is the largest buffer that is kept for reuse.
@@ -36,8 +36,9 @@ const (
 
 // Limits on the work of a listing.
 const (
-	// One step holds the table's read lock while it examines listingStepBytes of records.
-	listingStepBytes = 32 << 10
+	// One step holds the table's read lock while it examines up to listingStepBytes of records.
+	listingStepBytes    = 32 << 10
+	minListingStepBytes = 4 << 10
 	// A slice ends after maxSliceStepCount steps or maxSliceRecordCount records.
 	maxSliceStepCount   = 256
 	maxSliceRecordCount = 2048

@@ -38,9 +38,9 @@ func newListing(prefixes selector.Set[struct{}], hasher register.Hasher, barrier
 
 func (l *listing) hasEnded() bool { return len(l.ranges) == 0 }
 
-// appendSlice appends the hints of the next records, until hints has about maxBytes.
+// appendSlice appends the hints of the next records, up to about maxBytes.
 func (l *listing) appendSlice(hints []byte, source *table.Table, maxBytes int) []byte {
-	recordCount := 0
+	recordCount, maxLength := 0, len(hints)+maxBytes
 	var matches []struct{}
 	visit := func(record register.Record) {
 		recordCount++
@@ -51,11 +51,11 @@ func (l *listing) appendSlice(hints []byte, source *table.Table, maxBytes int) [
 		}
 	}
 	for range maxSliceStepCount {
-		if l.hasEnded() || recordCount >= maxSliceRecordCount || len(hints) >= maxBytes {
+		if l.hasEnded() || recordCount >= maxSliceRecordCount || len(hints) >= maxLength {
 			break
 		}
 		source.RLock()
-		lastHash := source.VisitRange(l.ranges[0], listingStepBytes, visit)
+		lastHash := source.VisitRange(l.ranges[0], min(listingStepBytes, max(maxBytes, minListingStepBytes)), visit)
 		source.RUnlock()
 		if lastHash == l.ranges[0].Last {
 			l.ranges = l.ranges[1:]

@@ -110,6 +110,7 @@ func (s *sender) applyInput(taken input) {
 	}
 	target.requestID, target.requestTime, target.barrier = taken.id, s.now, request.Barrier
 	target.processedBytes = min(request.ProcessedBytes, target.sentBytes)
+	target.listingBytes = int(min(request.ListingBytes, maxListedBytes))
 	for commands := request.Commands; len(commands) > 0 && !target.hasEnded; {
 		var command wire.WatchCommand
 		command, commands = wire.CutWatchCommand(commands)
@@ -222,7 +223,7 @@ func (s *sender) endIdleStreams() {
 	}
 }
 
-func canList(listed *stream) bool { return listed.countUnprocessedBytes() < maxListedBytes }
+func canList(listed *stream) bool { return listed.listingBytes > 0 }
 
 // listSlice continues the listing of the stream whose turn it is.
 func (s *sender) listSlice() {
@@ -231,8 +232,9 @@ func (s *sender) listSlice() {
 		return
 	}
 	target := s.listed[index]
-	maxBytes := len(target.hints) + maxListedBytes - target.countUnprocessedBytes()
-	target.hints = target.listing.appendSlice(target.hints, s.table, maxBytes)
+	previousBytes := len(target.hints)
+	target.hints = target.listing.appendSlice(target.hints, s.table, target.listingBytes)
+	target.listingBytes -= len(target.hints) - previousBytes
 	hasEnded := target.listing.hasEnded()
 	if hasEnded {
 		target.listedBarrier, target.listing = target.listing.barrier, nil
@@ -242,7 +244,7 @@ func (s *sender) listSlice() {
 	if target.listing != nil {
 		s.listed = append(s.listed, target)
 	}
-	if hasEnded || len(target.hints) > 0 {
+	if hasEnded || len(target.hints) > previousBytes {
 		s.requestFrame(target, true)
 	}
 	s.listingTime = s.service.runtime.Now() + listingPause

@@ -25,6 +25,8 @@ type stream struct {
 	requestID, barrier uint64
 	requestTime        time.Duration
 	listedBarrier      uint64
+	// listingBytes is what remains of wire.WatchRequest.ListingBytes.
+	listingBytes int
 
 	// hints await the frame after lastReplyID.
 	hints                     []byte

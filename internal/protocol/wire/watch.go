@@ -25,7 +25,7 @@ const (
 	// WatchCreditBytes is the size of the processed hints that a client reports without waiting for its heartbeat.
 	WatchCreditBytes = 128 << 10
 
-	watchRequestBytes  = 16
+	watchRequestBytes  = 20
 	watchReplyBytes    = 24
 	commandHeaderBytes = 3
 	hintHeaderBytes    = register.TagBytes + 2
@@ -34,18 +34,21 @@ const (
 
 // WatchRequest is the body of a request of KindWatch:
 //
-//	barrier (8) | processed bytes (8) | commands
+//	barrier (8) | processed bytes (8) | listing bytes (4) | commands
 type WatchRequest struct {
 	// Barrier never falls. The node returns it as WatchReply.Barrier.
 	Barrier uint64
 	// ProcessedBytes is the size of all the hints of the stream that the client has processed.
 	ProcessedBytes uint64
-	Commands       []byte
+	// ListingBytes is about the size of the hints that the listings of prefixes may add until the next request.
+	ListingBytes uint32
+	Commands     []byte
 }
 
 // AppendHeader appends the part of r that precedes its commands.
 func (r WatchRequest) AppendHeader(buffer []byte) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, r.Barrier), r.ProcessedBytes)
+	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, r.Barrier), r.ProcessedBytes)
+	return binary.LittleEndian.AppendUint32(buffer, r.ListingBytes)
 }
 
 // ParseWatchRequest validates body, which the result aliases.
@@ -68,7 +71,7 @@ func ParseWatchRequest(body []byte) (WatchRequest, error) {
 	}
 	return WatchRequest{
 		Barrier: binary.LittleEndian.Uint64(body), ProcessedBytes: binary.LittleEndian.Uint64(body[8:]),
-		Commands: body[watchRequestBytes:],
+		ListingBytes: binary.LittleEndian.Uint32(body[16:]), Commands: body[watchRequestBytes:],
 	}, nil
 }
 
