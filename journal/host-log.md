@@ -148,4 +148,46 @@ would let a paused node stop the others. The nodes therefore reserve intervals o
 | The last two together: write p99 of the rolling restart's worst second | 1,180 ms | 162 ms |
 
 The first version of the read ran only when the supervisor started, and so missed the case in which it restarts all its children. Reads through the page cache
-without it gained nothing. What remains of that p99 is CPU time: transfers, the copies of mirrors, and TLS handshakes.
+without it gained nothing. The read delays the first node by 1.0 to 1.2 s when two hosts share the disk.
+
+A node's second evacuation compacts the small segments from when its table was growing. About 500 discards per host then raised the mean write to 0.6 ms.
+
+| Option | Result |
+|---|---|
+| Removals take part in the schedule | The stop waited for them, and took 1.6 to 2.2 s instead of 1.0. |
+| The surplus files stay recyclable until a poll removes one | They were reused first, and never removed. |
+| **They are set aside, and each poll removes one** | Kept. With three writes in progress instead of two, a stop takes about 0.8 s. |
+
+The goal of 20 ms is missed. The write p99 was 90 and 122 ms after the kill, and 42 and 174 ms during the rolling restart, in two runs on a machine of varying speed.
+In the slow seconds a disk write took 0.1 to 0.3 ms on average, and the machine used 23 to 25 cores, with transfers, the copies of mirrors and TLS handshakes added to the load.
+When a relay was killed, its 40 nodes evacuated and committed directly for 1.2 s, and the worst second had a write p99 of 18.6 ms.
+
+## The log's own gain
+
+The main job ran with a scratch build in which no node attaches, directly after the same commit with the log. These are steady seconds of one such pair.
+An earlier run without the log had writes of 34 / 92 ms.
+
+| | Without the log | With it |
+|---|---|---|
+| Reads, p50 / p99 in ms | 2.7 / 7.1 | 2.0 / 4.2 |
+| Writes | 30 / 106 | 9.3 / 12.6 |
+| Cores of nodes and relays | 6.2 and 4.6 | 3.7 and 5.2 |
+| Disk writes per second, MB/s, and busy time | 67,000, 527, 98% | 12,000, 401, 61% |
+
+## Other loads against 0.4.0
+
+Two alternating runs of each, on 4 cores with the Go client and no TLS. CPU time is that of nodes and relays per Put. Values have 100 bytes unless noted.
+
+| Load | 0.4.0 | With the log |
+|---|---|---|
+| New names on 20 nodes, 16 callers with 1,000 each: Puts/s | 543,000 and 556,000 | 515,000 and 547,000 |
+| New names at 100,000 per second, 20 per call: p50 in ms, CPU time in µs | 4.8 and 6.2; 22.2 and 22.6 | 5.5 and 5.4; 22.4 and 22.2 |
+| Names that are rewritten only after the retention, 128 callers with 10 each: Puts/s | 224,000 and 213,000 | 229,000 and 214,000 |
+| The same with 4,000 bytes | 26,700 and 25,200 | 26,800 and 25,500 |
+| Loading 10 million records into one group: Puts/s | 552,000 and 649,000 | 560,000 and 831,000 |
+| 50,000 random overwrites per second of those: p50, p99 and CPU time | 2.2 and 1.7; 152 and 19; 27.1 and 28.8 | 1.7 and 1.5; 244 and 3.4; 27.9 and 30.9 |
+| Their host is killed, or stopped: seconds until it serves | 8.2 and 10.0; 8.5 and 10.9 | 8.9 and 7.3; 9.1 and 8.6 |
+| The same for a host of 4 nodes with 100,000 records each, twice in one run | 0.80 and 0.79; 0.93 and 1.01 | 0.75 and 0.87; 0.88 and 1.08 |
+
+At full size, 80 killed nodes served after 4.8 to 5.5 s in three runs, against 5.0 s in one of 0.4.0. A rolling restart of five hosts took 12 and 13 s, and **17 and 18 s**
+after later changes to the supervisor's starts and stops, against 15 and 15.4 s. The evacuations at the five stops are about 4 s of that.
