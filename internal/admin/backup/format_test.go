@@ -81,14 +81,17 @@ func TestFormat2OmitsDeadlines(t *testing.T) {
 }
 
 func TestEveryTruncationAndBitFlipIsRefused(t *testing.T) {
-	file, _ := encodeEntries(t, Format3, smallEntries)
-	damagedFiles := [][]byte{append(bytes.Clone(file), 0)}
-	for offset := range file {
-		damagedFiles = append(damagedFiles, file[:offset])
-		for bitIndex := range 8 {
-			flipped := bytes.Clone(file)
-			flipped[offset] ^= 1 << bitIndex
-			damagedFiles = append(damagedFiles, flipped)
+	var damagedFiles [][]byte
+	for _, format := range []Format{Format2, Format3} {
+		file, _ := encodeEntries(t, format, smallEntries)
+		damagedFiles = append(damagedFiles, append(bytes.Clone(file), 0))
+		for offset := range file {
+			damagedFiles = append(damagedFiles, file[:offset])
+			for bitIndex := range 8 {
+				flipped := bytes.Clone(file)
+				flipped[offset] ^= 1 << bitIndex
+				damagedFiles = append(damagedFiles, flipped)
+			}
 		}
 	}
 	for _, damaged := range damagedFiles {

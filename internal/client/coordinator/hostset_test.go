@@ -183,7 +183,9 @@ func TestMalformedCombinedReplyCountsForNoSection(t *testing.T) {
 		change func(reply *combinedReply)
 	}{
 		{"extra answer", func(reply *combinedReply) { reply.bodies = append(reply.bodies, answer...) }},
-		{"too few answers", func(reply *combinedReply) { reply.bodies = answer }}, // A store has one too many.
+		// In the next two cases, the reply to a store has too many.
+		{"missing answer", func(reply *combinedReply) { reply.bodies = bytes.Repeat(answer, hostNodeCount-1) }},
+		{"single answer", func(reply *combinedReply) { reply.bodies = answer }},
 		{"unknown section", func(reply *combinedReply) { reply.covered |= 1 << hostNodeCount }},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
