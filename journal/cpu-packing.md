@@ -1,0 +1,38 @@
+# Packing the nodes of a host onto few CPUs
+
+## Problem
+
+A node runs for about 30 µs in each cycle, 340 times per second. The 200 nodes of the main job took 4.3 cores for that, and the relays another 0.7 to wake them. The
+profile was flat, with most time in first accesses to memory. The kernel wakes each node on any idle CPU, which it first has to interrupt, and whose cache a gateway or
+relay has overwritten since. After a pause, the same freedom let 80 nodes take every core at once.
+
+The method and the machine are those of `narrow-queries.md`.
+
+## Options
+
+| Option | Cores of nodes; of relays | Cost |
+|---|---|---|
+| All CPUs | 4.55; 5.56 | |
+| **Three random CPUs per host,** in the same run | 3.64; 5.13 | Steps are no longer, because waking 40 nodes takes as long as running them on three CPUs. |
+| Two CPUs per host | 3.7 against 4.8; 5.6 against 6.1 | Write p50 13 against 12 ms, in separate, busy runs |
+| One CPU per host | 3.7; 6.1 | Writes 19 / 41 ms |
+| `SCHED_BATCH` in addition, within a run | 6% less for nodes | Not kept: it rests on two runs, one of which had a write p99 of 82 ms. |
+| Prefetching a ring's input, within a run and without packing | 3.1% less for nodes | None; kept |
+| One node wakes the next | Not built | The kernel would still choose an idle CPU. |
+
+A fixed set would starve a host whose load rises, so the supervisor follows the nodes' CPU time. It never packs a host that has had no load, has under 12 nodes or has
+under 6 CPUs. It keeps the set of an idle host, so that a paused one resumes on three CPUs and takes more only after 100 ms.
+
+The CPUs are random rather than adjacent. With five hosts on one machine, aligned blocks of four would coincide for some pair in 79% of the starts, and a host that
+resumes would then stall a healthy one.
+
+## Together with the narrow queries
+
+Three alternating runs on a 32-core EPYC, which is slower for this load, of 54625b1 and 4ca95ae. Reads and writes are p50 / p99 in ms.
+
+| Build | Stolen cores | Steady reads | Steady writes | Write p99 after the pause | Server cores |
+|---|---|---|---|---|---|
+| Before | 4.5, 0.6, 2.2 | 1,360 / 2,050; 5.7 / 26; 7.3 / 26 | 93 / 630; 22 / 44; 28 / 51 | 144, 100, 91 | 19.0, 18.8, 17.9 |
+| After | 0.8, 0.6, 0.0 | 6.3 / 20; 5.4 / 15; 4.9 / 14 | 20 / 40; 19 / 32; 16 / 27 | 44, 42, 34 | 16.3, 16.1, 16.0 |
+
+The first run before the change failed 6,095 operations. The nodes' cores hardly fell on that machine, where they ran a quarter more cycles instead.
