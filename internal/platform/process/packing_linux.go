@@ -29,7 +29,7 @@ func PackProcesses(ctx context.Context, listPIDs func() []int) {
 		select {
 		case <-ctx.Done():
 			for pid := range previous { // A node copies its log when it stops.
-				setAffinity(pid, cpus)
+				scheduleThreads(pid, cpus, unix.SCHED_NORMAL)
 			}
 			return
 		case <-ticks:
@@ -43,12 +43,17 @@ func PackProcesses(ctx context.Context, listPIDs func() []int) {
 			CoreCount: float64(cpuTime) / float64(now.Sub(previousTime)), NodeCount: len(current),
 			CPUCount: cpuCount, MaxCPUCount: len(cpus),
 		})
+		// A packed node preempts neither the previous one nor a gateway or relay that happens to run on its CPU.
+		schedulingPolicy := uint32(unix.SCHED_BATCH)
+		if cpuCount == len(cpus) {
+			schedulingPolicy = unix.SCHED_NORMAL
+		}
 		for pid, process := range current {
 			if process.cpuCount == 0 { // A new process has inherited all CPUs, and counts them when it starts.
 				process.cpuCount = len(cpus)
 			} else if process.cpuCount != cpuCount {
 				process.cpuCount = cpuCount
-				setAffinity(pid, cpus[:cpuCount])
+				scheduleThreads(pid, cpus[:cpuCount], schedulingPolicy)
 			}
 			current[pid] = process
 		}
@@ -78,8 +83,9 @@ func readProcessCPUTime(pid int) time.Duration {
 	return time.Duration(cpuTime.Nano())
 }
 
-// setAffinity ignores failures, as for a thread that has ended, because the process runs on any CPUs.
-func setAffinity(pid int, cpus []int) {
+// scheduleThreads ignores failures, as for a thread that has ended, because they cost only CPU time. It leaves any
+// policy other than SCHED_NORMAL and SCHED_BATCH as the operator has set it.
+func scheduleThreads(pid int, cpus []int, schedulingPolicy uint32) {
 	var allowed unix.CPUSet
 	for _, cpu := range cpus {
 		allowed.Set(cpu)
@@ -87,5 +93,9 @@ func setAffinity(pid int, cpus []int) {
 	threads, _ := procfs.AllThreads(pid)
 	for _, thread := range threads {
 		_ = unix.SchedSetaffinity(thread.PID, &allowed)
+		current, err := unix.SchedGetAttr(thread.PID, 0)
+		if err == nil && (current.Policy == unix.SCHED_NORMAL || current.Policy == unix.SCHED_BATCH) {
+			_ = unix.SchedSetAttr(thread.PID, &unix.SchedAttr{Policy: schedulingPolicy, Nice: current.Nice}, 0)
+		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-func TestAffinityAppliesToEveryThreadOfAProcess(t *testing.T) {
+func TestSchedulingAppliesToEveryThreadOfAProcess(t *testing.T) {
 	const childVariable = "QUOREG_TEST_AFFINITY_CHILD"
 	if os.Getenv(childVariable) != "" {
 		_, _ = os.Stdout.WriteString("started")
@@ -32,13 +32,18 @@ func TestAffinityAppliesToEveryThreadOfAProcess(t *testing.T) {
 	pid, cpu := command.Process.Pid, listCPUs()[0]
 	threads, err := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
 	testkit.RequireNoError(t, err)
-	setAffinity(pid, []int{cpu})
+	scheduleThreads(pid, []int{cpu}, unix.SCHED_BATCH)
 	for _, thread := range threads {
 		var actual unix.CPUSet
 		threadID, _ := strconv.Atoi(thread.Name())
 		testkit.RequireNoError(t, unix.SchedGetaffinity(threadID, &actual))
 		if actual.Count() != 1 || !actual.IsSet(cpu) {
 			t.Errorf("thread %d may use %d CPUs, expected only CPU %d", threadID, actual.Count(), cpu)
+		}
+		attributes, err := unix.SchedGetAttr(threadID, 0)
+		testkit.RequireNoError(t, err)
+		if attributes.Policy != unix.SCHED_BATCH {
+			t.Errorf("thread %d has the policy %d, expected SCHED_BATCH", threadID, attributes.Policy)
 		}
 	}
 	if actual := readProcessCPUTime(pid); actual <= 0 {
