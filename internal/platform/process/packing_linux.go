@@ -2,7 +2,6 @@ package process
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -23,6 +22,8 @@ type packedProcess struct {
 func PackProcesses(ctx context.Context, listPIDs func() []int) {
 	var policy pacing.PackingPolicy
 	var previous map[int]packedProcess
+	var selection cpuSelection
+	defer selection.resize(nil, 0)
 	cpus := listCPUs()
 	cpuCount, previousTime := len(cpus), time.Now()
 	for ticks := time.Tick(pacing.UtilizationWindow); ; {
@@ -44,35 +45,21 @@ func PackProcesses(ctx context.Context, listPIDs func() []int) {
 			CPUCount: cpuCount, MaxCPUCount: len(cpus),
 		})
 		// A packed node preempts neither the previous one nor a gateway or relay that happens to run on its CPU.
-		schedulingPolicy := uint32(unix.SCHED_BATCH)
-		if cpuCount == len(cpus) {
-			schedulingPolicy = unix.SCHED_NORMAL
+		selected, schedulingPolicy := cpus, uint32(unix.SCHED_NORMAL)
+		if cpuCount < len(cpus) {
+			selected, schedulingPolicy = selection.resize(cpus, cpuCount), unix.SCHED_BATCH
 		}
 		for pid, process := range current {
 			if process.cpuCount == 0 { // A new process has inherited all CPUs, and counts them when it starts.
 				process.cpuCount = len(cpus)
 			} else if process.cpuCount != cpuCount {
 				process.cpuCount = cpuCount
-				scheduleThreads(pid, cpus[:cpuCount], schedulingPolicy)
+				scheduleThreads(pid, selected, schedulingPolicy)
 			}
 			current[pid] = process
 		}
 		previous, previousTime = current, now
 	}
-}
-
-// listCPUs returns the CPUs that this process may use. The order is random, so that the hosts which share a machine
-// rarely share more than one.
-func listCPUs() (cpus []int) {
-	var allowed unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &allowed) // After a failure the list is empty, and nothing is packed.
-	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
-		if allowed.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	rand.Shuffle(len(cpus), func(first, second int) { cpus[first], cpus[second] = cpus[second], cpus[first] })
-	return cpus
 }
 
 // readProcessCPUTime returns 0 for a process that has ended.
