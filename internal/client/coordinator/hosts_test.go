@@ -46,6 +46,8 @@ type scriptedHost struct {
 	// hostFrames holds the host frames since the last runCalls. With holdsHostFrames, only the test answers them.
 	hostFrames      []sentFrame
 	holdsHostFrames bool
+	// extraDelay lengthens the round trip of host frames.
+	extraDelay time.Duration
 	// requestCounts holds the number of nonempty queries and stores for each node since the last runCalls.
 	requestCounts map[int]int
 	// The counts start at the last call of runCalls.
@@ -190,7 +192,7 @@ func (c *hostConn) Send(header, body []byte) bool {
 			refusal := wire.ReplyHeader{Kind: frame.Kind, ID: frame.ID, Status: wire.StatusNoRoute}
 			time.AfterFunc(hostRoundTrip, func() { frame.conn.deliverFrame(refusal.Append(nil)) })
 		} else if !c.host.holdsHostFrames {
-			time.AfterFunc(hostRoundTrip, func() { c.receiveHostFrame(frame) })
+			time.AfterFunc(hostRoundTrip+c.host.extraDelay, func() { c.receiveHostFrame(frame) })
 		}
 		for _, section := range c.hosts.listSections(frame) {
 			c.host.requestCounts[c.hosts.getNodePort(section.Target.Group)]++

@@ -21,8 +21,8 @@ type hostSet struct {
 	hosts  [quorum.MemberCount]host
 	// batches are in the order of their sequences.
 	batches []*batch
-	// firstQueriedIndex is the host index at which the last narrowQuery started.
-	firstQueriedIndex int
+	// largeQueryCount counts the batches that were large enough for a narrowQuery.
+	largeQueryCount int
 }
 
 // host holds the members of a hostSet that have one host index.

@@ -70,6 +70,9 @@ const (
 	defaultMinRelayedGroupCount = 5
 	// defaultMinNarrowOperationCount is the size of a batch at which its lookups cost a relay as much as its frame does.
 	defaultMinNarrowOperationCount = 64
+	// While a host is slower than the others, one such batch in wideQueryPeriod goes to all. The host may only lack its
+	// mirrors, which it fills on demand.
+	wideQueryPeriod = 16
 	// maxRedundantEntryCount is the size of a query above which only three members get it. The lookups of a larger one
 	// cost a member more than its wakeup does.
 	maxRedundantEntryCount = 256

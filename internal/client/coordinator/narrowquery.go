@@ -30,8 +30,8 @@ func (h *hostSet) planNarrowQuery(b *batch) (plan narrowQuery) {
 	if len(b.tasks) < members.config.MinNarrowOperationCount {
 		return plan
 	}
-	h.firstQueriedIndex = (h.firstQueriedIndex + quorum.Size) % quorum.MemberCount
-	firstIndex, fastest := h.firstQueriedIndex, never
+	h.largeQueryCount++
+	firstIndex, fastest := h.largeQueryCount*quorum.Size%quorum.MemberCount, never
 	for index := range h.hosts {
 		sample := h.hosts[index].members[firstSection]
 		fastest = min(fastest, sample.roundTrip.average)
@@ -42,11 +42,14 @@ func (h *hostSet) planNarrowQuery(b *batch) (plan narrowQuery) {
 	for position := range plan.hosts {
 		candidate := &h.hosts[(firstIndex+position)%quorum.MemberCount]
 		plan.hosts[position] = candidate
-		if isNear(candidate.members[firstSection].roundTrip.average, fastest) {
+		switch {
+		case isNear(candidate.members[firstSection].roundTrip.average, fastest):
 			// The mirror of a paused node answers in time, but misses its stores.
 			plan.usable[position] = b.present &^
 				candidate.backlogs.query.getLateSections(members.delays.getHedgeDelay(abd.PhaseQuery), members.now) &^
 				candidate.backlogs.store.getLateSections(members.delays.getHedgeDelay(abd.PhaseStore), members.now)
+		case h.largeQueryCount%wideQueryPeriod == 0:
+			return narrowQuery{}
 		}
 	}
 	return plan

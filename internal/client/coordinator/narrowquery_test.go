@@ -78,6 +78,17 @@ func TestLargeQueriesAvoidPausedHostsAfterOneHedge(t *testing.T) {
 	})
 }
 
+func TestSlowerHostGetsOnlyOccasionalLargeQueries(t *testing.T) {
+	runWithLargeCalls(t, func(n *hostNetwork, names []string) {
+		n.changeHost(2, func(host *scriptedHost) { host.extraDelay = minHedgeDelay / 2 })
+		n.runCalls(KindGet, names, 3*time.Second)
+		n.runCalls(KindGet, names, 2*wideQueryPeriod*hostCallInterval)
+		if actual, _ := n.countQueryFrames(); actual[2] != 2 {
+			t.Errorf("the hosts got %v queries, expected 2 for host 2", actual)
+		}
+	})
+}
+
 func TestLargeQueriesAvoidAHostThatMissesItsStores(t *testing.T) {
 	runWithLargeCalls(t, func(n *hostNetwork, names []string) {
 		n.changeHost(2, func(host *scriptedHost) { host.holdsHostFrames = true })
