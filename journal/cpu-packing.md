@@ -16,15 +16,27 @@ The method and the machine are those of `narrow-queries.md`.
 | **Three random CPUs per host,** in the same run | 3.64; 5.13 | Steps are no longer, because waking 40 nodes takes as long as running them on three CPUs. |
 | Two CPUs per host | 3.7 against 4.8; 5.6 against 6.1 | Write p50 13 against 12 ms, in separate, busy runs |
 | One CPU per host | 3.7; 6.1 | Writes 19 / 41 ms |
-| `SCHED_BATCH` in addition, within a run | 6% less for nodes | Not kept: it rests on two runs, one of which had a write p99 of 82 ms. |
+| **`SCHED_BATCH` in addition,** within a run | 6% less for nodes | None found; see below |
+| The relay on three CPUs too, within a run | No change | |
 | Prefetching a ring's input, within a run and without packing | 3.1% less for nodes | None; kept |
 | One node wakes the next | Not built | The kernel would still choose an idle CPU. |
 
 A fixed set would starve a host whose load rises, so the supervisor follows the nodes' CPU time. It never packs a host that has had no load, has under 12 nodes or has
 under 6 CPUs. It keeps the set of an idle host, so that a paused one resumes on three CPUs and takes more only after 100 ms.
 
-The CPUs are random rather than adjacent. With five hosts on one machine, aligned blocks of four would coincide for some pair in 79% of the starts, and a host that
-resumes would then stall a healthy one.
+Random sets of three overlapped for 27% of the pairs of hosts on one machine, and a scheduler trace showed the exits of a killed host on a healthy one's CPUs. Each
+supervisor now locks its CPUs with abstract sockets.
+
+I feared that nodes which cannot preempt would suffer on a busy machine. On a 32-core EPYC, with three runs of each variant in turn and at most 0.4 stolen cores, they did not.
+These are medians of p50 / p99 in ms:
+
+| Variant | Reads | Writes | Write p99 after a pause | The same three beside eight busy loops |
+|---|---|---|---|---|
+| No packing | 4.5 / 10 | 16 / 24 | 57 | 8.7 / 22; 27 / 44; 72 |
+| Packing | 4.8 / 13 | 16 / 26 | 38 | 10 / 30; 30 / 54; 78 |
+| Packing with `SCHED_BATCH` | 4.3 / 12 | 16 / 26 | 33 | 7.0 / 22; 24 / 42; 60 |
+
+One run without packing began with a backlog in the gateways, and had reads of 220 / 1,040 ms.
 
 ## Together with the narrow queries
 

@@ -25,7 +25,8 @@ backlog of a host says at once that it is late. The backlog of stores matters to
 I first planned to return to five hosts for 200 ms after any hedge. A healthy gateway hedges up to a few times per second, which would have undone much of the gain.
 
 Taking turns, rather than a fixed quorum, keeps all five mirrors in demand and all five round trips measured. The hosts must have similar round trips, or else
-a query goes to all five, and the nearest three decide it.
+a query goes to all five, and the nearest three decide it. That rule trapped a restarted host: without mirrors it answered slowly, got no queries, and so never
+filled them. Every 16th batch therefore goes to all while a host is slower.
 
 ## Other changes in the gateway
 
@@ -35,12 +36,14 @@ a query goes to all five, and the nearest three decide it.
 | **A trial of one thread after a burst** | One slow run before the change | Two of eight gateways had stayed at 1.7 cores for a load that the others served with 0.74. |
 | **Stores with every second flush** | Within a run | No change of the gateway's CPU time: its flushes became cheaper, and so more frequent. The gain in latency was not measured by itself. |
 | **1 µs per section instead of 0.7, and 75 µs per node and cycle instead of 60** | Separate runs | About 0.5 and 0.6 cores, for 0.2 ms of a read and 0.7 ms of a write; this is within the drift. |
+| **Halving the processors at 65% instead of 55%** | Relays within runs | Before, one or two of five took 1.15 to 1.25 cores and the others 1.0 to 1.05, probably on four processors. Afterward all took 1.0 to 1.07. |
+| At least 0.3 ms between the dispatcher's iterations | Within a run | 0.8% more. Rejected. |
 | Waiting in a raw `ppoll` instead of the runtime's poller | Within a run | 0.8% less. Rejected. |
 | One reactor for all connections of a relay | Within a run | 4.6% less for a relay. Rejected, because one thread would limit a host. |
 | Profile-guided optimization | Within a run | Under 1% for each role. Rejected. |
 | Huge pages for the executable | Within a run | Nothing |
-| Huge pages for the Go heap | Within two runs | 4.5 and 6% less for nodes, about 2% for gateways. Not kept: the runtime has no setting for it, and each node would grow by several MiB. |
+| Huge pages for the Go heap | Within three runs | 4.5 to 7% less for nodes, 2 to 3% for gateways. Not kept: the runtime has no setting for it, and each node would grow by several MiB. |
 
-The code of the rejected rows is in commit a2f938d, on the branch `exp-reactor-wait`.
+The code of the rejected rows, apart from the first, is in commit a2f938d, on the branch `exp-reactor-wait`.
 
 The simulator's first narrow queries also exposed an older stall: a bypass that followed a hedge to paused members waited 100 ms for the next retry.

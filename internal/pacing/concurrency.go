@@ -7,8 +7,10 @@ const (
 	UtilizationWindow = 100 * time.Millisecond
 	// The number of workers doubles after one window at growUtilization. It halves after windowSampleCount windows in
 	// which the remaining workers would have stayed below shrinkUtilization.
-	growUtilization   = 0.7
-	shrinkUtilization = 0.55
+	// A last worker gets a larger margin, because nothing then runs beside a long task.
+	growUtilization       = 0.7
+	shrinkUtilization     = 0.65
+	lastWorkerUtilization = 0.55
 )
 
 // ConcurrencyPolicy decides how many processors or event loops share a load. Each one that is not needed costs wakeups
@@ -22,8 +24,12 @@ type ConcurrencyPolicy struct {
 // of that window in which a worker ran or waited for a CPU.
 func (p *ConcurrencyPolicy) ChooseCount(count, maxCount int, utilization float64) int {
 	smallerCount := (count + 1) / 2
+	maxDemand := shrinkUtilization * float64(smallerCount)
+	if smallerCount == 1 {
+		maxDemand = lastWorkerUtilization
+	}
 	p.lowWindowCount++
-	if utilization*float64(count) >= shrinkUtilization*float64(smallerCount) {
+	if utilization*float64(count) >= maxDemand {
 		p.lowWindowCount = 0
 	}
 	switch {

@@ -79,6 +79,18 @@ func TestSendersKeepASharedQueueBounded(t *testing.T) {
 	}
 }
 
+// Four processors take 1.25 cores for a load that two serve with 1.05.
+func TestWorkerCountReturnsToTwoAfterABurst(t *testing.T) {
+	var policy ConcurrencyPolicy
+	actual := 4
+	for range windowSampleCount {
+		actual = policy.ChooseCount(actual, 8, 1.25/4)
+	}
+	if actual != 2 {
+		t.Errorf("worker count = %d, expected 2", actual)
+	}
+}
+
 func TestWorkerCountDoublesAtOnceAndHalvesSlowly(t *testing.T) {
 	var policy ConcurrencyPolicy
 	actual := []int{1}
