@@ -23,3 +23,8 @@ about storage. A million operations failed; the run does not list them by second
 
 These machines keep a direct write that has not been synced, and tear no block. The test therefore covers the manifests, the creation and reuse of
 files and the order of the steps, and not a torn entry or marker, which only the simulator's disk produces.
+
+## The same question after changes to replay
+
+Written before the second run. Since the first, a start replays from the page cache, the peers' progress is in the log, a clean stop keeps the log's
+files, and records can have deadlines. Do acknowledged writes with a TTL survive the same cuts, and does every disk stay trusted?
