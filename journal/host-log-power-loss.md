@@ -28,3 +28,14 @@ files and the order of the steps, and not a torn entry or marker, which only the
 
 Written before the second run. Since the first, a start replays from the page cache, the peers' progress is in the log, a clean stop keeps the log's
 files, and records can have deadlines. Do acknowledged writes with a TTL survive the same cuts, and does every disk stay trusted?
+
+One run on the same machines, with `--ttl 10m --watch-names 2000 --duration 100s`, of a1f5347. All 40 nodes were attached before each of the first three cuts.
+
+| Cut | Throughput |
+|---|---|
+| Two zones, for 5 s | 90 to 115% of the load in every second |
+| All five, for 2 s | None for 3 s |
+| All five, and again 2 s after their start | None for twice 3 s |
+
+No answer or event was wrong, all 100,000 records were read back, and no node logged a warning. No watch ended. The 502,000 operations that failed are fewer than the
+outages cover.
