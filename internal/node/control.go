@@ -124,6 +124,7 @@ func (n *Node) handleProbe(call controlCall[wire.ProbeRequest, wire.ProbeReply])
 	var agreed *replicaSummary
 	if call.message.Progress == (wire.Progress{}) {
 		reply.Observed, reply.Silence = n.replica.GetObservedProgress(), n.getPeerSilence()
+		reply.HasMirror = n.countMirrorBytes() > 0
 	} else {
 		n.observePeer(memberIndex, call.message.Progress, call.message.TableDigest, call.message.Failure)
 		// A heartbeat without a clock does not replace this node's own, whose reply has one.

@@ -42,6 +42,14 @@ func (w *Writer) CountForwardedQueries(counts QueryCounts) {
 	})
 }
 
+// Request starts a copy without any forwarded query, as soon as SetUsage permits one.
+func (w *Writer) Request() {
+	w.withLock(func() {
+		w.banks.isRequested, w.banks.balance = true, w.banks.usage.RecordCount+minToleratedLoss
+		w.planMaintenance()
+	})
+}
+
 // countAnsweredQueries adds the answers of Readers to the demand. It reads their cache lines only while the table
 // grows. The caller holds the mutex.
 func (w *Writer) countAnsweredQueries() {

@@ -4,6 +4,7 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,7 @@ func Run(config Config) error {
 		a.mergeRecords,
 		a.Replica.Store.RemoveDamage,
 		a.markTrusted,
+		a.requestMirror,
 		a.Replica.StartServing,
 	} {
 		if err := step(); err != nil {
@@ -195,6 +197,18 @@ func (a *attempt) newIncarnation() register.Tag {
 		Counter:  max(knownCounter+1, platform.ReadUnixMicroseconds(runtime)),
 		WriterID: runtime.Random() >> 2 << 1, // The top bit is clear, so that restarts cannot overflow it.
 	}
+}
+
+// requestMirror gives the node a mirror if a peer has one. Queries return to all nodes of a host at the same instant,
+// and their copies would then take every core.
+func (a *attempt) requestMirror() error {
+	a.mutex.Lock()
+	isNeeded := slices.ContainsFunc(a.contacts[:], func(peer contact) bool { return peer.lastProbe.HasMirror })
+	a.mutex.Unlock()
+	if isNeeded && a.Replica.Mirror != nil {
+		a.Replica.Mirror.Request()
+	}
+	return nil
 }
 
 func (a *attempt) markTrusted() error {

@@ -191,6 +191,8 @@ type ProbeReply struct {
 	TableDigest     uint64                       `json:"table_digest"`
 	// Silence describes the sender's heartbeats to each member. Only a caller that does not serve gets it.
 	Silence [quorum.MemberCount]Silence `json:"silence,omitzero"`
+	// HasMirror reports that the load of the sender has given it a mirror. Only a caller that does not serve gets it.
+	HasMirror bool `json:"has_mirror,omitempty"`
 }
 
 // TransferRequest is the request of Transfer.

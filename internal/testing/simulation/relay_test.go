@@ -104,3 +104,26 @@ func TestBypassOfPausedRelaysDoesNotAwaitPausedMembers(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveredNodeHasAMirrorIfItsPeersDo(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.relayCount = quorum.MemberCount
+	for seed := range uint64(scheduleSeedCount) {
+		runSeed(t, seed, config, func(s *schedule) {
+			s.formCluster(2)
+			restarted := s.machines[0]
+			for _, expected := range []bool{false, true} {
+				restarted.restart()
+				s.waitUntilServing(restarted)
+				s.RunFor(time.Second)
+				if actual := restarted.node.Status().MirrorBytes; (actual > 0) != expected {
+					s.t.Errorf("MirrorBytes = %d after a restart, expected a mirror = %t", actual, expected)
+				}
+				caller := s.connectClient()
+				s.measureSlowestCall(caller, time.Second)
+				caller.Crash()
+			}
+		})
+	}
+}
