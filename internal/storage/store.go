@@ -137,6 +137,7 @@ func Open(runtime platform.Runtime, options Options) (*Store, error) {
 		directory: &dataDirectory{fileSystem: options.FileSystem, path: options.Directory},
 		table:     table.New(),
 	}
+	s.table.DeferHugePages(true)
 	s.committer = committer{store: s, signal: runtime.NewSignal()}
 	s.committer.applier = applier{store: s, finished: runtime.NewSignal()}
 	s.committer.policy = pacing.CommitPolicy{

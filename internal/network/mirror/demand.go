@@ -42,10 +42,13 @@ func (w *Writer) CountForwardedQueries(counts QueryCounts) {
 	})
 }
 
-// Request starts a copy without any forwarded query, as soon as SetUsage permits one.
+// Request starts a copy without any forwarded query, as soon as SetUsage permits one. It follows a restart, and
+// spaces the huge pages of a small copy.
 func (w *Writer) Request() {
 	w.withLock(func() {
 		w.banks.isRequested, w.banks.balance = true, w.banks.usage.RecordCount+minToleratedLoss
+		w.banks.deferralEndTime = w.runtime.Now() + hugePageDeferral
+		w.deferHugePage()
 		w.planMaintenance()
 	})
 }

@@ -61,6 +61,11 @@ const (
 	// A bank gets its first huge page at minHugeBytes, and each further one hugePageMarginBytes before it is needed.
 	minHugeBytes        = hugepage.Bytes / 2
 	hugePageMarginBytes = 256 << 10
+	// For hugePageDeferral after a restart, a bank of up to maxDeferredBytes gets one huge page per hugePageInterval.
+	// Each can take a CPU of a virtual machine for 5 ms without preemption (journal/background-work.md).
+	maxDeferredBytes = 8 * hugepage.Bytes
+	hugePageInterval = 8 * time.Second
+	hugePageDeferral = time.Minute
 )
 
 // The demand for a mirror.

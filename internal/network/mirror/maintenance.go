@@ -3,6 +3,7 @@ package mirror
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/platform/hugepage"
@@ -37,6 +38,8 @@ type bankSet struct {
 	usage Usage
 	demand
 	isMaintaining bool
+	// Until deferralEndTime, a small bank gets no huge page before hugePageTime.
+	deferralEndTime, hugePageTime time.Duration
 }
 
 func (s *bankSet) countBytes() int64 {
@@ -77,7 +80,7 @@ func (w *Writer) planMaintenance() {
 	if s.isRequested && s.next == nil && len(s.retired) == 0 && (s.current == nil || s.current.needsReplacement()) {
 		w.createNextBank()
 	}
-	if !s.isMaintaining && (s.next != nil || len(s.retired) > 0 || s.current.needsHugePage()) {
+	if !s.isMaintaining && (s.next != nil || len(s.retired) > 0 || w.isHugePageDue(s.current)) {
 		s.isMaintaining = true
 		w.runtime.Go(w.runMaintenance)
 	}
@@ -141,9 +144,9 @@ func (w *Writer) selectStep(copier *copier) (step func()) {
 		switch s := &w.banks; {
 		case len(s.retired) > 0:
 			step = w.planDiscard()
-		case s.current.needsHugePage():
+		case w.isHugePageDue(s.current):
 			step = w.planHugePage(s.current)
-		case s.next.needsHugePage():
+		case w.isHugePageDue(s.next):
 			step = w.planHugePage(s.next)
 		case s.next != nil:
 			step = copier.planStep()
@@ -169,7 +172,19 @@ func (w *Writer) planDiscard() (step func()) {
 	}
 }
 
+func (w *Writer) isHugePageDue(target *bankWriter) bool {
+	return target.needsHugePage() && (target.usedBytes > maxDeferredBytes || w.runtime.Now() >= w.banks.hugePageTime)
+}
+
+// deferHugePage schedules the next huge page of a small bank. The caller holds the mutex.
+func (w *Writer) deferHugePage() {
+	if s, now := &w.banks, w.runtime.Now(); now < s.deferralEndTime {
+		s.hugePageTime = now + platform.AddJitter(w.runtime, hugePageInterval)
+	}
+}
+
 func (w *Writer) planHugePage(target *bankWriter) (step func()) {
+	w.deferHugePage()
 	offset := target.offset + target.hugeBytes
 	target.hugeBytes += hugepage.Bytes
 	return func() { w.withRegion(func() { w.region.UseHugePages(offset, hugepage.Bytes) }) }

@@ -254,6 +254,7 @@ func (r *Replica) BeginTransfer() error {
 func (r *Replica) StartServing() error {
 	return r.Commit(nil, func() {
 		r.publish(func(next *Snapshot) { next.isRecovered = true })
+		r.Store.Table().DeferHugePages(false)
 		r.RecordAcknowledgement()
 	})
 }

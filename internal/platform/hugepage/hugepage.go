@@ -10,8 +10,8 @@ import (
 // Bytes is the size of a huge page.
 const Bytes = 2 << 20
 
-// Request applies to the huge pages that lie within items and have not been touched yet. Without transparent huge
-// pages, it has no effect.
+// Request applies to the huge pages that lie within items. The kernel converts those that have been touched only
+// slowly. Without transparent huge pages, it has no effect.
 func Request[Item any](items []Item) {
 	address := unsafe.Pointer(unsafe.SliceData(items))
 	memory := unsafe.Slice((*byte)(address), len(items)*int(unsafe.Sizeof(items[0])))

@@ -15,6 +15,20 @@ import (
 // hugePageBytes holds 2^16 of the smallest cells, which is the range of slot.cellIndex.
 const hugePageBytes = hugepage.Bytes
 
+// maxDeferredPageCount bounds DeferHugePages to what the kernel's khugepaged converts within minutes.
+const maxDeferredPageCount = 8
+
+// DeferHugePages makes the next few pages of records consist of small pages, which the kernel may combine later. On a
+// virtual machine, the first write to a huge page can take 5 ms without preemption, and the nodes of a restarting host
+// need hundreds per second (journal/background-work.md).
+func (t *Table) DeferHugePages(isDeferred bool) {
+	if isDeferred {
+		t.arena.deferredPageCount.Store(maxDeferredPageCount)
+	} else {
+		t.arena.deferredPageCount.Store(0)
+	}
+}
+
 // mappedPage is memory outside the Go heap. It is unmapped when the mappedPage becomes unreachable.
 type mappedPage struct {
 	content []byte
@@ -35,10 +49,14 @@ func mapMemory(byteCount int) *mappedPage {
 }
 
 // mapHugePage returns a resident, aligned page of hugePageBytes.
-func mapHugePage() *mappedPage {
+func (s *pageSource) mapHugePage() *mappedPage {
 	// The mapping has twice the size so that it contains an aligned page. The remainder is never resident.
 	mapped := mapMemory(2 * hugePageBytes)
-	hugepage.Request(mapped.mapping)
+	if s.deferredPageCount.Add(-1) >= 0 {
+		defer hugepage.Request(mapped.mapping)
+	} else {
+		hugepage.Request(mapped.mapping)
+	}
 	start := -uintptr(unsafe.Pointer(&mapped.mapping[0])) % hugePageBytes
 	mapped.content = mapped.mapping[start:][:hugePageBytes:hugePageBytes]
 	for offset := 0; offset < hugePageBytes; offset += os.Getpagesize() {
@@ -67,6 +85,8 @@ type pageSource struct {
 	// spare is a page that reservePage mapped without the lock. needsSpare is set once a page is in use.
 	spare      atomic.Pointer[mappedPage]
 	needsSpare atomic.Bool
+	// deferredPageCount is positive while DeferHugePages applies.
+	deferredPageCount atomic.Int64
 }
 
 func (s *pageSource) takePage() *mappedPage {
@@ -74,7 +94,7 @@ func (s *pageSource) takePage() *mappedPage {
 	if spare := s.spare.Swap(nil); spare != nil {
 		return spare
 	}
-	return mapHugePage()
+	return s.mapHugePage()
 }
 
 func (s *pageSource) releasePage(released *mappedPage) {
@@ -87,6 +107,6 @@ func (s *pageSource) releasePage(released *mappedPage) {
 // faults.
 func (s *pageSource) reservePage() {
 	if s.needsSpare.Load() && s.spare.Load() == nil {
-		s.spare.Store(mapHugePage())
+		s.spare.Store(s.mapHugePage())
 	}
 }
