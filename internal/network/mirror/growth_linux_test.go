@@ -7,6 +7,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -176,5 +177,21 @@ func TestCloseEndsTheBackgroundWork(t *testing.T) {
 		if stepCount != closingStep+1 {
 			t.Errorf("stepCount = %d, expected %d", stepCount, closingStep+1)
 		}
+	}
+}
+
+func TestRequestedMirrorGetsItsHugePagesLater(t *testing.T) {
+	const recordCount, hugePageBytes = 6000, 2 << 20
+	n := startNode(t)
+	n.Request()
+	n.commitRange(0, recordCount, 1, 150)
+	n.expectRange(recordCount)
+	if actual := n.CountBytes(); actual < hugePageBytes/2 || actual >= hugePageBytes {
+		t.Fatalf("the mirror has %d bytes after the request, expected half a huge page to one", actual)
+	}
+	n.runtime.now += time.Minute
+	n.commit(nil)
+	if actual := n.CountBytes(); actual != hugePageBytes {
+		t.Errorf("the mirror has %d bytes after a minute, expected one huge page", actual)
 	}
 }

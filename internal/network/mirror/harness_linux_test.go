@@ -42,8 +42,10 @@ type manualRuntime struct {
 	tasks []func()
 	// betweenSteps, unless nil, replaces each pause of a task.
 	betweenSteps func()
+	now          time.Duration
 }
 
+func (r *manualRuntime) Now() time.Duration         { return r.now }
 func (r *manualRuntime) Go(task func())             { r.tasks = append(r.tasks, task) }
 func (r *manualRuntime) NewSignal() platform.Signal { return pauseSignal{runtime: r} }
 
