@@ -18,7 +18,9 @@ const (
 	minIdleShare = 1.0 / 3
 	// A machine that never has minUnloadedShare of its cores idle during the starts serves other load. Most of the CPU
 	// time of a start follows it by over 100 ms, so such a machine would be saturated before minIdleShare shows it.
-	minUnloadedShare = 2.0 / 3
+	minUnloadedShare = 3.0 / 4
+	// loadedIntervalPercent leaves part of the delay to the stop of the previous nodes, and to the read of their log.
+	loadedIntervalPercent = 80
 	// The restart of a node with 50,000 records takes about 200 ms of CPU time, so starts that are maxStartInterval
 	// apart occupy two cores. All starts together are delayed by at most about maxTotalStartDelay.
 	maxStartInterval   = 100 * time.Millisecond
@@ -48,7 +50,7 @@ func NewStartPacer(processCount, coreCount int) *StartPacer {
 	interval := min(maxStartInterval, maxTotalStartDelay/time.Duration(processCount))
 	return &StartPacer{
 		maxInterval:    interval * referenceCoreCount / time.Duration(min(coreCount, referenceCoreCount)),
-		loadedInterval: interval, readIdleTime: readIdleTime,
+		loadedInterval: interval * loadedIntervalPercent / 100, readIdleTime: readIdleTime,
 	}
 }
 

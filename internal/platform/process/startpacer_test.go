@@ -18,11 +18,11 @@ func TestStartsAreSpacedByTheLoadOfTheMachine(t *testing.T) {
 		err              error
 		expectedInterval time.Duration
 	}{
-		"idle":           {processCount: 10, idleShare: 0.75, expectedInterval: idleWindow},
-		"other load":     {processCount: 10, idleShare: 0.5, expectedInterval: maxStartInterval},
+		"idle":           {processCount: 10, idleShare: 0.8, expectedInterval: idleWindow},
+		"other load":     {processCount: 10, idleShare: 0.5, expectedInterval: 4 * idleWindow},
 		"busy":           {processCount: 10, idleShare: 0.2, expectedInterval: maxStartInterval},
 		"one busy core":  {processCount: 10, coreCount: 1, expectedInterval: referenceCoreCount * maxStartInterval},
-		"one idle core":  {processCount: 10, coreCount: 1, idleShare: 0.75, expectedInterval: idleWindow},
+		"one idle core":  {processCount: 10, coreCount: 1, idleShare: 0.8, expectedInterval: idleWindow},
 		"many processes": {processCount: 1000, expectedInterval: maxTotalStartDelay / 1000},
 		"unknown load":   {processCount: 10, err: errors.ErrUnsupported},
 	} {
