@@ -55,7 +55,7 @@ func (r *run) startRebuild(count func()) {
 	}
 	r.markLost(groups)
 	r.startOperatorCommand(newRebuild(groups), count)
-	if r.DrawBool(0.5) {
+	if r.DrawBool(0.75) {
 		r.interruptCommand(r.operator.commands[len(r.operator.commands)-1])
 	}
 }
@@ -95,12 +95,16 @@ func (r *run) interruptCommand(victim *command) {
 	if kind == 0 {
 		remainingCount = r.Random.IntN(rebuildFramesPerNode * len(r.machines))
 	}
+	actions := getRebuildActions()
+	if r.DrawBool(0.5) { // An abort needs sealed nodes and no adoption, which the other interruptions rarely leave.
+		kind, remainingCount, actions = wire.Join.Kind, 0, actions[1:]
+	}
 	r.network.Hold(func(packet *network.Packet) bool {
 		if packet.Source == victim.Address && packet.Frame != nil && (kind == 0 || getFrameKind(packet) == kind) {
 			if remainingCount--; remainingCount == -1 {
 				r.counts["fault: interrupted rebuild"]++
 				r.Schedule(0, victim.Crash)
-				r.scheduleOperatorAction(drawElement(r.Scheduler, getRebuildActions()...))
+				r.scheduleOperatorAction(drawElement(r.Scheduler, actions...))
 			}
 		}
 		return packet.Source == victim.Address && remainingCount < 0
