@@ -38,28 +38,3 @@ func (w *BackgroundWindow) RecordDelay(delay time.Duration) {
 func (w *BackgroundWindow) ScaleLimit(limit int) int {
 	return limit * (w.level + 1) / backgroundStepCount
 }
-
-// Background work waits for other threads for at most maxYieldBurst plus 1/yieldTimeFraction of its duration, so that a
-// saturated machine prolongs a recovery only by that much.
-const (
-	maxYieldBurst     = 200 * time.Millisecond
-	yieldTimeFraction = 20
-)
-
-// YieldBudget is a token bucket for the time in which background work leaves its CPU to other threads. The zero value
-// is full.
-type YieldBudget struct {
-	// refillTime is the time at which the bucket is full again.
-	refillTime time.Duration
-}
-
-// PermitsYield reports whether the bucket has any time left at now.
-func (b *YieldBudget) PermitsYield(now time.Duration) bool {
-	return b.refillTime-now < maxYieldBurst*yieldTimeFraction
-}
-
-// RecordYield takes the time from startTime to endTime from the bucket. A longer one than maxYieldBurst was a pause of
-// the process.
-func (b *YieldBudget) RecordYield(startTime, endTime time.Duration) {
-	b.refillTime = max(b.refillTime, startTime) + min(endTime-startTime, maxYieldBurst)*yieldTimeFraction
-}

@@ -30,8 +30,8 @@ type Runtime interface {
 	Go(task func())
 	// NewSignal returns a Signal with no pending notification.
 	NewSignal() Signal
-	// Yield separates two steps of background work. It lets the other tasks of the process run, also those whose input
-	// has just arrived, and the threads that wait for its CPU. The caller holds no mutex, and depends on none of them.
+	// Yield lets the other tasks of the process run, also those whose input has just arrived. The caller holds no mutex,
+	// and must not depend on any of them running.
 	Yield()
 }
 

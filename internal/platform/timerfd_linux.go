@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/korimo/quoreg/internal/pacing"
 )
 
 // maxPolledTimeout is the timeout above which a Go timer is rare enough to cost nothing.
@@ -61,7 +59,6 @@ type polledSystem struct {
 	waiters []*polledSignal
 	// armedDeadline is the time at which the timerfd expires, or NoTimeout.
 	armedDeadline time.Duration
-	yieldBudget   pacing.YieldBudget
 }
 
 type polledSignal struct {

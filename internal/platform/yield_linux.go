@@ -17,29 +17,8 @@ func openYieldEvent() (syscall.RawConn, error) {
 	return os.NewFile(uintptr(descriptor), "eventfd").SyscallConn()
 }
 
-// Yield implements Runtime.
+// Yield waits in the poller for an event of its own. runtime.Gosched would resume the caller without a poll.
 func (p *polledSystem) Yield() {
-	p.yieldProcessor()
-	p.yieldCPU()
-}
-
-// yieldCPU has the effect of SCHED_IDLE, which a thread cannot leave without a privilege (journal/background-work.md).
-func (p *polledSystem) yieldCPU() {
-	p.mutex.Lock()
-	startTime := p.Now()
-	isPermitted := p.yieldBudget.PermitsYield(startTime)
-	p.mutex.Unlock()
-	if !isPermitted {
-		return
-	}
-	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.yieldBudget.RecordYield(startTime, p.Now())
-}
-
-// yieldProcessor waits in the poller for an event of its own. runtime.Gosched would resume the caller without a poll.
-func (p *polledSystem) yieldProcessor() {
 	isWritten := false
 	_ = p.yields.Read(func(descriptor uintptr) (isFinished bool) { // It fails only for a closed file.
 		if isFinished, isWritten = isWritten, true; !isFinished {

@@ -73,12 +73,7 @@ func (a *applier) finishBatch(written writtenBatch) {
 }
 
 func (s *Store) mergeAndReply(written writtenBatch) {
-	var recordCount int
-	if written.isBulk {
-		recordCount = s.table.MergeInBackground(written.requested, written.generation)
-	} else {
-		recordCount = s.table.Merge(written.requested, written.generation)
-	}
+	recordCount := s.table.Merge(written.requested, written.generation)
 
 	s.mutex.Lock()
 	s.metrics.recordCount += uint64(recordCount)

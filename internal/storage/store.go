@@ -138,7 +138,6 @@ func Open(runtime platform.Runtime, options Options) (*Store, error) {
 		table:     table.New(),
 	}
 	s.table.DeferHugePages(true)
-	s.table.Yield = runtime.Yield
 	s.committer = committer{store: s, signal: runtime.NewSignal()}
 	s.committer.applier = applier{store: s, finished: runtime.NewSignal()}
 	s.committer.policy = pacing.CommitPolicy{

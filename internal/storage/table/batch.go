@@ -17,8 +17,6 @@ const (
 	inputPrefetchBytes = 2048
 	// maxLockedBytes bounds the records that Merge copies before it lets readers run.
 	maxLockedBytes = 32 << 10
-	// yieldRecordCount records take about 0.1 ms to merge.
-	yieldRecordCount = 400
 )
 
 // lookup is the search for one name hash.
@@ -120,21 +118,10 @@ func cutRecord(records []byte) (first register.Record, remaining []byte) {
 // change, and returns the number of records. generation never decreases within its space.
 // Merge takes the lock, for about maxLockedBytes at a time.
 func (t *Table) Merge(records []byte, generation Generation) (recordCount int) {
-	return t.mergeBatch(records, generation, false)
-}
-
-// MergeInBackground is Merge for records that no client awaits. It calls Yield about once per yieldRecordCount of them.
-// Its calls do not overlap.
-func (t *Table) MergeInBackground(records []byte, generation Generation) (recordCount int) {
-	return t.mergeBatch(records, generation, t.Yield != nil)
-}
-
-func (t *Table) mergeBatch(records []byte, generation Generation, isYielding bool) (recordCount int) {
 	var lookups [chunkLength]lookup
 	var chunk [chunkLength]register.Record
 	prefetch.Slice(records[:min(len(records), inputPrefetchBytes)])
 	for len(records) > 0 {
-		previousCount := recordCount
 		t.arena.reservePage()
 		t.mutex.Lock()
 		for unlockLength := max(0, len(records)-maxLockedBytes); len(records) > unlockLength; {
@@ -147,19 +134,8 @@ func (t *Table) mergeBatch(records []byte, generation Generation, isYielding boo
 			recordCount += length
 		}
 		t.unlock()
-		if isYielding {
-			t.yieldIfDue(recordCount - previousCount)
-		}
 	}
 	return recordCount
-}
-
-func (t *Table) yieldIfDue(mergedCount int) {
-	t.unyieldedCount += mergedCount
-	if t.unyieldedCount >= yieldRecordCount {
-		t.unyieldedCount = 0
-		t.Yield()
-	}
 }
 
 // mergeChunk merges records in order. lookups holds their hashes. The caller holds the write lock.

@@ -73,11 +73,11 @@ func (t *Table) VisitCombined(records []byte, visit func(register.Record)) {
 	}
 }
 
-// Replay is MergeInBackground for a batch of the log. No other task may use the table yet.
+// Replay is Merge for a batch of the log. No other task may use the table yet.
 func (t *Table) Replay(records []byte, generation Generation) {
 	t.MayCombine(records)
 	t.isReplaying = true
-	t.MergeInBackground(records, generation)
+	t.Merge(records, generation)
 	t.isReplaying = false
 }
 

@@ -48,11 +48,6 @@ type Stats struct {
 // Table maps each name to the merge of its records (R25). A method that returns or visits records requires the caller
 // to hold RLock unless it says otherwise, and the records are valid until RUnlock.
 type Table struct {
-	// Yield, unless nil, is called without a lock between the steps of MergeInBackground.
-	Yield func()
-	// unyieldedCount is the number of records that MergeInBackground has merged since the last call of Yield.
-	unyieldedCount int
-
 	mutex sync.RWMutex
 	// After mutex, tryOverwrite requires cellMutex and every other change layoutMutex. A Reader holds layoutMutex, and
 	// cellMutex only once the cells are in the cache, so the cache misses of queries and overwrites run in parallel.
