@@ -29,7 +29,7 @@ files and the order of the steps, and not a torn entry or marker, which only the
 Written before the second run. Since the first, a start replays from the page cache, the peers' progress is in the log, a clean stop keeps the log's
 files, and records can have deadlines. Do acknowledged writes with a TTL survive the same cuts, and does every disk stay trusted?
 
-One run on the same machines, with `--ttl 10m --watch-names 2000 --duration 100s`, of a1f5347. All 40 nodes were attached before each of the first three cuts.
+One run on the same machines, with `--ttl 10m --watch-names 2000 --duration 100s`, of 2695d24. All 40 nodes were attached before each of the first three cuts.
 
 | Cut | Throughput |
 |---|---|

@@ -30,6 +30,21 @@ func TestCPUCountFollowsTheLoadOfTheNodes(t *testing.T) {
 	}
 }
 
+func TestNodesLeaveBusyCPUsOnlyForIdleOnes(t *testing.T) {
+	for _, testCase := range []struct {
+		idleCoreCount, otherIdleCoreCount float64
+		expected                          int
+	}{{0.1, 20, 32}, {1.5, 20, 3}, {0.1, 2, 3}} {
+		var policy PackingPolicy
+		load := PackedLoad{CoreCount: 0.1, NodeCount: 40, CPUCount: 3, MaxCPUCount: 32}
+		load.IdleCoreCount, load.OtherIdleCoreCount = testCase.idleCoreCount, testCase.otherIdleCoreCount
+		first, second := policy.ChooseCPUCount(load), policy.ChooseCPUCount(load)
+		if first != 3 || second != testCase.expected {
+			t.Errorf("CPU counts for %+v = %d and %d, expected 3 and %d", load, first, second, testCase.expected)
+		}
+	}
+}
+
 func TestFewNodesOrFewCPUsAreNotPacked(t *testing.T) {
 	for _, load := range []PackedLoad{
 		{CoreCount: 0.5, NodeCount: 8, CPUCount: 32, MaxCPUCount: 32},

@@ -3,7 +3,6 @@ package process
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"slices"
 
@@ -46,8 +45,7 @@ func (s *cpuSelection) resize(candidates []int, count int) []int {
 	return s.cpus
 }
 
-// listCPUs returns the CPUs that this process may use. The order is random, so that the hosts in different containers
-// of a machine rarely share more than one.
+// listCPUs returns the CPUs that this process may use.
 func listCPUs() (cpus []int) {
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed) // After a failure the list is empty, and nothing is packed.
@@ -56,6 +54,5 @@ func listCPUs() (cpus []int) {
 			cpus = append(cpus, cpu)
 		}
 	}
-	rand.Shuffle(len(cpus), func(first, second int) { cpus[first], cpus[second] = cpus[second], cpus[first] })
 	return cpus
 }

@@ -2,6 +2,8 @@ package process
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -10,56 +12,101 @@ import (
 	"github.com/korimo/quoreg/internal/pacing"
 )
 
-// packedProcess is what PackProcesses knows of one process.
+// packer keeps a set of processes on few CPUs.
+type packer struct {
+	policy    pacing.PackingPolicy
+	selection cpuSelection
+	// allowed holds the CPUs of this process, and selected those of them that the processes may use.
+	allowed, selected []int
+	processes         map[int]packedProcess
+	cpuTimes          map[int64]procfs.CPUStat
+	windowStartTime   time.Time
+}
+
+// packedProcess is what a packer knows of one process.
 type packedProcess struct {
 	cpuTime time.Duration
-	// cpuCount is the number of CPUs that it was last given, or 0.
-	cpuCount int
+	// cpus are those that it was last given or has inherited.
+	cpus []int
 }
 
 // PackProcesses keeps the children that listPIDs returns on as few of this process's CPUs as pacing.PackingPolicy
 // allows, until ctx ends.
 func PackProcesses(ctx context.Context, listPIDs func() []int) {
-	var policy pacing.PackingPolicy
-	var previous map[int]packedProcess
-	var selection cpuSelection
-	defer selection.resize(nil, 0)
-	cpus := listCPUs()
-	cpuCount, previousTime := len(cpus), time.Now()
+	p := packer{windowStartTime: time.Now()}
 	for ticks := time.Tick(pacing.UtilizationWindow); ; {
 		select {
 		case <-ctx.Done():
-			for pid := range previous { // A node copies its log when it stops.
-				scheduleThreads(pid, cpus, unix.SCHED_NORMAL)
-			}
+			p.selectCPUs(len(p.allowed)) // A node copies its log when it stops.
 			return
 		case <-ticks:
 		}
-		now, current, cpuTime := time.Now(), make(map[int]packedProcess, len(previous)), time.Duration(0)
-		for _, pid := range listPIDs() {
-			process := packedProcess{cpuTime: readProcessCPUTime(pid), cpuCount: previous[pid].cpuCount}
-			current[pid], cpuTime = process, cpuTime+max(process.cpuTime-previous[pid].cpuTime, 0)
+		if allowed := listCPUs(); !slices.Equal(allowed, p.allowed) {
+			p.allowed = allowed
+			p.selectCPUs(len(allowed))
 		}
-		cpuCount = policy.ChooseCPUCount(pacing.PackedLoad{
-			CoreCount: float64(cpuTime) / float64(now.Sub(previousTime)), NodeCount: len(current),
-			CPUCount: cpuCount, MaxCPUCount: len(cpus),
-		})
-		// A packed node preempts neither the previous one nor a gateway or relay that happens to run on its CPU.
-		selected, schedulingPolicy := cpus, uint32(unix.SCHED_NORMAL)
-		if cpuCount < len(cpus) {
-			selected, schedulingPolicy = selection.resize(cpus, cpuCount), unix.SCHED_BATCH
-		}
-		for pid, process := range current {
-			if process.cpuCount == 0 { // A new process has inherited all CPUs, and counts them when it starts.
-				process.cpuCount = len(cpus)
-			} else if process.cpuCount != cpuCount {
-				process.cpuCount = cpuCount
-				scheduleThreads(pid, selected, schedulingPolicy)
-			}
-			current[pid] = process
-		}
-		previous, previousTime = current, now
+		p.selectCPUs(p.policy.ChooseCPUCount(p.measureLoad(listPIDs())))
 	}
+}
+
+// measureLoad ends a window, after which pids are the processes.
+func (p *packer) measureLoad(pids []int) pacing.PackedLoad {
+	previous, startTime := p.processes, p.windowStartTime
+	p.processes, p.windowStartTime = make(map[int]packedProcess, len(pids)), time.Now()
+	var cpuTime time.Duration
+	for _, pid := range pids {
+		process := packedProcess{cpuTime: readProcessCPUTime(pid), cpus: previous[pid].cpus}
+		p.processes[pid], cpuTime = process, cpuTime+max(process.cpuTime-previous[pid].cpuTime, 0)
+	}
+	elapsed := p.windowStartTime.Sub(startTime).Seconds()
+	load := pacing.PackedLoad{
+		CoreCount: cpuTime.Seconds() / elapsed, NodeCount: len(pids), CPUCount: len(p.selected), MaxCPUCount: len(p.allowed),
+	}
+	previousTimes := p.cpuTimes
+	if p.cpuTimes = nil; load.CPUCount < load.MaxCPUCount {
+		p.cpuTimes = readCPUTimes()
+	}
+	for _, cpu := range p.allowed {
+		before, after := previousTimes[int64(cpu)], p.cpuTimes[int64(cpu)]
+		idleShare := max(after.Idle+after.Iowait-before.Idle-before.Iowait, 0) / elapsed
+		if slices.Contains(p.selected, cpu) {
+			load.IdleCoreCount += idleShare
+		} else {
+			load.OtherIdleCoreCount += idleShare
+		}
+	}
+	return load
+}
+
+// selectCPUs gives the processes count of the allowed CPUs. A selection that follows all of them is a new one.
+func (p *packer) selectCPUs(count int) {
+	// A packed node preempts neither the previous one nor a gateway or relay that happens to run on its CPU.
+	schedulingPolicy := uint32(unix.SCHED_BATCH)
+	if count == len(p.allowed) {
+		p.selection.resize(nil, 0)
+		p.selected, schedulingPolicy = p.allowed, unix.SCHED_NORMAL
+	} else if count != len(p.selected) {
+		// The order is random, so that the hosts in different containers of a machine rarely share more than one CPU.
+		candidates := slices.Clone(p.allowed)
+		rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+		p.selected = slices.Clone(p.selection.resize(candidates, count))
+	}
+	for pid, process := range p.processes {
+		if process.cpus == nil { // A new process has inherited all CPUs, and counts them when it starts.
+			process.cpus = p.allowed
+		} else if !slices.Equal(process.cpus, p.selected) {
+			process.cpus = p.selected
+			scheduleThreads(pid, p.selected, schedulingPolicy)
+		}
+		p.processes[pid] = process
+	}
+}
+
+// readCPUTimes returns nothing without /proc. All CPUs then seem equally busy.
+func readCPUTimes() map[int64]procfs.CPUStat {
+	fileSystem, _ := procfs.NewDefaultFS()
+	statistics, _ := fileSystem.Stat()
+	return statistics.CPU
 }
 
 // readProcessCPUTime returns 0 for a process that has ended.
