@@ -57,12 +57,16 @@ func TestF79DisksThatMissedCycleKeepTheirValues(t *testing.T) {
 				applyToAll(outage.begin, d, e)
 				lost := s.holdPackets(isTo(d, e), hasFrame)
 				s.deleteAndReclaim(caller)
+				swept := a.snapshot.Directory
 				restartWithDamage((*disk).Wipe, a, b, c)
 				lost.Discard()
 				applyToAll(outage.end, d, e)
 				s.RunFor(time.Second)
 				caller.startOperation(coordinator.KindGet, s.listNamesOfShard(0, 1)[0])
-				s.waitUntil("D to learn of the sweep", func() bool { return d.snapshot.Directory.GetHighestSweep() > 0 })
+				s.sendDirectory(swept, []*machine{d})
+				s.waitUntil("D to learn of the sweep of its shard", func() bool {
+					return d.snapshot.Directory.GetPlacement(0).Sweep > 0
+				})
 				s.RunFor(heartbeatDuration)
 				d.restart()
 				s.RunFor(time.Second)
