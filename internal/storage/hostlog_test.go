@@ -845,7 +845,7 @@ func TestIdleHostKeepsNoLog(t *testing.T) {
 func TestBackgroundRecordJoinsTheNextCycle(t *testing.T) {
 	runOnHost(t, 1, func(host *testHost) {
 		node := host.nodes[0]
-		time.Sleep(2 * logMarkDelay)
+		time.Sleep(2 * defaultLogRetention) // The mark and the evacuation of the first entry each write a batch.
 		expected := node.getProgress()
 		for range 100 {
 			record := node.makeRecord(BackgroundRecordName, register.FlagSystem, 10)
