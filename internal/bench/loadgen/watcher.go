@@ -79,7 +79,8 @@ func (w *watcher) followSelection(ctx context.Context, sessionIndex int) {
 }
 
 func (w *watcher) handleEvents(events []quoreg.Event) {
-	now := readClock()
+	// The end of the first snapshot lets the run set its origin, which must not apply to that snapshot.
+	now, origin := readClock(), w.run.watchers.getOrigin()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.lags = w.lags[:0]
@@ -96,7 +97,7 @@ func (w *watcher) handleEvents(events []quoreg.Event) {
 			w.handleEvent(&chunk[index], record, now)
 		}
 	}
-	w.recorder.recordEvents(now-w.run.watchers.getOrigin(), len(events), w.lags)
+	w.recorder.recordEvents(now-origin, len(events), w.lags)
 }
 
 func (w *watcher) handleEvent(event *quoreg.Event, record watchedRecord, now time.Duration) {
