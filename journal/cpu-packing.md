@@ -28,7 +28,7 @@ Random sets of three overlapped for 27% of the pairs of hosts on one machine, an
 supervisor now locks its CPUs with abstract sockets.
 
 An independent tester, a model, pinned two busy loops to each of the three CPUs. The nodes' CPU time fell, so they stayed there. The supervisor now also compares the idle time
-of those CPUs with that of the others, and chooses new ones.
+of those CPUs with that of the others, and chooses the idlest ones again.
 
 I feared that nodes which cannot preempt would suffer on a busy machine. On a 32-core EPYC, with three runs of each variant in turn and at most 0.4 stolen cores, they did not.
 These are medians of p50 / p99 in ms:

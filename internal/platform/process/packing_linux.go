@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,8 @@ type packer struct {
 	processes         map[int]packedProcess
 	cpuTimes          map[int64]procfs.CPUStat
 	windowStartTime   time.Time
+	// idleShares holds the share of the last window in which each CPU was idle.
+	idleShares map[int]float64
 }
 
 // packedProcess is what a packer knows of one process.
@@ -33,7 +36,7 @@ type packedProcess struct {
 // PackProcesses keeps the children that listPIDs returns on as few of this process's CPUs as pacing.PackingPolicy
 // allows, until ctx ends.
 func PackProcesses(ctx context.Context, listPIDs func() []int) {
-	p := packer{windowStartTime: time.Now()}
+	p := packer{windowStartTime: time.Now(), idleShares: make(map[int]float64)}
 	for ticks := time.Tick(pacing.UtilizationWindow); ; {
 		select {
 		case <-ctx.Done():
@@ -63,13 +66,11 @@ func (p *packer) measureLoad(pids []int) pacing.PackedLoad {
 		CoreCount: cpuTime.Seconds() / elapsed, NodeCount: len(pids), CPUCount: len(p.selected), MaxCPUCount: len(p.allowed),
 	}
 	previousTimes := p.cpuTimes
-	if p.cpuTimes = nil; load.CPUCount < load.MaxCPUCount {
-		p.cpuTimes = readCPUTimes()
-	}
+	p.cpuTimes = readCPUTimes()
 	for _, cpu := range p.allowed {
 		before, after := previousTimes[int64(cpu)], p.cpuTimes[int64(cpu)]
 		idleShare := max(after.Idle+after.Iowait-before.Idle-before.Iowait, 0) / elapsed
-		if slices.Contains(p.selected, cpu) {
+		if p.idleShares[cpu] = idleShare; slices.Contains(p.selected, cpu) {
 			load.IdleCoreCount += idleShare
 		} else {
 			load.OtherIdleCoreCount += idleShare
@@ -86,9 +87,10 @@ func (p *packer) selectCPUs(count int) {
 		p.selection.resize(nil, 0)
 		p.selected, schedulingPolicy = p.allowed, unix.SCHED_NORMAL
 	} else if count != len(p.selected) {
-		// The order is random, so that the hosts in different containers of a machine rarely share more than one CPU.
+		// Equally idle CPUs are in random order, so that the hosts in different containers of a machine choose others.
 		candidates := slices.Clone(p.allowed)
 		rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(p.idleShares[b], p.idleShares[a]) })
 		p.selected = slices.Clone(p.selection.resize(candidates, count))
 	}
 	for pid, process := range p.processes {
