@@ -6,12 +6,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/admin/jsonlines"
 	"github.com/korimo/quoreg/internal/client/watch"
+	"github.com/korimo/quoreg/internal/protocol/selector"
 )
 
 const (
@@ -39,8 +41,8 @@ func (c *watchCommand) Validate() error {
 	if len(c.Names)+len(c.Prefixes) == 0 {
 		return fmt.Errorf("expected a name or --prefix; --prefix=%q watches every name", "")
 	}
-	for _, selector := range c.listSelectors() {
-		if err := selector.Validate(); err != nil {
+	for _, key := range c.listSelectors() {
+		if err := key.Validate(); err != nil {
 			return err
 		}
 	}
@@ -55,6 +57,20 @@ func (c *watchCommand) listSelectors() (selectors []watch.Selector) {
 		selectors = append(selectors, watch.Selector{Name: string(prefix), IsPrefix: true})
 	}
 	return selectors
+}
+
+// removeCoveredSelectors omits those that another prefix covers: a name has an event for each matching selector.
+func removeCoveredSelectors(selectors []watch.Selector) []watch.Selector {
+	var prefixes selector.Set[watch.Selector]
+	for _, key := range selectors {
+		if key.IsPrefix {
+			prefixes.Put(key, key)
+		}
+	}
+	return slices.DeleteFunc(selectors, func(key watch.Selector) bool {
+		matches := prefixes.AppendMatches(nil, key.Name)
+		return slices.ContainsFunc(matches, func(prefix watch.Selector) bool { return prefix != key })
+	})
 }
 
 func (c *watchCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -72,7 +88,7 @@ func (c *watchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		default:
 		}
 	})
-	if err := watcher.Add(c.listSelectors()...); err != nil {
+	if err := watcher.Add(removeCoveredSelectors(c.listSelectors())...); err != nil {
 		return err
 	}
 	go logStalls(ctx, engine, logger)

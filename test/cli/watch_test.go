@@ -61,6 +61,18 @@ func TestWatchPrintsTheSnapshotAndThenEachChange(t *testing.T) {
 	expectJSON(`{"event":"del","name":"driver/1,a","timestamp":` + third + "}")
 }
 
+func TestWatchPrintsEachEventOnceForOverlappingSelectors(t *testing.T) {
+	s := newShell(t, localcluster.StartForTest(t, localcluster.Options{}).Seeds()...)
+	timestamp := fmt.Sprint(time.Now().UnixMicro())
+	s.expectOutput("", "put", "--at", timestamp, "driver/1", "a")
+	expectLines := startWatch(s, t.Output(), "--prefix", "driver/1", "--prefix", "driver/", "driver/1", "driver")
+	expectLines("snapshot", "set\tdriver/1\t"+timestamp+"\ta", "synced")
+	for _, name := range []string{"driver/10", "driver/2", "driver"} {
+		s.expectOutput("", "put", "--at", timestamp, name, "b")
+		expectLines("set\t" + name + "\t" + timestamp + "\tb")
+	}
+}
+
 func TestWatchWarnsOfALostQuorumAndContinues(t *testing.T) {
 	cluster := localcluster.StartForTest(t, localcluster.Options{})
 	s := newShell(t, cluster.Seeds()...)
