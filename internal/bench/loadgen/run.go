@@ -92,7 +92,8 @@ func (g *Generator) Start(ctx context.Context, store target.Target, load Load) (
 	run.watchers.origin.Store(int64(run.origin))
 	run.result = report.Report{
 		GeneratorIndex: dataset.GeneratorIndex, GeneratorCount: dataset.GeneratorCount, StartTime: startTime.UTC(),
-		RecordCount: g.records.totalCount, OfferedRate: load.Rate / float64(dataset.GeneratorCount),
+		SnapshotSeconds: run.watchers.snapshotDuration.Seconds(),
+		RecordCount:     g.records.totalCount, OfferedRate: load.Rate / float64(dataset.GeneratorCount),
 	}
 	for _, current := range run.streams {
 		run.tasks.Go(current.runDispatcher)

@@ -30,9 +30,10 @@ type watcherSet struct {
 	watchers  []*watcher
 	recorders map[report.WatchKind][]*lagRecorder
 	// origin is Run.origin, which is not known during the first snapshots.
-	origin atomic.Int64
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
+	origin           atomic.Int64
+	snapshotDuration time.Duration
+	cancel           context.CancelFunc
+	tasks            sync.WaitGroup
 }
 
 func (s *watcherSet) getOrigin() time.Duration { return time.Duration(s.origin.Load()) }
@@ -92,6 +93,7 @@ func (r *Run) startWatchers(ctx context.Context, generator *Generator) error {
 	// The watchers outlive ctx, so that a shortened run is still checked.
 	watchCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	set.cancel = cancel
+	startTime := readClock()
 	for kind, watchers := range r.planWatchers() {
 		for index, added := range watchers {
 			store, isWatchable := r.selectWatchTarget(kind, added).(target.Watchable)
@@ -115,6 +117,7 @@ func (r *Run) startWatchers(ctx context.Context, generator *Generator) error {
 			if err != nil {
 				return fmt.Errorf("watch: %w", err)
 			}
+			set.snapshotDuration = readClock() - startTime
 		case <-timeout:
 			return fmt.Errorf("watch: a snapshot is not complete after %v", snapshotTimeout)
 		case <-ctx.Done():

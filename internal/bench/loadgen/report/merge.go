@@ -22,6 +22,7 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.RecordCount += part.RecordCount
 		merged.OfferedRate += part.OfferedRate
 		merged.CPUSeconds += part.CPUSeconds
+		merged.SnapshotSeconds = max(merged.SnapshotSeconds, part.SnapshotSeconds)
 		merged.FirstError = cmp.Or(merged.FirstError, part.FirstError)
 		for index, counter := range merged.Client.listCounters() {
 			*counter += *part.Client.listCounters()[index]

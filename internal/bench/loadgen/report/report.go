@@ -178,11 +178,13 @@ type Report struct {
 	// FirstError is the first error of an operation.
 	FirstError string `json:"first_error,omitempty"`
 	// CPUSeconds is the user and system time of the generator's process, which includes its Go clients.
-	CPUSeconds float64     `json:"cpu_seconds"`
-	Client     ClientStats `json:"client,omitzero"`
-	Total      Window      `json:"total"`
-	Phases     []Window    `json:"phases,omitempty"`
-	Seconds    []Window    `json:"seconds"`
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// SnapshotSeconds is the time from the first subscription until every watcher had its snapshot.
+	SnapshotSeconds float64     `json:"snapshot_seconds,omitempty"`
+	Client          ClientStats `json:"client,omitzero"`
+	Total           Window      `json:"total"`
+	Phases          []Window    `json:"phases,omitempty"`
+	Seconds         []Window    `json:"seconds"`
 	// SteadySeconds is positive for an acceptance test, whose Faults follow a steady phase of that length.
 	SteadySeconds int     `json:"steady_seconds,omitempty"`
 	Faults        []Fault `json:"faults,omitempty"`

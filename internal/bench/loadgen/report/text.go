@@ -98,7 +98,8 @@ func (r *Report) buildNotes() []string {
 		notes = append(notes, faultTableLegend, usageTableLegend, stageTableLegend, roleTableLegend)
 	}
 	if r.Total.Events != nil {
-		notes = append(notes, watchTableLegend)
+		notes = append(notes, fmt.Sprintf("The snapshots of the watchers took %.2f s.", r.SnapshotSeconds),
+			watchTableLegend)
 	}
 	if r.FirstError != "" {
 		notes = append(notes, fmt.Sprintf("First error: %q", r.FirstError))

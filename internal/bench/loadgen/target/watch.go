@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 	"unsafe"
@@ -94,9 +93,10 @@ func (r RESP) Subscribe(ctx context.Context, index int, commands []byte, handle 
 	replies.buffer, replies.offset = make([]byte, 0, watchBufferBytes), 0
 	session.writeCommands(commands, openTimeout)
 	err = socket.SetDeadline(time.Time{})
+	reader := messageReader{replyReader: replies}
 	for messages := []Message(nil); err == nil; {
 		var message Message
-		message, err = replies.readMessage()
+		message, err = reader.readMessage()
 		if err != nil {
 			break
 		}
@@ -110,22 +110,39 @@ func (r RESP) Subscribe(ctx context.Context, index int, commands []byte, handle 
 	return err
 }
 
-func (r *replyReader) readMessage() (message Message, err error) {
-	elementCount, err := r.readNumber('*')
-	if err != nil {
+// messageReader parses the input of a connection that has subscriptions.
+type messageReader struct {
+	*replyReader
+	// header is the part of the last message before its channel, which the next one usually repeats.
+	header         []byte
+	isConfirmation bool
+}
+
+func (r *messageReader) readMessage() (message Message, err error) {
+	if len(r.header) > 0 && bytes.HasPrefix(r.buffer[r.offset:], r.header) {
+		r.offset += len(r.header)
+	} else if err := r.readHeader(); err != nil {
 		return message, err
 	}
-	kind, _ := r.readValue() // The checks below see the error of any element, because it persists.
-	if elementCount == 4 {
-		_, _ = r.readBulk(maxPayloadBytes) // The pattern.
-	}
-	message.Channel, _ = r.readBulk(maxPayloadBytes)
-	if bytes.HasSuffix(kind, []byte("subscribe")) {
+	message.Channel, _ = r.readBulk(maxPayloadBytes) // The next call returns its error too.
+	if r.isConfirmation {
 		_, err = r.readNumber(':')
 	} else {
 		message.Payload, err = r.readBulk(maxPayloadBytes)
 	}
 	return message, err
+}
+
+// readHeader reads the kind of a message, and its pattern if it has one.
+func (r *messageReader) readHeader() error {
+	start := r.offset
+	elementCount, err := r.readNumber('*')
+	for ; elementCount > 2 && err == nil; elementCount-- {
+		_, err = r.readBulk(maxPayloadBytes)
+	}
+	r.header = append(r.header[:0], r.buffer[start:r.offset]...)
+	r.isConfirmation = bytes.HasSuffix(r.header, []byte("subscribe\r\n")) // A pattern ends with "*".
+	return err
 }
 
 // eventDecoder reports the snapshots of commandCount subscriptions as one.
@@ -139,15 +156,16 @@ func (d *eventDecoder) appendEvent(events []quoreg.Event, message Message) ([]qu
 		return d.appendMarker(events, message.Payload)
 	}
 	name, hasPrefix := bytes.CutPrefix(message.Channel, []byte(watchChannelPrefix))
-	verb, arguments, _ := bytes.Cut(message.Payload, []byte(" "))
-	digits, value, hasValue := bytes.Cut(arguments, []byte(" "))
-	timestamp, err := strconv.ParseInt(string(digits), 10, 64)
-	event := quoreg.Event{Kind: quoreg.EventPut, Name: unsafe.String(unsafe.SliceData(name), len(name)), Value: value}
-	expectedVerb := "set"
-	if !hasValue {
-		event.Kind, expectedVerb = quoreg.EventDelete, "del"
-	}
-	if !hasPrefix || err != nil || string(verb) != expectedVerb {
+	event := quoreg.Event{Name: unsafe.String(unsafe.SliceData(name), len(name))}
+	verb := message.Payload[:min(len("set "), len(message.Payload))]
+	timestamp, rest := cutNumber(message.Payload[len(verb):])
+	hasTimestamp := len(verb)+len(rest) < len(message.Payload)
+	switch {
+	case hasPrefix && hasTimestamp && string(verb) == "set " && len(rest) > 0 && rest[0] == ' ':
+		event.Kind, event.Value = quoreg.EventPut, rest[1:]
+	case hasPrefix && hasTimestamp && string(verb) == "del " && len(rest) == 0:
+		event.Kind = quoreg.EventDelete
+	default:
 		return events, fmt.Errorf(`got the payload %.40q on channel %.80q, expected "set TIMESTAMP VALUE" or `+
 			`"del TIMESTAMP" on a channel of %s`, message.Payload, message.Channel, watchChannelPrefix)
 	}
@@ -155,6 +173,17 @@ func (d *eventDecoder) appendEvent(events []quoreg.Event, message Message) ([]qu
 		event.Timestamp = time.UnixMicro(timestamp)
 	}
 	return append(events, event), nil
+}
+
+// cutNumber returns the decimal number at the start of text, and the rest.
+func cutNumber(text []byte) (number int64, rest []byte) {
+	for index, character := range text {
+		if character < '0' || character > '9' {
+			return number, text[index:]
+		}
+		number = 10*number + int64(character-'0')
+	}
+	return number, nil
 }
 
 func (d *eventDecoder) appendMarker(events []quoreg.Event, payload []byte) ([]quoreg.Event, error) {
