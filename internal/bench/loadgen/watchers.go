@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/bench/loadgen/eventloop"
 	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -19,7 +21,9 @@ const (
 	namesPerWatcher = 100
 	// The watchers of one kind share up to maxLagRecorderCount locks.
 	maxLagRecorderCount = 32
-	snapshotTimeout     = 2 * time.Minute
+	// watchersPerLoop watchers of regions keep an event loop about half busy in the main job.
+	watchersPerLoop = 400
+	snapshotTimeout = 2 * time.Minute
 	// completionTimeout is the time after the last write by which every watcher must have it.
 	completionTimeout      = 30 * time.Second
 	completionPollInterval = 10 * time.Millisecond
@@ -28,6 +32,7 @@ const (
 // watcherSet holds the watchers of a Run.
 type watcherSet struct {
 	watchers  []*watcher
+	loops     []*target.WatchLoop
 	recorders map[report.WatchKind][]*lagRecorder
 	// origin is Run.origin, which is not known during the first snapshots.
 	origin           atomic.Int64
@@ -85,6 +90,23 @@ func (r *Run) selectWatchTarget(kind report.WatchKind, planned *watcher) target.
 	return r.store
 }
 
+// startWatchLoops returns the loops for watcherCount watchers. Those of all records would each occupy one.
+func (r *Run) startWatchLoops(kind report.WatchKind, watcherCount int) ([]*target.WatchLoop, error) {
+	_, isRESP := r.store.(target.RESP)
+	if !eventloop.IsSupported || !isRESP || kind == report.WatchAll || watcherCount < minEventLoopSessionCount {
+		return nil, nil
+	}
+	firstIndex := len(r.watchers.loops)
+	for range min(1+watcherCount/watchersPerLoop, runtime.GOMAXPROCS(0)) {
+		loop, err := target.StartWatchLoop()
+		if err != nil {
+			return nil, err
+		}
+		r.watchers.loops = append(r.watchers.loops, loop)
+	}
+	return r.watchers.loops[firstIndex:], nil
+}
+
 // startWatchers returns once every watcher has its snapshot. stopWatchers must follow, also after an error.
 func (r *Run) startWatchers(ctx context.Context, generator *Generator) error {
 	set := &r.watchers
@@ -95,8 +117,16 @@ func (r *Run) startWatchers(ctx context.Context, generator *Generator) error {
 	set.cancel = cancel
 	startTime := readClock()
 	for kind, watchers := range r.planWatchers() {
+		loops, err := r.startWatchLoops(kind, len(watchers))
+		if err != nil {
+			return err
+		}
 		for index, added := range watchers {
 			store, isWatchable := r.selectWatchTarget(kind, added).(target.Watchable)
+			if gateways, isRESP := store.(target.RESP); isRESP && len(loops) > 0 {
+				gateways.WatchLoop = loops[index%len(loops)]
+				store = gateways
+			}
 			if !isWatchable {
 				return fmt.Errorf("%w: the target has no watches", register.ErrInvalidArgument)
 			}
@@ -139,6 +169,9 @@ func (r *Run) finishWatchers() {
 func (r *Run) stopWatchers() {
 	r.watchers.cancel()
 	r.watchers.tasks.Wait()
+	for _, loop := range r.watchers.loops {
+		loop.Close()
+	}
 }
 
 func (r *Run) collectEvents() {

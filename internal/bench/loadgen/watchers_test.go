@@ -165,8 +165,8 @@ func TestWatcherSubscribesAgainAndCountsTheOutageAsLag(t *testing.T) {
 
 func TestWatchersFollowRealCluster(t *testing.T) {
 	cluster := localcluster.StartForTest(t, localcluster.Options{GroupCount: 1, GatewayCount: 2, TLS: true})
-	const bench = "bench --records=2000 --rate=4000 --duration=500ms --warmup=0s --hot-records=1 --timeout=30s " +
-		"--max-backlog=30s --json --name-prefix=a[*/ --max-size-records=1 --watch-all=2 --watch-names=250 "
+	const bench = "bench --records=4000 --rate=4000 --duration=500ms --warmup=0s --hot-records=1 --timeout=30s " +
+		"--max-backlog=30s --json --name-prefix=a[*/ --max-size-records=1 --watch-all=2 --watch-names=3250 "
 	for _, flags := range []string{
 		"--clients=2", "--readers=8 --gateways=" + strings.Join(localcluster.GetAddresses(cluster.Gateways), ","),
 	} {
@@ -183,7 +183,7 @@ func TestWatchersFollowRealCluster(t *testing.T) {
 			expectInRange(t, flags+": failures", events.ErrorCount, 0, 0)
 		}
 	}
-	for _, flag := range []string{"--watch-regions=1", "--watch-names=2001", "--watch-all=-1"} {
+	for _, flag := range []string{"--watch-regions=1", "--watch-names=4001", "--watch-all=-1"} {
 		if output, err := cluster.RunCommand(t.Context(), strings.Fields(bench+flag)...); output.ExitCode != 2 {
 			t.Errorf("%s: exit code = %d (%v), expected 2", flag, output.ExitCode, err)
 		}

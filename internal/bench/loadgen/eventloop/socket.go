@@ -86,6 +86,15 @@ func (s *Socket) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
+// Interrupt ends a Read that waits. Any goroutine may call it before Close.
+func (s *Socket) Interrupt() {
+	if s.loop == nil {
+		_ = s.Conn.(*net.TCPConn).CloseRead() // It fails only if the peer has reset the connection.
+	} else {
+		_ = unix.Shutdown(s.descriptor, unix.SHUT_RD)
+	}
+}
+
 // Close implements net.Conn. It must be called only once.
 func (s *Socket) Close() error {
 	if s.loop == nil {

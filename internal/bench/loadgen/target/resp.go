@@ -36,6 +36,8 @@ type RESP struct {
 	// SendsWait precedes that WAITAOF with a WAIT. A Valkey replica answers the first request for its offsets before
 	// it syncs, so a WAITAOF alone ends only at another client's request, or after up to 1 s.
 	SendsWait bool
+	// WatchLoop, if set, reads the connections of subscriptions.
+	WatchLoop *WatchLoop
 }
 
 // OpenSession implements Target.

@@ -2,6 +2,7 @@ package target
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -9,12 +10,14 @@ import (
 	"unsafe"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/bench/loadgen/eventloop"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
 const (
 	markerChannel, watchChannelPrefix = "__watch__", "__watch__:"
 	maxPayloadBytes                   = len("set 18446744073709551615 ") + quoreg.MaxValueBytes
+	maxWatchDuration                  = 365 * 24 * time.Hour
 	// watchBufferBytes holds one TLS record after an incomplete message.
 	watchBufferBytes = 20 << 10
 	// A batch of messages ends before fewer than minParsedBytes of input, which may be an incomplete one.
@@ -83,16 +86,35 @@ type Message struct{ Channel, Payload []byte }
 // Subscribe sends commands on a new connection, and passes batches of messages to handle until an error or the end of
 // ctx. A message is valid only during that call.
 func (r RESP) Subscribe(ctx context.Context, index int, commands []byte, handle func([]Message) error) error {
-	session, err := r.openSession(ctx, index, nil)
+	var loop *eventloop.Loop
+	if r.WatchLoop != nil {
+		loop = r.WatchLoop.loop
+	}
+	session, err := r.openSession(ctx, index, loop)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	socket, replies := session.connection.socket, &session.replies
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	socket, isInterrupted := session.connection.socket, make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		socket.Interrupt()
+		close(isInterrupted)
+	})
+	defer func() {
+		if !stop() {
+			<-isInterrupted
+		}
+	}()
+	if loop == nil {
+		return session.receiveMessages(ctx, commands, handle)
+	}
+	return r.WatchLoop.runTask(func() error { return session.receiveMessages(ctx, commands, handle) })
+}
+
+func (s *respSession) receiveMessages(ctx context.Context, commands []byte, handle func([]Message) error) (err error) {
+	replies := &s.replies
 	replies.buffer, replies.offset = make([]byte, 0, watchBufferBytes), 0
-	session.writeCommands(commands, openTimeout)
-	err = socket.SetDeadline(time.Time{})
+	s.writeCommands(commands, maxWatchDuration)
 	reader := messageReader{replyReader: replies}
 	for messages := []Message(nil); err == nil; {
 		var message Message
@@ -103,7 +125,7 @@ func (r RESP) Subscribe(ctx context.Context, index int, commands []byte, handle 
 		messages = append(messages, message)
 		if unparsed := replies.buffer[replies.offset:]; len(unparsed) < minParsedBytes ||
 			len(messages) == maxBatchMessageCount {
-			err, messages = handle(messages), messages[:0]
+			err, messages = cmp.Or(handle(messages), ctx.Err()), messages[:0]
 			replies.releaseValues()
 		}
 	}
