@@ -21,7 +21,7 @@ The method and the machine are those of `narrow-queries.md`.
 | Prefetching a ring's input, within a run and without packing | 3.1% less for nodes | None; kept |
 | One node wakes the next | Not built | The kernel would still choose an idle CPU. |
 
-A fixed set would starve a host whose load rises, so the supervisor follows the nodes' CPU time. It never packs a host that has had no load, has under 12 nodes or has
+A fixed set would starve a host whose load rises, so the supervisor follows the nodes' CPU time. It never packs a host that has under 12 nodes or
 under 6 CPUs. It keeps the set of an idle host, so that a paused one resumes on three CPUs and takes more only after 100 ms.
 
 Random sets of three overlapped for 27% of the pairs of hosts on one machine, and a scheduler trace showed the exits of a killed host on a healthy one's CPUs. Each
@@ -40,6 +40,19 @@ These are medians of p50 / p99 in ms:
 | Packing with `SCHED_BATCH` | 4.3 / 12 | 16 / 26 | 33 | 7.0 / 22; 24 / 42; 60 |
 
 One run without packing began with a backlog in the gateways, and had reads of 220 / 1,040 ms.
+
+## Restarts
+
+A restarted host had all CPUs, and its replays delayed whichever gateway, relay or packed node shared one. It now starts on four if the machine has other load. Write p99 in ms, from
+one run before and two after, in which other jobs sometimes ran:
+
+| | After `kill` | During `roll` | Seconds until the killed nodes serve |
+|---|---|---|---|
+| All CPUs | 46 | 71 | 4.8 |
+| Four CPUs | 30 and 28 | 53 and 82 | 5.3 and 5.1 |
+
+After a kill, the median store is then still 12 ms instead of 7, while the median commit hardly changes. The three remaining members of each group spend 0.5 cores on transfers. A call needs all
+three in each of about 29 groups, so it probably waits a further cycle whenever one of them misses a step.
 
 ## Together with the narrow queries
 

@@ -12,6 +12,10 @@ const (
 	minNodesPerPackedCPU = 4
 	// Below minPackingLoad cores, packing saves nothing. A paused host thus resumes on the CPUs that it had.
 	minPackingLoad = 0.2
+	// While nodes start on a machine of which other processes use minOtherLoadShare, they get one CPU for each
+	// nodesPerStartCPU. That suffices for the rate of starts, and no other thread has to wait behind a replay.
+	minOtherLoadShare = 0.25
+	nodesPerStartCPU  = 10
 	// The nodes leave their CPUs after starvedWindowCount windows in which those were idle for under maxStarvedIdleShare,
 	// and the others for over minFreeIdleShare. Their own CPU time falls when other processes take those CPUs.
 	starvedWindowCount  = 2
@@ -32,10 +36,17 @@ type PackedLoad struct {
 	// CoreCount is the CPU time of the nodes divided by the window.
 	CoreCount float64
 	NodeCount int
+	// HasRecentStart reports that a node may still replay or recover.
+	HasRecentStart bool
 	// The nodes could use CPUCount of the host's MaxCPUCount.
 	CPUCount, MaxCPUCount int
 	// IdleCoreCount is the idle time of those CPUs divided by the window, and OtherIdleCoreCount that of the rest.
 	IdleCoreCount, OtherIdleCoreCount float64
+}
+
+// IsShared reports whether other processes keep a good part of the host's CPUs busy.
+func (l PackedLoad) IsShared() bool {
+	return l.CoreCount+l.IdleCoreCount+l.OtherIdleCoreCount < (1-minOtherLoadShare)*float64(l.MaxCPUCount)
 }
 
 func (l PackedLoad) isStarved() bool {
@@ -45,6 +56,12 @@ func (l PackedLoad) isStarved() bool {
 
 // ChooseCPUCount returns the number of CPUs for the next window.
 func (p *PackingPolicy) ChooseCPUCount(load PackedLoad) int {
+	maxPackedCount := min(load.MaxCPUCount/2, load.NodeCount/minNodesPerPackedCPU)
+	startCount := max(load.NodeCount/nodesPerStartCPU, minPackedCPUCount)
+	if load.HasRecentStart && load.IsShared() && startCount <= maxPackedCount {
+		*p = PackingPolicy{}
+		return startCount
+	}
 	if !load.isStarved() {
 		p.starvedCount = 0
 	} else if p.starvedCount++; p.starvedCount >= starvedWindowCount {
@@ -52,7 +69,7 @@ func (p *PackingPolicy) ChooseCPUCount(load PackedLoad) int {
 		return load.MaxCPUCount
 	}
 	neededCount := max(int(math.Ceil(load.CoreCount/targetPackedLoad)), minPackedCPUCount)
-	if neededCount > min(load.MaxCPUCount/2, load.NodeCount/minNodesPerPackedCPU) {
+	if neededCount > maxPackedCount {
 		neededCount = load.MaxCPUCount
 	}
 	if neededCount >= load.CPUCount || load.CoreCount < minPackingLoad {

@@ -45,6 +45,17 @@ func TestNodesLeaveBusyCPUsOnlyForIdleOnes(t *testing.T) {
 	}
 }
 
+func TestStartingNodesArePackedOnlyBesideOtherLoad(t *testing.T) {
+	for otherCoreCount, expected := range map[float64]int{1: 32, 15: 4} {
+		var policy PackingPolicy
+		load := PackedLoad{CoreCount: 3.9, NodeCount: 40, HasRecentStart: true, CPUCount: 4, MaxCPUCount: 32}
+		load.OtherIdleCoreCount = 28 - otherCoreCount
+		if actual := policy.ChooseCPUCount(load); actual != expected {
+			t.Errorf("ChooseCPUCount(%+v) = %d, expected %d", load, actual, expected)
+		}
+	}
+}
+
 func TestFewNodesOrFewCPUsAreNotPacked(t *testing.T) {
 	for _, load := range []PackedLoad{
 		{CoreCount: 0.5, NodeCount: 8, CPUCount: 32, MaxCPUCount: 32},

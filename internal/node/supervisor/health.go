@@ -89,7 +89,7 @@ func (s *Supervisor) CheckLive() error {
 func (s *Supervisor) CheckReady() error {
 	var failures []error
 	for _, child := range s.children {
-		if !child.isNode() && child.pid.Load() == 0 {
+		if !child.isNode() && !child.isRunning.Load() {
 			failures = append(failures, fmt.Errorf("%s %s is not running", child.Command, child.Address))
 		}
 	}

@@ -62,7 +62,7 @@ func (s *Supervisor) prefetchLog(ctx context.Context, node *childState) {
 // listUnprefetchedNodes omits the relay and the nodes whose directories have been erased, which replay no log.
 func (s *Supervisor) listUnprefetchedNodes() []*childState {
 	return slices.DeleteFunc(slices.Clone(s.children), func(child *childState) bool {
-		return child.pid.Load() != 0 || child.isPrefetched.Load() || !child.hasDirectory()
+		return child.isRunning.Load() || child.isPrefetched.Load() || !child.hasDirectory()
 	})
 }
 

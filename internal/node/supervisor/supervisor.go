@@ -51,9 +51,7 @@ func (c Child) hasDirectory() bool {
 // childState is a Child with the outcome of its starts.
 type childState struct {
 	Child
-	// pid is 0 unless the process runs.
-	pid       atomic.Int64
-	isRemoved atomic.Bool
+	isRunning, isRemoved atomic.Bool
 	// isPrefetched is set from a call of prefetchLog that covers the node until the node has run.
 	isPrefetched atomic.Bool
 	restartCount atomic.Uint64
@@ -74,11 +72,13 @@ type Config struct {
 
 // Supervisor restarts child processes.
 type Supervisor struct {
-	config        Config
-	binaryPath    string
-	children      []*childState
-	pacer         *process.StartPacer
-	pool          *rpc.Pool
+	config     Config
+	binaryPath string
+	children   []*childState
+	pacer      *process.StartPacer
+	pool       *rpc.Pool
+	// startedPIDs has room for one start of each node, and no reader on macOS.
+	startedPIDs   chan int
 	prefetchMutex sync.Mutex
 }
 
@@ -92,9 +92,14 @@ func New(config Config) (*Supervisor, error) {
 		config: config, binaryPath: binaryPath, pool: rpc.NewPool(platform.System{}, config.Network),
 		pacer: process.NewStartPacer(max(len(config.Children), 1), runtime.NumCPU()),
 	}
+	nodeCount := 0
 	for _, child := range config.Children {
 		s.children = append(s.children, &childState{Child: child})
+		if child.isNode() {
+			nodeCount++
+		}
 	}
+	s.startedPIDs = make(chan int, nodeCount)
 	return s, nil
 }
 
@@ -133,21 +138,12 @@ func (s *Supervisor) Run(ctx context.Context) error {
 			relayTasks.Go(func() { s.superviseChild(relayContext, group, child) })
 		}
 	}
-	nodeTasks.Go(func() { process.PackProcesses(ctx, s.listNodePIDs) })
+	nodeTasks.Go(func() { process.PackProcesses(ctx, cap(s.startedPIDs), s.startedPIDs) })
 	<-ctx.Done() // A service manager would restart a supervisor that exited because all its nodes are removed.
 	nodeTasks.Wait()
 	stopRelay()
 	relayTasks.Wait()
 	return nil
-}
-
-func (s *Supervisor) listNodePIDs() (pids []int) {
-	for _, child := range s.children {
-		if pid := child.pid.Load(); pid != 0 && child.isNode() {
-			pids = append(pids, int(pid))
-		}
-	}
-	return pids
 }
 
 func (s *Supervisor) superviseChild(ctx context.Context, group *process.Group, child *childState) {
@@ -194,8 +190,14 @@ func (s *Supervisor) runChild(ctx context.Context, group *process.Group, child *
 	if err != nil {
 		return err
 	}
-	child.pid.Store(int64(started.PID()))
-	defer child.pid.Store(0)
+	child.isRunning.Store(true)
+	defer child.isRunning.Store(false)
+	if child.isNode() {
+		select {
+		case s.startedPIDs <- started.PID():
+		default:
+		}
+	}
 	if err := os.WriteFile(child.PIDFile, fmt.Appendln(nil, started.PID()), 0o600); err != nil {
 		s.config.Logger.Warn("cannot write PID file", "error", err) // A node must run on a full volume too.
 	}

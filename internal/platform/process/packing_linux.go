@@ -13,6 +13,9 @@ import (
 	"github.com/korimo/quoreg/internal/pacing"
 )
 
+// startDuration covers the replay and the recovery of a node with 50,000 records.
+const startDuration = 1500 * time.Millisecond
+
 // packer keeps a set of processes on few CPUs.
 type packer struct {
 	policy    pacing.PackingPolicy
@@ -33,37 +36,53 @@ type packedProcess struct {
 	cpus []int
 }
 
-// PackProcesses keeps the children that listPIDs returns on as few of this process's CPUs as pacing.PackingPolicy
-// allows, until ctx ends.
-func PackProcesses(ctx context.Context, listPIDs func() []int) {
-	p := packer{windowStartTime: time.Now(), idleShares: make(map[int]float64)}
-	for ticks := time.Tick(pacing.UtilizationWindow); ; {
+// PackProcesses keeps up to processCount children on as few of this process's CPUs as pacing.PackingPolicy allows,
+// until ctx ends. startedPIDs reports each one that has started.
+func PackProcesses(ctx context.Context, processCount int, startedPIDs <-chan int) {
+	now := time.Now()
+	p := packer{windowStartTime: now, idleShares: make(map[int]float64), processes: make(map[int]packedProcess)}
+	p.allowed, p.cpuTimes = listCPUs(), readCPUTimes()
+	p.selected = p.allowed
+	var load pacing.PackedLoad
+	for ticks, lastStartTime := time.Tick(pacing.UtilizationWindow), now; ; {
 		select {
 		case <-ctx.Done():
-			p.selectCPUs(len(p.allowed)) // A node copies its log when it stops.
+			if !load.IsShared() {
+				p.selectCPUs(len(p.allowed)) // A node copies its log when it stops.
+			}
 			return
+		case pid := <-startedPIDs:
+			p.processes[pid], lastStartTime = packedProcess{cpus: p.allowed}, time.Now()
+			p.selectCPUs(len(p.selected))
+			p.processes[pid] = packedProcess{cpus: p.allowed} // The next window covers the threads that it is creating.
+			continue
 		case <-ticks:
 		}
 		if allowed := listCPUs(); !slices.Equal(allowed, p.allowed) {
 			p.allowed = allowed
 			p.selectCPUs(len(allowed))
 		}
-		p.selectCPUs(p.policy.ChooseCPUCount(p.measureLoad(listPIDs())))
+		load = p.measureLoad()
+		load.NodeCount, load.HasRecentStart = processCount, time.Since(lastStartTime) < startDuration
+		p.selectCPUs(p.policy.ChooseCPUCount(load))
 	}
 }
 
-// measureLoad ends a window, after which pids are the processes.
-func (p *packer) measureLoad(pids []int) pacing.PackedLoad {
-	previous, startTime := p.processes, p.windowStartTime
-	p.processes, p.windowStartTime = make(map[int]packedProcess, len(pids)), time.Now()
+// measureLoad ends a window, and forgets the processes that have ended.
+func (p *packer) measureLoad() pacing.PackedLoad {
+	startTime := p.windowStartTime
+	p.windowStartTime = time.Now()
 	var cpuTime time.Duration
-	for _, pid := range pids {
-		process := packedProcess{cpuTime: readProcessCPUTime(pid), cpus: previous[pid].cpus}
-		p.processes[pid], cpuTime = process, cpuTime+max(process.cpuTime-previous[pid].cpuTime, 0)
+	for pid, process := range p.processes {
+		if current := readProcessCPUTime(pid); current == 0 {
+			delete(p.processes, pid)
+		} else {
+			p.processes[pid], cpuTime = packedProcess{current, process.cpus}, cpuTime+current-process.cpuTime
+		}
 	}
 	elapsed := p.windowStartTime.Sub(startTime).Seconds()
 	load := pacing.PackedLoad{
-		CoreCount: cpuTime.Seconds() / elapsed, NodeCount: len(pids), CPUCount: len(p.selected), MaxCPUCount: len(p.allowed),
+		CoreCount: cpuTime.Seconds() / elapsed, CPUCount: len(p.selected), MaxCPUCount: len(p.allowed),
 	}
 	previousTimes := p.cpuTimes
 	p.cpuTimes = readCPUTimes()
@@ -94,13 +113,10 @@ func (p *packer) selectCPUs(count int) {
 		p.selected = slices.Clone(p.selection.resize(candidates, count))
 	}
 	for pid, process := range p.processes {
-		if process.cpus == nil { // A new process has inherited all CPUs, and counts them when it starts.
-			process.cpus = p.allowed
-		} else if !slices.Equal(process.cpus, p.selected) {
-			process.cpus = p.selected
+		if !slices.Equal(process.cpus, p.selected) {
+			p.processes[pid] = packedProcess{process.cpuTime, p.selected}
 			scheduleThreads(pid, p.selected, schedulingPolicy)
 		}
-		p.processes[pid] = process
 	}
 }
 
