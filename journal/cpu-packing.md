@@ -22,7 +22,7 @@ The method and the machine are those of `narrow-queries.md`.
 | One node wakes the next | Not built | The kernel would still choose an idle CPU. |
 
 A fixed set would starve a host whose load rises, so the supervisor follows the nodes' CPU time. It never packs a host that has under 12 nodes or
-under 6 CPUs. It keeps the set of an idle host, so that a paused one resumes on three CPUs and takes more only after 100 ms.
+under 6 CPUs. It keeps the set of an idle host, so that a paused one resumes on the same CPUs and takes more only after 100 ms.
 
 Random sets of three overlapped for 27% of the pairs of hosts on one machine, and a scheduler trace showed the exits of a killed host on a healthy one's CPUs. Each
 supervisor now locks its CPUs with abstract sockets.
@@ -53,6 +53,9 @@ one run before and two after, in which other jobs sometimes ran:
 
 After a kill, the median store is then still 12 ms instead of 7, while the median commit hardly changes. The three remaining members of each group spend 0.5 cores on transfers. A call needs all
 three in each of about 29 groups, so it probably waits a further cycle whenever one of them misses a step.
+
+One CPU per 0.18 cores instead of 0.3 lowered that p99 from 30 and 42 ms to 26 and 28, at the same steady CPU time, so the rule is now 0.2 and the main job has four CPUs per host. The second run of
+each pair had `sched_yield` between the steps of a transfer, which again gained nothing.
 
 ## Together with the narrow queries
 

@@ -4,8 +4,8 @@ import "math"
 
 const (
 	// Packed nodes get a CPU for each targetPackedLoad cores, and more as soon as they exceed maxPackedLoad on each.
-	targetPackedLoad = 0.3
-	maxPackedLoad    = 0.5
+	targetPackedLoad = 0.2
+	maxPackedLoad    = 0.3
 	// With minPackedCPUCount, a step of 40 nodes takes as long as their wakeups do.
 	minPackedCPUCount = 3
 	// minNodesPerPackedCPU leaves a few busy nodes to the scheduler, which keeps each on its CPU anyway.

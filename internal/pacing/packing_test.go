@@ -10,15 +10,15 @@ func TestCPUCountFollowsTheLoadOfTheNodes(t *testing.T) {
 		windowCount, expected int
 	}{
 		{0.01, 100, 32},
-		{0.7, windowSampleCount - 1, 32},
-		{0.7, 1, 3},
-		{1.4, 100, 3},
+		{0.5, windowSampleCount - 1, 32},
+		{0.5, 1, 3},
+		{0.85, 100, 3},
 		{0, 100, 3}, // The host is paused.
-		{2.9, 1, 10},
-		{1.1, 1, 10},
-		{0.7, windowSampleCount - 1, 4},
-		{0.7, windowSampleCount, 3},
-		{3.1, 1, 32},
+		{1.9, 1, 10},
+		{0.7, 1, 10},
+		{0.5, windowSampleCount - 1, 4},
+		{0.5, windowSampleCount, 3},
+		{2.1, 1, 32},
 	} {
 		load.CoreCount = period.coreCount
 		for range period.windowCount {
