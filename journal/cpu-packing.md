@@ -54,6 +54,8 @@ one run before and two after, in which other jobs sometimes ran:
 After a kill, the median store is then still 12 ms instead of 7, while the median commit hardly changes. The three remaining members of each group spend 0.5 cores on transfers. A call needs all
 three in each of about 29 groups, so it probably waits a further cycle whenever one of them misses a step.
 
+At first any start counted. The tester showed that one node in a crash loop then confined the whole host, so none counts once a node has run for 10 s.
+
 One CPU per 0.18 cores instead of 0.3 lowered that p99 from 30 and 42 ms to 26 and 28, at the same steady CPU time, so the rule is now 0.2 and the main job has four CPUs per host. The second run of
 each pair had `sched_yield` between the steps of a transfer, which again gained nothing.
 

@@ -36,7 +36,7 @@ type PackedLoad struct {
 	// CoreCount is the CPU time of the nodes divided by the window.
 	CoreCount float64
 	NodeCount int
-	// HasRecentStart reports that a node may still replay or recover.
+	// HasRecentStart reports that the host has just started, and a node may still replay or recover.
 	HasRecentStart bool
 	// The nodes could use CPUCount of the host's MaxCPUCount.
 	CPUCount, MaxCPUCount int

@@ -13,8 +13,12 @@ import (
 	"github.com/korimo/quoreg/internal/pacing"
 )
 
-// startDuration covers the replay and the recovery of a node with 50,000 records.
-const startDuration = 1500 * time.Millisecond
+const (
+	// startDuration covers the replay and the recovery of a node with 50,000 records.
+	startDuration = 1500 * time.Millisecond
+	// maxHostStartDuration covers those of all nodes. A later start is that of a single node, while the others serve.
+	maxHostStartDuration = 10 * time.Second
+)
 
 // packer keeps a set of processes on few CPUs.
 type packer struct {
@@ -22,7 +26,7 @@ type packer struct {
 	selection cpuSelection
 	// allowed holds the CPUs of this process, and selected those of them that the processes may use.
 	allowed, selected []int
-	processes         map[int]packedProcess
+	processes         map[int]*packedProcess
 	cpuTimes          map[int64]procfs.CPUStat
 	windowStartTime   time.Time
 	// idleShares holds the share of the last window in which each CPU was idle.
@@ -31,7 +35,8 @@ type packer struct {
 
 // packedProcess is what a packer knows of one process.
 type packedProcess struct {
-	cpuTime time.Duration
+	startTime time.Time
+	cpuTime   time.Duration
 	// cpus are those that it was last given or has inherited.
 	cpus []int
 }
@@ -39,12 +44,11 @@ type packedProcess struct {
 // PackProcesses keeps up to processCount children on as few of this process's CPUs as pacing.PackingPolicy allows,
 // until ctx ends. startedPIDs reports each one that has started.
 func PackProcesses(ctx context.Context, processCount int, startedPIDs <-chan int) {
-	now := time.Now()
-	p := packer{windowStartTime: now, idleShares: make(map[int]float64), processes: make(map[int]packedProcess)}
+	p := packer{windowStartTime: time.Now(), idleShares: map[int]float64{}, processes: map[int]*packedProcess{}}
 	p.allowed, p.cpuTimes = listCPUs(), readCPUTimes()
 	p.selected = p.allowed
 	var load pacing.PackedLoad
-	for ticks, lastStartTime := time.Tick(pacing.UtilizationWindow), now; ; {
+	for ticks := time.Tick(pacing.UtilizationWindow); ; {
 		select {
 		case <-ctx.Done():
 			if !load.IsShared() {
@@ -52,9 +56,10 @@ func PackProcesses(ctx context.Context, processCount int, startedPIDs <-chan int
 			}
 			return
 		case pid := <-startedPIDs:
-			p.processes[pid], lastStartTime = packedProcess{cpus: p.allowed}, time.Now()
+			started := &packedProcess{startTime: time.Now(), cpus: p.allowed}
+			p.processes[pid] = started
 			p.selectCPUs(len(p.selected))
-			p.processes[pid] = packedProcess{cpus: p.allowed} // The next window covers the threads that it is creating.
+			started.cpus = p.allowed // The next window covers the threads that it is creating.
 			continue
 		case <-ticks:
 		}
@@ -63,9 +68,19 @@ func PackProcesses(ctx context.Context, processCount int, startedPIDs <-chan int
 			p.selectCPUs(len(allowed))
 		}
 		load = p.measureLoad()
-		load.NodeCount, load.HasRecentStart = processCount, time.Since(lastStartTime) < startDuration
+		load.NodeCount, load.HasRecentStart = processCount, p.isHostStarting(time.Now())
 		p.selectCPUs(p.policy.ChooseCPUCount(load))
 	}
+}
+
+func (p *packer) isHostStarting(now time.Time) (isStarting bool) {
+	for _, process := range p.processes {
+		if now.Sub(process.startTime) >= maxHostStartDuration {
+			return false
+		}
+		isStarting = isStarting || now.Sub(process.startTime) < startDuration
+	}
+	return isStarting
 }
 
 // measureLoad ends a window, and forgets the processes that have ended.
@@ -77,7 +92,7 @@ func (p *packer) measureLoad() pacing.PackedLoad {
 		if current := readProcessCPUTime(pid); current == 0 {
 			delete(p.processes, pid)
 		} else {
-			p.processes[pid], cpuTime = packedProcess{current, process.cpus}, cpuTime+current-process.cpuTime
+			process.cpuTime, cpuTime = current, cpuTime+current-process.cpuTime
 		}
 	}
 	elapsed := p.windowStartTime.Sub(startTime).Seconds()
@@ -114,7 +129,7 @@ func (p *packer) selectCPUs(count int) {
 	}
 	for pid, process := range p.processes {
 		if !slices.Equal(process.cpus, p.selected) {
-			p.processes[pid] = packedProcess{process.cpuTime, p.selected}
+			process.cpus = p.selected
 			scheduleThreads(pid, p.selected, schedulingPolicy)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"strconv"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -48,5 +49,19 @@ func TestSchedulingAppliesToEveryThreadOfAProcess(t *testing.T) {
 	}
 	if actual := readProcessCPUTime(pid); actual <= 0 {
 		t.Errorf("readProcessCPUTime(%d) = %v, expected the time of its start", pid, actual)
+	}
+}
+
+func TestCrashLoopOfOneNodeIsNoStartOfItsHost(t *testing.T) {
+	for ages, expected := range map[[2]time.Duration]bool{
+		{3 * time.Second, time.Second}: true, {3 * time.Second, 2 * time.Second}: false, {time.Minute, 0}: false,
+	} {
+		now, host := time.Now(), packer{processes: map[int]*packedProcess{}}
+		for pid, age := range ages {
+			host.processes[pid] = &packedProcess{startTime: now.Add(-age)}
+		}
+		if actual := host.isHostStarting(now); actual != expected {
+			t.Errorf("isHostStarting with nodes of the ages %v = %v, expected %v", ages, actual, expected)
+		}
 	}
 }
