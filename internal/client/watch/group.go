@@ -56,6 +56,16 @@ func (g *group) computeListedBarrier() uint64 {
 	return barriers[quorum.MemberCount-quorum.Size]
 }
 
+func (g *group) hasOpenQuorum() bool {
+	openCount := 0
+	for index := range g.streams {
+		if g.streams[index].isOpen() {
+			openCount++
+		}
+	}
+	return openCount >= quorum.Size
+}
+
 // checkRefusals returns an error if so many members refuse a stream that the others are no quorum.
 func (g *group) checkRefusals() error {
 	var refusals []error

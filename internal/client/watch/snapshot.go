@@ -13,6 +13,9 @@ type snapshot struct {
 	// markerCount is the number of EventSynced that end it. It includes those of the snapshots that it has replaced.
 	markerCount int
 	isReplaced  bool
+	// unserved holds its single names whose owner has had no quorum of open streams so far. Their reads can succeed
+	// although the members refuse every stream, so they delay the EventSynced.
+	unserved []*subscription
 }
 
 // waiter is one name of a snapshot.
@@ -50,7 +53,7 @@ type feeder struct {
 	*taskContext
 	reader    *reader
 	publisher *publisher
-	// active holds the watchers that may be able to continue, and blocked those that await a listing.
+	// active holds the watchers that may be able to continue, and blocked those that await a stream or listing.
 	active  fifo[*Watcher]
 	blocked []*Watcher
 	// scannedCount is the work of this iteration.
@@ -66,6 +69,9 @@ func (f *feeder) startSnapshot(w *Watcher, subscriptions []*subscription) *snaps
 		shared := current.topic
 		if !shared.IsPrefix {
 			w.backlog.push(waiter{started, current, f.reader.getEntry(f.reader.makeLookup(shared.Name), shared.Name)})
+			if !f.isServed(current) {
+				started.unserved = append(started.unserved, current)
+			}
 			continue
 		}
 		shardCount := shared.lastShard - shared.firstShard + 1
@@ -100,7 +106,13 @@ func (f *feeder) activateWatcher(w *Watcher) {
 	}
 }
 
-// unblockWatchers follows a change of the listed barriers.
+func (f *feeder) blockWatcher(w *Watcher) {
+	if !w.isBlocked {
+		w.isBlocked, f.blocked = true, append(f.blocked, w)
+	}
+}
+
+// unblockWatchers follows a change of the streams or of their listed barriers.
 func (f *feeder) unblockWatchers() {
 	for _, w := range f.blocked {
 		w.isBlocked = false
@@ -137,7 +149,7 @@ func (f *feeder) feedWatchers() {
 		w := f.active.pop()
 		w.isActive = false
 		f.feedWatcher(w)
-		for w.snapshots.len() > 0 && (*w.snapshots.peek(0)).remainingCount == 0 {
+		for w.snapshots.len() > 0 && f.canEndSnapshot(w, *w.snapshots.peek(0)) {
 			for range w.snapshots.pop().markerCount {
 				f.publisher.stageDelivery(w, delivery{version: syncedMarker})
 			}
@@ -146,6 +158,22 @@ func (f *feeder) feedWatchers() {
 	if f.active.len() > 0 {
 		f.wakeAt(f.now)
 	}
+}
+
+// canEndSnapshot reports whether current, a snapshot of w, is complete. It blocks w if only streams are missing.
+func (f *feeder) canEndSnapshot(w *Watcher, current *snapshot) bool {
+	if current.remainingCount > 0 {
+		return false
+	}
+	if current.unserved = slices.DeleteFunc(current.unserved, f.isServed); len(current.unserved) > 0 {
+		f.blockWatcher(w)
+	}
+	return len(current.unserved) == 0
+}
+
+// isServed reports whether a subscription to a single name has been removed, or has a quorum of open streams.
+func (f *feeder) isServed(current *subscription) bool {
+	return current.topic == nil || f.reader.groups.owners[current.topic.firstShard].hasOpenQuorum()
 }
 
 func (f *feeder) feedWatcher(w *Watcher) {
@@ -171,8 +199,8 @@ func (f *feeder) feedWatcher(w *Watcher) {
 	case len(w.walks) == 0:
 	case isInterrupted && w.readingCount < w.window:
 		f.activateWatcher(w)
-	case !w.isBlocked:
-		w.isBlocked, f.blocked = true, append(f.blocked, w)
+	default:
+		f.blockWatcher(w)
 	}
 }
 

@@ -229,3 +229,19 @@ func TestWatchNeedsThreeMembersOfThisRelease(t *testing.T) {
 		s.expectComplete(s.syncWatcher(engine, allNames), 0)
 	})
 }
+
+func TestWatchOfANameIsNotSyncedWhileMembersRefuseStreams(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		engine := s.connectEngine()
+		s.runOperation(engine.client, coordinator.KindPut, testName)
+		applyToAll(func(m *machine) { m.host.Listen(previousRelease{m.node}) }, a, b, c, d, e)
+		w := engine.startWatcher(testSelector)
+		w.expectsError = true
+		s.RunFor(3 * time.Second)
+		s.expectWatchError(w, watch.ErrUnsupported, "unknown to version 0.4.0")
+		if w.syncedCount != 0 {
+			s.t.Errorf("syncedCount = %d, expected 0", w.syncedCount)
+		}
+	})
+}
