@@ -63,7 +63,7 @@ const (
 // Timers.
 const (
 	// A name that fewer than three members have hinted is read after hintDelay, which is twice the interval of a
-	// node's frames.
+	// node's flushes.
 	hintDelay = 20 * time.Millisecond
 	// recheckDelay separates the attempts for a hint that reads do not reach.
 	recheckDelay = 500 * time.Millisecond

@@ -8,8 +8,14 @@ import (
 
 // Timers.
 const (
-	// flushInterval separates the frames of a stream under load. Each costs a wakeup at both ends.
+	// flushInterval separates the flushes of a node under load.
 	flushInterval = 10 * time.Millisecond
+	// A frame costs about 30 us at both ends together, whatever it carries. A flush therefore includes the busy streams
+	// only after intervalPerFrame for each frame that they last needed, and at most after maxBusyInterval.
+	intervalPerFrame = 4 * time.Millisecond
+	maxBusyInterval  = 25 * time.Millisecond
+	// A stream is busy for busyDuration after a frame with hints.
+	busyDuration = 100 * time.Millisecond
 	// The next commit starts a flush that is due, because the node is then awake anyway. A timer does after
 	// maxFlushDelay.
 	maxFlushDelay = 5 * time.Millisecond

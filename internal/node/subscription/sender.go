@@ -40,8 +40,8 @@ type sender struct {
 	// pending holds the streams that need a frame, and listed those with a listing, in the order of their turns.
 	pending, listed []*stream
 	changeCount     uint64
-	// Changes wait until flushTime, and listings until listingTime.
-	flushTime, listingTime, idleCheckTime time.Duration
+	// Changes wait until flushTime, those of busy streams also until busyFlushTime, and listings until listingTime.
+	flushTime, busyFlushTime, listingTime, idleCheckTime time.Duration
 
 	// placementDigest is that of directory. Together with view, it is what the streams have been told.
 	directory       *directory.Directory
@@ -273,17 +273,32 @@ func (s *sender) sendFrames() {
 		return
 	}
 	s.announceState(placements, current)
+	s.flushStreams(current, hasChanges)
+}
+
+// flushStreams sends the frames that are due, and sets the times of the next ones.
+func (s *sender) flushStreams(current *replica.Snapshot, hasChanges bool) {
 	isFlushDue := s.now >= s.flushTime
 	if isFlushDue && (hasChanges || slices.ContainsFunc(s.pending, awaitsFlush)) {
 		s.flushTime = s.now + flushInterval
 	}
+	isBusyFlushDue, busyCount := isFlushDue && s.now >= s.busyFlushTime, 0
 	s.pending = slices.DeleteFunc(s.pending, func(target *stream) bool {
-		isDue := isFlushDue || target.isUrgent || len(target.hints) >= wire.WatchCreditBytes
-		if isDue && !target.hasEnded {
-			s.sendFrame(target, current)
+		switch {
+		case target.hasEnded:
+			return true
+		case target.isUrgent, len(target.hints) >= wire.WatchCreditBytes, isFlushDue && s.now >= target.quietTime:
+		case isBusyFlushDue:
+			busyCount++
+		default:
+			return false
 		}
-		return isDue
+		s.sendFrame(target, current)
+		return true
 	})
+	if busyCount > 0 {
+		s.busyFlushTime = s.now + min(time.Duration(busyCount)*intervalPerFrame, maxBusyInterval)
+	}
 }
 
 // distributeChanges appends the hint of each buffered change to the streams that select its name.
@@ -343,6 +358,9 @@ func (s *sender) sendFrame(target *stream, current *replica.Snapshot) {
 	case target.countUnprocessedBytes() > maxUnprocessedBytes || !target.conn.Send(s.header, target.hints):
 		s.endStream(target, errUnprocessed)
 	default:
+		if len(target.hints) > 0 {
+			target.quietTime = s.now + busyDuration
+		}
 		target.sentBytes += uint64(len(target.hints))
 		target.hints = resetBuffer(target.hints)
 		target.conn.Flush()

@@ -34,6 +34,8 @@ type stream struct {
 	sentBytes, processedBytes uint64
 	// lastChangeNumber keeps a change that matches several selectors from being hinted twice.
 	lastChangeNumber uint64
+	// The stream is busy until quietTime.
+	quietTime time.Duration
 	// isPending reports that the stream is in sender.pending, and isUrgent that its frame does not wait for a flush.
 	isPending, isUrgent bool
 	hasEnded            bool

@@ -245,3 +245,37 @@ func TestWatchOfANameIsNotSyncedWhileMembersRefuseStreams(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchFramesArePacedOnBusyStreamsOnly(t *testing.T) {
+	const busyCount, quietName = 8, "quiet"
+	runOneSeed(t, 1, func(s *schedule) {
+		writer := s.connectClient()
+		var engines []*watchEngine
+		for range busyCount {
+			engines = append(engines, s.connectEngine())
+			s.syncWatcher(engines[len(engines)-1], testSelector)
+		}
+		quiet := s.connectEngine()
+		s.syncWatcher(quiet, watch.Selector{Name: quietName})
+		writeUntil := func(isDone func() bool) {
+			for !isDone() {
+				s.runOperation(writer, coordinator.KindPut, testName)
+			}
+		}
+		startTime, initialCount := s.Now(), engines[0].Stats().FrameCount
+		for round := range 10 {
+			writeUntil(func() bool { return s.Now() >= startTime+time.Duration(round+1)*153*time.Millisecond })
+			s.runOperation(writer, coordinator.KindPut, quietName)
+			endTime := s.Now() + 20*time.Millisecond
+			writeUntil(func() bool { return s.Now() >= endTime })
+			if hintCount, expected := int(quiet.Stats().HintCount), (round+1)*quorum.MemberCount; hintCount != expected {
+				s.t.Fatalf("the quiet streams have sent %d hints after 20 ms, expected %d", hintCount, expected)
+			}
+		}
+		frameCount := engines[0].Stats().FrameCount - initialCount
+		interval := (s.Now() - startTime) * quorum.MemberCount / time.Duration(frameCount)
+		if interval < 25*time.Millisecond || interval > 40*time.Millisecond {
+			s.t.Errorf("the frames of a busy stream are %v apart, expected 25 to 40 ms", interval)
+		}
+	})
+}
