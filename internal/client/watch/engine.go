@@ -21,6 +21,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -292,6 +293,9 @@ func (e *Engine) applyResults(batch *readBatch) {
 	isCurrent := batch.cluster == e.task.directory.Manifest.ClusterID
 	versions, valueBytes := make([]version, len(batch.entries)), 0
 	for index := range batch.Operations {
+		prefetch.Value(batch.entries[index])
+		prefetch.String(batch.Operations[index].Name)
+		prefetch.Bytes(batch.Operations[index].Value)
 		if length := len(batch.Operations[index].Value); length <= maxCopiedValueBytes {
 			valueBytes += length
 		}

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +69,7 @@ func (r *reader) getEntry(key lookup, name string) *entry {
 	if len(topics) == 0 {
 		return nil
 	}
-	added := r.table.addEntry(key, strings.Clone(name))
+	added := r.table.addEntry(key, name)
 	if !isCovered(topics, key.shard) {
 		added.flags = flagUnread
 	}

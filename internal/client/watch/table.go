@@ -2,6 +2,8 @@ package watch
 
 import (
 	"iter"
+	"strings"
+	"unsafe"
 
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -19,6 +21,34 @@ type entry struct {
 	flags          entryFlags
 	// hinters have reported a tag above tag, and highestHinters have reported hint.
 	hinters, highestHinters quorum.Set
+}
+
+// inlineEntry is an entry with the bytes of its name.
+type inlineEntry[Bytes [16]byte | [32]byte | [48]byte] struct {
+	entry
+	nameBytes Bytes
+}
+
+// newEntry copies name. A short one shares the allocation of its entry, which saves a cache miss per hint and half of
+// the objects that the garbage collector marks.
+func newEntry(name string) *entry {
+	var created *entry
+	var nameBytes []byte
+	switch {
+	case len(name) <= 16:
+		inline := new(inlineEntry[[16]byte])
+		created, nameBytes = &inline.entry, inline.nameBytes[:]
+	case len(name) <= 32:
+		inline := new(inlineEntry[[32]byte])
+		created, nameBytes = &inline.entry, inline.nameBytes[:]
+	case len(name) <= 48:
+		inline := new(inlineEntry[[48]byte])
+		created, nameBytes = &inline.entry, inline.nameBytes[:]
+	default:
+		return &entry{name: strings.Clone(name)}
+	}
+	created.name = unsafe.String(&nameBytes[0], copy(nameBytes, name))
+	return created
 }
 
 type entryFlags uint16
@@ -146,9 +176,10 @@ func (t *table) findEntry(key lookup, name string) *entry {
 	return index.getSlot(index.locate(key.hash, name)).entry
 }
 
-// addEntry adds name, which the table lacks.
+// addEntry adds a copy of name, which the table lacks.
 func (t *table) addEntry(key lookup, name string) *entry {
-	index, added := &t.shards[key.shard], &entry{name: name, shard: uint16(key.shard)}
+	index, added := &t.shards[key.shard], newEntry(name)
+	added.shard = uint16(key.shard)
 	index.entryCount++
 	if 4*index.entryCount > 3*len(index.slots) {
 		index.resize(max(2*len(index.slots), 4))

@@ -1,9 +1,12 @@
 package watch
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
+	"unsafe"
 )
 
 // Eight names share each hash, and the hashes are adjacent, so probes are long and wrap around.
@@ -29,5 +32,16 @@ func TestTableFindsNamesWithEqualHashes(t *testing.T) {
 	}
 	if names.countBytes() != 0 || names.shards[0].slots != nil {
 		t.Errorf("the table has %d bytes and %d slots, expected none", names.countBytes(), len(names.shards[0].slots))
+	}
+}
+
+func TestEntryKeepsACopyOfANameOfAnyLength(t *testing.T) {
+	for length := 1; length <= 64; length++ {
+		buffer := bytes.Repeat([]byte{'a'}, length)
+		created := newEntry(unsafe.String(&buffer[0], length))
+		clear(buffer)
+		if expected := strings.Repeat("a", length); created.name != expected {
+			t.Errorf("name = %q, expected %q", created.name, expected)
+		}
 	}
 }
