@@ -15,6 +15,8 @@ type feed struct {
 	topic   topic   // topic is that of the first channel, if there are several.
 	pattern string  // pattern is empty for channels.
 	watcher Watcher // watcher is nil once f is closed.
+	// prefixLength is that of the literal start of topic.namePattern, which the watcher has already matched.
+	prefixLength int
 
 	subscriptionCount int
 	hasLostChannels   bool // hasLostChannels is true if an event may belong to a channel that f no longer serves.
@@ -29,7 +31,7 @@ type feed struct {
 }
 
 func (s *Subscriber) openFeed(selected topic) (*feed, error) {
-	opened := &feed{topic: selected, startTime: uint64(time.Now().UnixMicro())}
+	opened := &feed{topic: selected, prefixLength: len(selected.getPrefix()), startTime: uint64(time.Now().UnixMicro())}
 	if err := s.openWatcher(opened); err != nil {
 		return nil, err
 	}
@@ -95,7 +97,7 @@ func (f *feed) appendEvent(messages *encoder, user *acl.User, event *watch.Event
 	if !f.hasNames() && !canDiscover(user, event.Name) {
 		return
 	}
-	isMatch := f.hasNames() || glob.Match(f.topic.namePattern, event.Name)
+	isMatch := f.hasNames() || glob.Match(f.topic.namePattern[f.prefixLength:], event.Name[f.prefixLength:])
 	if f.topic.hasValues {
 		if isMatch {
 			messages.appendVersion(f.pattern, event)

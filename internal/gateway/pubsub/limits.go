@@ -42,6 +42,8 @@ const (
 	intervalPerDelivery = 20 * time.Microsecond
 	// maxReleaseInterval is the longest time that an event waits for its release.
 	maxReleaseInterval = 15 * time.Millisecond
+	// yieldInterval separates the yields of a worker, each of which can wake an idle thread.
+	yieldInterval = 250 * time.Microsecond
 	// deliveriesPerWorker is the number of due deliveries, about 1 ms of work, for which another goroutine starts.
 	deliveriesPerWorker = 64
 )

@@ -78,10 +78,14 @@ func (s *scheduler) startWorkers(neededCount int) {
 }
 
 func (s *scheduler) runDeliveries() {
+	yieldTime := time.Now()
 	for ready := s.takeDue(); ready != nil; ready = s.takeDue() {
 		ready.isScheduled.Store(false)
 		ready.runDelivery()
-		runtime.Gosched() // Otherwise a goroutine of a command could wait for the preemption after 10 ms.
+		if time.Since(yieldTime) >= yieldInterval {
+			runtime.Gosched() // Otherwise a goroutine of a command could wait for the preemption after 10 ms.
+			yieldTime = time.Now()
+		}
 	}
 }
 

@@ -52,7 +52,7 @@ type topic struct {
 	name, namePattern string
 }
 
-// getPrefix returns a prefix of all names that t selects. It requires that t.name is empty.
+// getPrefix returns a prefix of all names that t selects. It is empty if t.name is not.
 func (t topic) getPrefix() string {
 	if t.keyeventTypes != 0 {
 		return ""
