@@ -44,7 +44,7 @@ func (c *cleaner) removeTopic(removed *topic) {
 }
 
 func (c *cleaner) removeIfUnselected(candidate *entry) {
-	if len(c.reader.topics.matchTopics(candidate.name)) == 0 {
+	if len(c.reader.topics.matchTopics(candidate.getName())) == 0 {
 		c.reader.removeEntry(candidate)
 	}
 }

@@ -333,7 +333,7 @@ func (e *Engine) deliverChange(target *entry, result *version) {
 		result.tag.Counter = max(e.task.directory.GetPlacement(int(target.shard)).Sweep, target.tag.Counter+1) - 1
 	}
 	target.changeSequence = e.task.sequence
-	for _, matching := range e.topics.matchTopics(target.name) {
+	for _, matching := range e.topics.matchTopics(target.getName()) {
 		for _, current := range matching.subscriptions {
 			e.publisher.stageDelivery(current.watcher, delivery{current, result})
 		}
@@ -369,8 +369,8 @@ func (e *Engine) findLargestTopic() (largest *topic) {
 	sizes := make(map[*topic]int)
 	for shard := range e.reader.table.shards {
 		for counted := range e.reader.table.entries(shard) {
-			for _, matching := range e.topics.matchTopics(counted.name) {
-				sizes[matching] += entryOverheadBytes + len(counted.name)
+			for _, matching := range e.topics.matchTopics(counted.getName()) {
+				sizes[matching] += entryOverheadBytes + len(counted.getName())
 			}
 		}
 	}

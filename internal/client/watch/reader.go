@@ -77,7 +77,7 @@ func (r *reader) getEntry(key lookup, name string) *entry {
 }
 
 func (r *reader) removeEntry(removed *entry) {
-	r.table.removeEntry(removed, r.directory.Manifest.Hasher.HashNameString(removed.name))
+	r.table.removeEntry(removed, r.directory.Manifest.Hasher.HashNameString(removed.getName()))
 }
 
 // applyHints records the hints of one frame from the member with memberIndex.
@@ -156,7 +156,7 @@ func (r *reader) addWaiter(waiting waiter) {
 func (r *reader) recheckEntry(target *entry) {
 	target.clearHint()
 	for _, g := range r.groups.listGroups(int(target.shard), int(target.shard)) {
-		g.queueCommand(wire.WatchList, Selector{Name: target.name})
+		g.queueCommand(wire.WatchList, Selector{Name: target.getName()})
 	}
 	r.requestRead(target, 0)
 }
@@ -230,7 +230,7 @@ func (r *reader) addRead(batch *readBatch, target *entry) {
 	} else {
 		batch.Operations = append(batch.Operations, coordinator.Operation{Kind: coordinator.KindGet})
 	}
-	batch.Operations[index].Name = target.name
+	batch.Operations[index].Name = target.getName()
 }
 
 func (r *reader) acquireBatch(queue *readQueue) (batch *readBatch) {
@@ -319,6 +319,6 @@ func (r *reader) finishRead(target *entry, tag register.Tag, exists bool) {
 
 // isSelectedByName reports whether a topic has the name of target, whose entry then stays while the name is absent.
 func (r *reader) isSelectedByName(target *entry) bool {
-	_, exists := r.topics.topics.Get(Selector{Name: target.name})
+	_, exists := r.topics.topics.Get(Selector{Name: target.getName()})
 	return exists
 }

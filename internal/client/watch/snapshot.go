@@ -236,7 +236,7 @@ func (f *feeder) collectShard(current *walk, shard int) {
 	owner := current.subscription
 	f.scannedCount += 1 + f.reader.table.shards[shard].entryCount
 	for candidate := range f.reader.table.entries(shard) {
-		if owner.selector.Matches(candidate.name) {
+		if owner.selector.Matches(candidate.getName()) {
 			owner.watcher.backlog.push(waiter{current.snapshot, owner, candidate})
 			current.snapshot.remainingCount++
 		}

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"iter"
-	"strings"
 	"unsafe"
 
 	"github.com/korimo/quoreg/internal/platform/prefetch"
@@ -11,45 +10,36 @@ import (
 )
 
 // entry is what the engine knows about one watched name. It holds no value.
+//
+// Only newEntry creates one, and its name follows it in that allocation. It must have no pointer: the garbage collector
+// does not scan it (journal/watch-speed.md).
 type entry struct {
-	name string
 	// tag is the result of the last read. hint is the highest tag above it that a member has reported, or zero.
 	tag, hint register.Tag
 	// changeSequence is Engine.sequence at the last event that went to all subscriptions of the name.
 	changeSequence uint64
 	shard          uint16
+	nameLength     uint16
 	flags          entryFlags
 	// hinters have reported a tag above tag, and highestHinters have reported hint.
 	hinters, highestHinters quorum.Set
 }
 
-// inlineEntry is an entry with the bytes of its name.
-type inlineEntry[Bytes [16]byte | [32]byte | [48]byte] struct {
-	entry
-	nameBytes Bytes
-}
-
-// newEntry copies name. A short one shares the allocation of its entry, which saves a cache miss per hint and half of
-// the objects that the garbage collector marks.
+// newEntry copies name behind the entry.
 func newEntry(name string) *entry {
-	var created *entry
-	var nameBytes []byte
-	switch {
-	case len(name) <= 16:
-		inline := new(inlineEntry[[16]byte])
-		created, nameBytes = &inline.entry, inline.nameBytes[:]
-	case len(name) <= 32:
-		inline := new(inlineEntry[[32]byte])
-		created, nameBytes = &inline.entry, inline.nameBytes[:]
-	case len(name) <= 48:
-		inline := new(inlineEntry[[48]byte])
-		created, nameBytes = &inline.entry, inline.nameBytes[:]
-	default:
-		return &entry{name: strings.Clone(name)}
-	}
-	created.name = unsafe.String(&nameBytes[0], copy(nameBytes, name))
+	words := make([]uint64, (int(unsafe.Sizeof(entry{}))+len(name)+7)/8)
+	created := (*entry)(unsafe.Pointer(&words[0]))
+	created.nameLength = uint16(len(name))
+	copy(created.getNameBytes(), name)
 	return created
 }
+
+// getNameBytes requires a name that is not empty.
+func (e *entry) getNameBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(e), unsafe.Sizeof(*e))), e.nameLength)
+}
+
+func (e *entry) getName() string { return unsafe.String(&e.getNameBytes()[0], e.nameLength) }
 
 type entryFlags uint16
 
@@ -115,7 +105,7 @@ func (s *shardIndex) probe(start, hash uint64) uint64 {
 // locate returns the position of name, or of the empty slot for it.
 func (s *shardIndex) locate(hash uint64, name string) uint64 {
 	position := s.probe(hash, hash)
-	for s.getSlot(position).entry != nil && s.getSlot(position).entry.name != name {
+	for s.getSlot(position).entry != nil && s.getSlot(position).entry.getName() != name {
 		position = s.probe(position+1, hash)
 	}
 	return position
@@ -126,7 +116,7 @@ func (s *shardIndex) resize(slotCount int) {
 	s.slots = make([]slot, slotCount)
 	for _, moved := range previous {
 		if moved.entry != nil {
-			*s.getSlot(s.locate(moved.hash, moved.entry.name)) = moved
+			*s.getSlot(s.locate(moved.hash, moved.entry.getName())) = moved
 		}
 	}
 }
@@ -159,7 +149,7 @@ func (t *table) prefetchEntries(lookups []lookup) {
 	}
 	for _, current := range lookups {
 		if current.candidate != nil {
-			prefetch.String(current.candidate.name)
+			prefetch.String(current.candidate.getName())
 		}
 	}
 }
@@ -168,7 +158,7 @@ func (t *table) prefetchEntries(lookups []lookup) {
 func (t *table) findEntry(key lookup, name string) *entry {
 	index := &t.shards[key.shard]
 	switch {
-	case key.candidate != nil && key.candidate.name == name:
+	case key.candidate != nil && key.candidate.getName() == name:
 		return key.candidate
 	case len(index.slots) == 0:
 		return nil
@@ -192,7 +182,7 @@ func (t *table) addEntry(key lookup, name string) *entry {
 
 func (t *table) removeEntry(removed *entry, hash uint64) {
 	index := &t.shards[removed.shard]
-	mask, hole := uint64(len(index.slots)-1), index.locate(hash, removed.name)
+	mask, hole := uint64(len(index.slots)-1), index.locate(hash, removed.getName())
 	for position := hole + 1; index.getSlot(position).entry != nil; position++ {
 		if moved := index.getSlot(position); (position-moved.hash)&mask >= position-hole {
 			*index.getSlot(hole), hole = *moved, position
@@ -202,7 +192,7 @@ func (t *table) removeEntry(removed *entry, hash uint64) {
 	removed.flags |= flagRemoved
 	index.entryCount--
 	t.entryCount--
-	t.nameBytes -= len(removed.name)
+	t.nameBytes -= len(removed.getName())
 	if index.entryCount == 0 {
 		index.slots = nil
 	} else if 8*index.entryCount < len(index.slots) {

@@ -3,6 +3,8 @@ package watch
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -40,8 +42,34 @@ func TestEntryKeepsACopyOfANameOfAnyLength(t *testing.T) {
 		buffer := bytes.Repeat([]byte{'a'}, length)
 		created := newEntry(unsafe.String(&buffer[0], length))
 		clear(buffer)
-		if expected := strings.Repeat("a", length); created.name != expected {
-			t.Errorf("name = %q, expected %q", created.name, expected)
+		if expected := strings.Repeat("a", length); created.getName() != expected {
+			t.Errorf("name = %q, expected %q", created.getName(), expected)
 		}
 	}
+}
+
+func TestEntryHasOnlyIntegers(t *testing.T) {
+	for types := []reflect.Type{reflect.TypeFor[entry]()}; len(types) > 0; types = types[1:] {
+		switch kind := types[0].Kind(); {
+		case kind == reflect.Struct:
+			for index := range types[0].NumField() {
+				types = append(types, types[0].Field(index).Type)
+			}
+		case kind > reflect.Uint64:
+			t.Errorf("entry contains a %v, expected only integers: the garbage collector does not scan it", types[0])
+		}
+	}
+}
+
+func BenchmarkCollectionWithTwoMillionEntries(b *testing.B) {
+	const shardCount, entryCount = 4096, 2_000_000
+	names := table{shards: make([]shardIndex, shardCount)}
+	for number := range entryCount {
+		key := lookup{hash: rand.Uint64(), shard: number * shardCount / entryCount} // A listing is in shard order.
+		names.addEntry(key, "driver/"+strconv.Itoa(number))
+	}
+	for b.Loop() {
+		runtime.GC()
+	}
+	runtime.KeepAlive(&names)
 }
