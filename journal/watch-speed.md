@@ -35,9 +35,47 @@ No run had regions without watchers, so the last four rows include the cost of r
 - **Longer intervals between deliveries failed.** 60 us per subscriber and at most 25 ms, instead of 20 us and 15 ms, saved no core and added
   8 ms to the median lag. The saturated workers probably batch by being late already.
 - **Event loops in the generator** saved 1.2 cores for single names, and 0.7 for regions together with a faster parser. They add up to 1 ms of lag.
-- **Single names are the worst gap, and it remains.** 25,000 events per second cost the nodes 2.1 cores and the gateways 1.5, more than 500,000 to
-  one watcher. Eight gateways have 1,600 streams with 80 hints per second each, so nearly every hint is a frame of its own. That cause is counted, not
-  profiled. A flush interval that grows with the number of streams, or streams through the relays, were not tried.
+- **Single names were the worst gap.** 25,000 events per second cost the nodes 2.1 cores and the gateways 1.5, more than 500,000 to
+  one watcher. Eight gateways have 1,600 streams with 80 hints per second each, so nearly every hint is a frame of its own. The next section reduces that.
+
+## Fewer frames and shorter collections
+
+Profiles of 3 s at full size showed:
+
+- **Single names.** Sending frames was 31% of the samples of five nodes, and matching 8%. Receiving on all connections to the cluster was 17% of a gateway.
+  The nodes had 81,000 wakeups per second with and without watchers, so flushing within the node's step would save none, and was not built.
+- **All names.** The engine's task was 78% busy, a third of that in prefetches. The gateway allocates its 800 MB of garbage in about 7 s, which is also the
+  distance between the seconds with a lag of 100 ms. So a garbage collection is their probable cause; no trace of a full-size run confirms it.
+- **Regions.** Matching the pattern's literal prefix again was 6% of a gateway.
+
+| Change | Own effect |
+|---|---|
+| 1. A busy stream waits 4 ms per frame of its node's last flush of busy streams, at most 25 ms, and then for the next flush. | In the simulator, the frames of eight busy streams are 25 to 40 ms apart instead of 10. A quiet stream leaves with the next flush, as before. |
+| 2. A delivery skips the literal prefix, and its worker yields every 250 us instead of after each delivery. | Not measured alone. |
+| 3. A short name shares the allocation of its entry. | Not measured alone. With 1 and 2, the lag of all names did not improve. |
+| 4. Every name follows its entry, which then has no pointer. | A collection of two million entries in random order takes 84 ms on two cores, against 109 with 3. In a gateway on ten cores, marking took 120 to 150 ms of CPU time, against about 200 before 3. |
+
+Each row is one run, as above. The rows without changes had a CPU profile during their steady phase. The runs did not alternate, and those with changes
+also have newer code for starting nodes. No run had a wrong answer or a failed operation.
+
+| Watchers | Changes | Lag p99, ms | Write p99, ms | Steady cores: nodes, relays, gateways, generator |
+|---|---|---|---|---|
+| 100,000 names | None | 25 / 18 / 23 | 28 / 22 / 31 | 5.8, 4.6, 7.5, 3.8 |
+| | 1 to 3 | 34 / 39 / 34 | 15 / 16 / 19 | 4.7, 4.8, 6.6, 3.2 |
+| | All | 35 / 39 / 35 | 16 / 16 / 17 | 4.6, 4.6, 6.5, 3.1 |
+| All names | None | 89 / 136 / 23 | 16 / 24 / 20 | 4.4, 5.1, 7.4, 3.2 |
+| | 1 to 3 | 95 / 28 / 83 | 17 / 20 / 24 | 4.1, 5.0, 7.1, 3.0 |
+| | All | 23 / 20 / 82 | 16 / 20 / 22 | 4.2, 5.1, 7.4, 3.1 |
+| 3,000 of regions | None | 74 / 36 / 102 | 116 / 81 / 142 | 4.6, 3.4, 10, 6.3 |
+| | 1 to 3 | 47 / 39 / 56 | 52 / 38 / 91 | 4.3, 3.8, 9.1, 6.4 |
+| The same at half the load | All | 26 / 30 / 31 | 13 / 15 / 31 | 3.9, 5.2, 7.8, 4.4 |
+
+Single names now meet both goals, for 10 ms more lag at the median and 16 with two members paused. The other two do not:
+
+- One watcher of all names met the lag only in run A. In the last run, one second had a p99 of 102 ms, when the paused members resumed; the others
+  stayed under 27 ms. Whether a collection coincided is unknown. The table's slots still hold two million pointers. Removing them needs entries in slabs,
+  whose reuse conflicts with the references from queues and events.
+- Regions still run out of cores, of which the generator takes 6.4.
 
 ## etcd and Valkey
 
