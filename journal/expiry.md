@@ -77,6 +77,8 @@ That is 5 to 6% more, against a target of under 5%. Nearly all of it is in the r
 values, and 190 against 181 ns without. At a tenth of the load, 99.9% of the reads took one round trip either way, and relays forwarded no more frames. Relays woke 23% more often
 in the run with TTLs, so the share of queries that go to only three hosts may have differed. One pair cannot tell that from noise.
 
+The likely cause was a relay that stayed on four processors (`narrow-queries.md`). After that fix, a pair with the TTLs first had 7.2 against 7.1 µs per operation, and a highest p99 of 16 ms with them.
+
 **One million names with one deadline** (`reclamation.BenchmarkMassExpiry`: one group, TLS, 50,000 other operations per second) left the count of names within 2.7 s. Over the 10 s from
 the deadline, other reads had a p99 of 2.5 ms, and writes 6.4 ms with a p99.9 of 24 ms. On four cores, beside other programs that wrote to the same disk, it took
 4.4 to 8.3 s, and writes had a p99 of 106 to 230 ms. The slow seconds moved from run to run, so those runs do not show what the pause between batches gains.

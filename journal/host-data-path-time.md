@@ -133,3 +133,15 @@ Medians of three alternating runs of d17c174 on an EPYC, p50 in ms for reads / w
 | Values of 1 MiB, 200 operations/s | 5.9 / 11 | **8.4 / 13** |
 
 The gateway's reactor caused both regressions. `large-values.md` has the fixes, after which both loads are faster than in 0.4.0.
+
+The same comparison for 2c7b5ce, after `large-values.md`, with 60 nodes instead of 50 and at most 0.3 stolen cores. These are medians of three alternating runs, p50 / p99 in ms.
+
+| Load | Reads: 0.4.0; now | Writes: 0.4.0; now |
+|---|---|---|
+| 200 operations/s through a gateway | 1.4 / 2.6; 1.3 / 2.5 | 3.5 / 4.8; 3.2 / 4.7 |
+| The same through a Go client | 1.6 / 2.4; 1.2 / **2.7** | 3.0 / 4.9; 3.1 / 4.8 |
+| Five nodes on two cores | 1.9 / 4.6; 1.4 / 4.0 | 4.2 / 8.1; 3.2 / 7.5 |
+| Values of 16 KiB | 8.5 / 14; 4.2 / 8.0 | 21 / 32; 18 / 26 |
+| Values of 1 MiB | 6.6 / 17; 5.4 / 12 | 12 / 21; 11 / 18 |
+
+The bold p99 is that of 600 reads, and ranged from 2.3 to 3.1 against 2.2 to 2.4. The worst run of 1 MiB had 18 and 30 ms at p99, against 18 and 26.
