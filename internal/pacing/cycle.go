@@ -7,11 +7,11 @@ import (
 
 const (
 	// A wakeup costs a node about 30 us of CPU time besides its requests. With minWakeupSpacing per node, the wakeups
-	// of a host take at most 0.4 cores.
-	minWakeupSpacing = 75 * time.Microsecond
+	// of a host take under 0.4 cores.
+	minWakeupSpacing = 80 * time.Microsecond
 	// stepCostFactor is the interval in units of the duration of a step, which grows when the nodes wait for a CPU.
 	stepCostFactor = 2
-	// maxStepInterval is reached with 200 nodes.
+	// maxStepInterval is reached with about 190 nodes.
 	maxStepInterval = 15 * time.Millisecond
 	// minStepTimeout covers the wakeup of an idle processor, and a short garbage collection.
 	minStepTimeout = time.Millisecond

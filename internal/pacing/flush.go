@@ -16,7 +16,7 @@ const (
 	relayedStoreCostFactor = 1.5
 	// sectionCost is the time that a section of a host frame takes its relay, its node and the sender's reader.
 	// Unlike an ordinary frame, it adds almost nothing to the duration of the flush (journal/host-sets.md).
-	sectionCost = time.Microsecond
+	sectionCost = 1400 * time.Nanosecond
 	// From minBusyUtilization to maxBusyUtilization, the interval grows by up to busyCostFactor times the cost of an
 	// empty flush, and at most maxBusyWait. Larger batches are cheaper than a second thread (journal/gateway-speed.md).
 	minBusyUtilization = 0.6

@@ -53,7 +53,7 @@ func TestStoreIntervalDependsOnlyOnTheFlushDuration(t *testing.T) {
 
 func TestSectionsLengthenTheFlushInterval(t *testing.T) {
 	for sectionCount, expected := range map[int]time.Duration{
-		0: 200 * time.Microsecond, 500: 1200 * time.Microsecond, 5000: 2 * time.Millisecond,
+		0: 200 * time.Microsecond, 500: 1600 * time.Microsecond, 5000: 2 * time.Millisecond,
 	} {
 		policy := FlushPolicy{Parameters: DefaultParameters}
 		for range 200 {

@@ -79,7 +79,7 @@ func TestBusyThreadLengthensTheIntervalByTheFixedCostOfAFlush(t *testing.T) {
 		{Flush{ConnectionCount: 5, Utilization: 0.5}, 0},
 		{Flush{ConnectionCount: 5, Utilization: 0.725}, 75 * us},
 		{Flush{ConnectionCount: 5, Utilization: 1, EndTime: 900 * us}, 150 * us},
-		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 200}, 750 * us},
+		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 200}, 990 * us},
 		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 2000}, 1000 * us},
 	} {
 		busy, idle := FlushPolicy{Parameters: DefaultParameters}, FlushPolicy{Parameters: DefaultParameters}
