@@ -145,3 +145,45 @@ The same comparison for 2c7b5ce, after `large-values.md`, with 60 nodes instead 
 | Values of 1 MiB | 6.6 / 17; 5.4 / 12 | 12 / 21; 11 / 18 |
 
 The bold p99 is that of 600 reads, and ranged from 2.3 to 3.1 against 2.2 to 2.4. The worst run of 1 MiB had 18 and 30 ms at p99, against 18 and 26.
+
+## After narrow queries and packing
+
+The same command and Xeon at 1e4be1a, with no other job and no stolen core. This is the median of three runs by write p50. The changes are in `narrow-queries.md`,
+`cpu-packing.md`, `background-work.md` and `host-log.md`.
+
+| Phase | Kind | Total | Input | Batching | Query | Store | Of which commit | Reply |
+|---|---|---|---|---|---|---|---|---|
+| Steady | Read | **2.0 / 3.6** | 0.2 / 0.8 | 0.6 / 1.6 | 0.6 / 1.6 | 0 / 0 | | 0.2 / 0.5 |
+| | Write | **9.3 / 13** | 0.2 / 0.8 | 0.6 / 1.6 | 0.6 / 1.4 | 7.3 / 10 | 3.4 / 4.8 | 0.1 / 0.6 |
+| 2 of 5 paused, with a stall | Read | **1.5 / 16** | 0.1 / 2.3 | 0.4 / 1.4 | 0.4 / 5.7 | 0 / 0 | | 0.1 / 1.6 |
+| | Write | **9.2 / 32** | 0.1 / 2.7 | 0.4 / 1.4 | 0.4 / 6.2 | 7.5 / 18 | 3.4 / 5.4 | 0.1 / 0.5 |
+| Afterward | Read | **1.7 / 3.5** | 0.1 / 0.7 | 0.5 / 1.3 | 0.4 / 1.6 | 0 / 0 | | 0.1 / 0.4 |
+| | Write | **8.8 / 12** | 0.1 / 0.7 | 0.5 / 1.3 | 0.4 / 1.3 | 7.0 / 12 | 3.4 / 5.9 | 0.1 / 0.4 |
+
+| Steady | User cores | Kernel cores | Threads in run queues | Wakeups per second | The prototype's cores |
+|---|---|---|---|---|---|
+| 200 nodes | 2.5 | 0.7 | 13, behind each other | 74,000 | 1.6 to 2.0 |
+| 5 relays | 3.1 | 1.6 | 0.3 | 40,000 | 4.3 to 5.0 |
+| 8 gateways | 3.5 | 1.8 | 0.3 | 20,000 | 3.7 to 4.3 |
+
+The disk takes 11,900 writes and 401 MB per second, and is 59% busy. The median read is 1.1 times the limit, the median write 2.1 times, and the cores 1.4 times.
+
+| Alternately, three runs each | Read p50 | Write p50 | Highest p99 of the three phases | Server cores |
+|---|---|---|---|---|
+| cbed0b2: 1 µs per section, 75 µs per node | 2.2, 1.7, 1.7 | 9.6, 8.5, 8.5 | 17, 46, 15 | 14.8, 13.8, 13.7 |
+| The prototype | 1.8, 1.8, 1.7 | 8.5, 8.4, 8.3 | 10.4, 10.8, 10.6 | 11.3, 10.5, 9.9 |
+| 1e4be1a: 1.4 µs and 80 µs | 2.0, 2.0, 1.9 | 9.5, 9.3, 9.1 | 16, 32, 14 | 13.6, 13.3, 13.1 |
+| The prototype | 1.7, 1.7, 1.7 | 8.2, 8.2, 8.3 | 10.6, 10.4, 10.6 | 9.5, 9.5, 10.2 |
+
+### What stands in the way
+
+- **Cores, at 1.31 and 1.40 times the prototype's against a goal of 1.3.** Nodes merge each record into a table and a mirror (0.9 cores), validate and stage it (0.5), and have
+  background work (0.5). A gateway's profile is flat: no function has over 6%. The rejected changes of `narrow-queries.md` would save about 0.7 cores together.
+- **A p99 of 10 ms on 12 cores.** A store takes 1.5 cycles and a step, so it would need a cycle of about 2 ms. At 2.5 ms, nodes and relays already took about 1 core more. The two goals
+  pull against each other while every node is woken in every cycle.
+- **Restarts.** Two runs of the seven faults failed no operation. Write p99 was 20 and 18 ms after `kill`, 30 and 25 after `empty`, 31 and 30 during `roll`, and 11 and 30 after it. In those
+  phases the nodes take 2.5 more cores, and `background-work.md` has their profile. The ratio to the steady p99 exceeds 1.25 in eight phases of the second run.
+- **Single stalls.** Two of the six runs above had one, in which the gateways' own stages were slow too, and no disk queue was seen in the one that was monitored. The generator's
+  garbage collection is a suspect; this was not traced.
+- **The shared volume.** In the first of the two long runs, all writes stopped for 1.5 s in the steady phase, while reads continued, so its p99 was 1,460 ms. The deletion of a finished run stops the disk
+  for that long with discards, and another job had just ended, but the disk was not monitored then.
