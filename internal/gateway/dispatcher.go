@@ -138,7 +138,8 @@ func (d *dispatcher) runIterations() {
 			return
 		}
 		ready = d.takeReadyConnections(d.waitForEvents(state), ready[:0])
-		d.runner.serveReadyConnections(ready)
+		if d.ownsReactor {d.runner.neededWorkerCount=1}
+d.runner.serveReadyConnections(ready)
 		clear(ready)
 		if d.ownsReactor {
 			d.reactor.Poll() // A flush that is due includes the commands that this iteration has read.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+xx "github.com/korimo/quoreg/internal/pacing/x"
 	"runtime"
 	"time"
 
@@ -40,6 +41,7 @@ func (d *dispatcher) adjustOwnership() {
 	}
 	if d.ownsReactor { // After a release, the next owner thus starts with the longest flush interval.
 		d.reactor.GetTask().SetUtilization(load.Utilization)
+d.reactor.SetHot(xx.Hot>0 && load.ProcessorCount>1 && load.Utilization>0.3)
 	}
 	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, load))
 	meter.startTime, meter.startCPUTime, meter.waitTime = now, cpuTime, 0

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	xx "github.com/korimo/quoreg/internal/pacing/x"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -43,7 +44,7 @@ func (r *iterationRunner) serveReadyConnections(ready []*connection) {
 
 func (r *iterationRunner) countWorkers(turnCount int) int {
 	workTime := time.Duration(turnCount) * r.meanTurnTime.Mean()
-	if count := max(int(workTime/maxWorkerTime), min(int(workTime/minWorkerTime), r.neededWorkerCount)); count > 1 {
+	if count := max(int(workTime/(time.Duration(xx.Work)*time.Microsecond)), min(int(workTime/minWorkerTime), r.neededWorkerCount)); count > 1 {
 		return min(count, turnCount, runtime.GOMAXPROCS(0))
 	}
 	return 1

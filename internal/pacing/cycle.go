@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	xx "github.com/korimo/quoreg/internal/pacing/x"
 	"cmp"
 	"time"
 )
@@ -35,8 +36,8 @@ func (p *StepPolicy) NextStartTime() time.Duration { return p.nextStartTime }
 // RecordStart records a step that wakes nodeCount nodes, and returns the time at which it ends without those that are
 // late. isConcurrent reports that one of them has several requests.
 func (p *StepPolicy) RecordStart(now time.Duration, nodeCount int, isConcurrent bool) (deadline time.Duration) {
-	spacing := stepCostFactor * p.nodeDuration.Mean()
-	loadedInterval := min(time.Duration(max(nodeCount-1, 0))*max(spacing, minWakeupSpacing), maxStepInterval)
+	spacing := time.Duration(xx.Step) * p.nodeDuration.Mean()
+	loadedInterval := min(time.Duration(max(nodeCount-1, 0))*max(spacing, time.Duration(xx.Space)*time.Microsecond), maxStepInterval)
 	interval := min(time.Duration(max(nodeCount-1, 0))*spacing, loadedInterval)
 	if isConcurrent {
 		interval = cmp.Or(p.MinInterval, loadedInterval)

@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	xx "github.com/korimo/quoreg/internal/pacing/x"
 	"time"
 )
 
@@ -59,7 +60,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	elapsed := min(flush.StartTime-p.lastFlushTime, p.MaxWait)
 	spacing := elapsed * time.Duration(flush.ConnectionCount) / time.Duration(max(flush.OperationCount, 1))
 	p.spacing.AddSample(min(spacing, maxSpacing))
-	p.cost.AddSample(min(flush.EndTime-flush.StartTime+time.Duration(flush.SectionCount)*sectionCost, p.MaxCost))
+	p.cost.AddSample(min(flush.EndTime-flush.StartTime+time.Duration(flush.SectionCount*xx.Sec), p.MaxCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
 	p.queueWait = p.computeQueueWait(&p.queue, gain)
 	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + flush.computeBusyWait() + p.queueWait

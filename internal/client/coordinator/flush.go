@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	xx "github.com/korimo/quoreg/internal/pacing/x"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -93,7 +94,7 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 	f.delayPhase(abd.PhaseQuery, f.config.BatchInterval)
 	if !f.usesRelays() {
 		f.delayPhase(abd.PhaseStore, f.policy.StoreInterval())
-	}
+	} else if xx.Store>0 {f.delayPhase(abd.PhaseStore, time.Duration(xx.Store)*time.Microsecond)}
 	if len(f.outbox.unflushed) > 0 {
 		// The bypasses of a short stall would multiply the wait for its queue, long after they have ended.
 		connectionCount := max(len(f.outbox.unflushed)-f.outbox.bypassCount, 1)

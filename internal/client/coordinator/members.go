@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	xx "github.com/korimo/quoreg/internal/pacing/x"
 	"cmp"
 	"slices"
 	"time"
@@ -80,8 +81,8 @@ func (t *memberTable) isRelayable(bodyBytes int) bool {
 // In a cluster with relays, a call would wait for the slowest of many hosts. A query with isRedundant therefore goes to
 // every member without a backlog, also a late one, and three return values, so that any quorum decides it
 // (journal/store-phase.md).
-func (t *memberTable) selectQueried(isRedundant bool) (queried, valueSources quorum.Set) {
-	order, availableCount := t.health.Rank(t.now, t.delays.getExpectedDelay(), t.description.firstMemberIndex)
+func (t *memberTable) selectQueried(isRedundant bool, first int) (queried, valueSources quorum.Set) {
+	order, availableCount := t.health.Rank(t.now, t.delays.getExpectedDelay(), first)
 	// A backlog drains only if new queries avoid it. Their hedges would otherwise take the capacity that it needs.
 	var backlogAges [quorum.MemberCount]time.Duration
 	toleratedAge := t.delays.getHedgeDelay(abd.PhaseQuery) + backlogTolerance
@@ -103,6 +104,7 @@ func (t *memberTable) selectQueried(isRedundant bool) (queried, valueSources quo
 	queriedCount, sourceCount := quorum.Size, 1
 	if isRedundant {
 		queriedCount, sourceCount = max(currentCount, quorum.Size), quorum.Size
+if xx.Narrow>0 {queriedCount, sourceCount = xx.Narrow, xx.Src}
 	}
 	zone := t.config.Zone
 	for position, memberIndex := range order[:queriedCount] {

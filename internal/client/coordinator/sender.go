@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	xx "github.com/korimo/quoreg/internal/pacing/x"
 	"cmp"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
@@ -12,14 +13,16 @@ type sender struct {
 	*loopContext
 	groups *groupTable
 	frames hostFrameWriter
+rot int
 }
 
 // startBatch sends b, which is a new batch of set.
 func (x *sender) startBatch(set *hostSet, b *batch) {
 	set.batches = append(set.batches, b)
+if b.phase==abd.PhaseQuery {x.rot+=3}; _ = xx.Src
 	for sectionIndex := range b.present.All() {
 		s := b.getSection(sectionIndex)
-		receivers := s.selectReceivers()
+		receivers := s.selectReceivers(set.hosts[x.rot%5].members[sectionIndex].index)
 		x.startSection(b, s, receivers&s.valueSources)
 		x.startSection(b, s, receivers&^s.valueSources)
 	}
@@ -38,11 +41,11 @@ func (x *sender) startBatch(set *hostSet, b *batch) {
 }
 
 // selectReceivers returns the members that first get s, and sets valueSources.
-func (s *section) selectReceivers() (receivers quorum.Set) {
+func (s *section) selectReceivers(first int) (receivers quorum.Set) {
 	members := &s.group.members
 	switch s.phase {
 	case abd.PhaseQuery:
-		receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount)
+		receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount, first)
 		if receivers != quorum.AllMembers && s.group.overload.permitsExtraQueries() {
 			probed := members.getUnmeasured(quorum.AllMembers &^ receivers)
 			s.valueSources |= probed // The reply to a probe may be one of the first three.

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+"sync/atomic"
 	"errors"
 	"os"
 	"syscall"
@@ -30,6 +31,8 @@ type poller struct {
 	rawFile    syscall.RawConn
 	events     [maxEventCount]unix.EpollEvent
 
+	outer, eventfd int
+ isHot atomic.Bool
 	ownerDescriptor int
 	isOwnerWatched  bool
 	timerDescriptor int
@@ -47,7 +50,10 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll", err)
 	}
-	p := &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll"), timerDescriptor: timer}
+	outer,_:=unix.EpollCreate1(unix.EPOLL_CLOEXEC); unix.SetNonblock(outer,true)
+unix.EpollCtl(outer,unix.EPOLL_CTL_ADD,descriptor,&unix.EpollEvent{Events:unix.EPOLLIN})
+ef,_:=unix.Eventfd(0,unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, ef, &expiry)
+p := &poller{outer:outer,eventfd:ef,descriptor: descriptor, file: os.NewFile(uintptr(outer), "epoll"), timerDescriptor: timer}
 	p.rawFile, err = p.file.SyscallConn()
 	// Setting a deadline fails if the runtime cannot watch the file.
 	return p, errors.Join(err, p.file.SetReadDeadline(time.Time{}))
@@ -104,6 +110,10 @@ func (p *poller) waitForEvents(includesOwner bool, deadline time.Duration, check
 		_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_MOD, p.ownerDescriptor, &event)
 	}
 	p.armTimer(deadline)
+if p.isHot.Load() {
+ for !check(0) { fd:=unix.PollFd{Fd:int32(p.descriptor),Events:unix.POLLIN}; ts:=unix.NsecToTimespec(4e6)
+  if n,_,_:=unix.RawSyscall6(unix.SYS_PPOLL,uintptr(unsafe.Pointer(&fd)),1,uintptr(unsafe.Pointer(&ts)),0,0,0); n!=1 {return} }
+ return }
 	if p.rawFile.Read(check) != nil {
 		_ = p.file.SetReadDeadline(time.Time{}) // The file is never closed.
 	}
@@ -121,6 +131,9 @@ func (p *poller) armTimer(deadline time.Duration) {
 }
 
 // interruptWait ends the current or next waitForEvents. Any goroutine may call it.
+func (r *Reactor) SetHot(hot bool) { p:=r.poller
+if p.isHot.Swap(hot)!=hot { e:=unix.EpollEvent{}; if !hot {e.Events=unix.EPOLLIN}; unix.EpollCtl(p.outer,unix.EPOLL_CTL_MOD,p.descriptor,&e) } }
 func (p *poller) interruptWait() {
+if p.isHot.Load() { one:=uint64(1); unix.RawSyscall(unix.SYS_WRITE,uintptr(p.eventfd),uintptr(unsafe.Pointer(&one)),8); return }
 	_ = p.file.SetReadDeadline(time.Unix(1, 0)) // The file is never closed.
 }

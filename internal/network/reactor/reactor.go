@@ -63,6 +63,7 @@ func (r *Reactor) Acquire() {
 
 // Release ends the ownership, so that the sockets and the task can each use another core.
 func (r *Reactor) Release() {
+r.SetHot(false)
 	r.isOwned.Store(false)
 	r.background.Go(func() {
 		for !r.isOwned.Load() {

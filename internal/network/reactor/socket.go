@@ -17,7 +17,7 @@ import (
 
 // maxSharedReadTime is the duration of a read above which the next one runs on the socket's own goroutine, so that
 // large values are decrypted in parallel. It is 10 times the cost of waking a thread.
-const maxSharedReadTime = 200 * time.Microsecond
+const maxSharedReadTime = 1000 * time.Microsecond
 
 // eventSet holds the readiness of one socket.
 type eventSet uint8
@@ -222,3 +222,7 @@ func (s *socket) Close() error {
 	notifyWaiter(s.writable)
 	return err
 }
+func (s *socket) SetDeadline(time.Time) error { return nil }
+type XL struct{ net.Listener; R []*Reactor; n int }
+func (l *XL) Accept() (net.Conn, error) { c,err:=l.Listener.Accept(); if err!=nil {return nil,err}; l.n++; return l.R[l.n%len(l.R)].Adopt(c.(*net.TCPConn)) }
+func (r *Reactor) Own() { r.Acquire(); for { r.SetHot(runtime.GOMAXPROCS(0)>1); for range 20 {r.Wait(false, platform.NoTimeout)} } }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+xx "github.com/korimo/quoreg/internal/pacing/x"
+"github.com/korimo/quoreg/internal/network/reactor"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -28,6 +30,7 @@ func Serve(listener net.Listener, tlsConfig *tls.Config, socketPath string, conf
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), socketListener.Close())
 	}
+if xx.Get("XRR",0)>0 { r,_:=reactor.New(config.Runtime); go r.Own(); listener=&reactor.XL{Listener:listener,R:[]*reactor.Reactor{r}} }
 	return &Server{
 		Relay:   relay,
 		senders: transport.Serve(listener, tlsConfig, relay.SenderHandler(), config.Logger),
