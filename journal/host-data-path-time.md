@@ -170,7 +170,7 @@ The disk takes 11,900 writes and 401 MB per second, and is 59% busy. The median 
 
 | Alternately, three runs each | Read p50 | Write p50 | Highest p99 of the three phases | Server cores |
 |---|---|---|---|---|
-| cbed0b2: 1 µs per section, 75 µs per node | 2.2, 1.7, 1.7 | 9.6, 8.5, 8.5 | 17, 46, 15 | 14.8, 13.8, 13.7 |
+| 44bf87d: 1 µs per section, 75 µs per node | 2.2, 1.7, 1.7 | 9.6, 8.5, 8.5 | 17, 46, 15 | 14.8, 13.8, 13.7 |
 | The prototype | 1.8, 1.8, 1.7 | 8.5, 8.4, 8.3 | 10.4, 10.8, 10.6 | 11.3, 10.5, 9.9 |
 | 1e4be1a: 1.4 µs and 80 µs | 2.0, 2.0, 1.9 | 9.5, 9.3, 9.1 | 16, 32, 14 | 13.6, 13.3, 13.1 |
 | The prototype | 1.7, 1.7, 1.7 | 8.2, 8.2, 8.3 | 10.6, 10.4, 10.6 | 9.5, 9.5, 10.2 |

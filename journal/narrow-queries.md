@@ -44,6 +44,6 @@ filled them. Every 16th batch therefore goes to all while a host is slower.
 | Huge pages for the executable | Within a run | Nothing |
 | Huge pages for the Go heap | Within three runs | 4.5 to 7% less for nodes, 2 to 3% for gateways. Not kept: the runtime has no setting for it, and each node would grow by several MiB. |
 
-The code of the rejected rows, apart from the first, is in commit a2f938d, on the branch `exp-reactor-wait`.
+The code of the rejected rows, apart from the first, is in commit a2f938d.
 
 The simulator's first narrow queries also exposed an older stall: a bypass that followed a hedge to paused members waited 100 ms for the next retry.
