@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/korimo/quoreg/internal/node/replica"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -71,6 +72,8 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		status.HighestFloor = current.Directory.GetHighestFloor()
 		ancestry := current.Metadata.Manifest.Ancestry
 		status.Origin, status.Ballot = ancestry.Origin, ancestry.Ballot
+		now := platform.ReadUnixMicroseconds(n.config.Runtime)
+		status.IsReplacementSuspended = current.Directory.GetSuspensionEnd(now) != 0
 	}
 	status.ServingMemberCount, status.UnusableMemberCount = n.countMembers(status.State, status.Failure)
 	return status

@@ -103,6 +103,13 @@ type NodeStatus struct {
 	HighestFloor uint64 `json:"highest_floor,omitempty"`
 	// ClockSamples give the node's bound (R29) for any minimum age. They are in descending order of age.
 	ClockSamples []ClockSample `json:"clock_samples,omitempty"`
+
+	// IsSpare reports that the node was started with --spare, and has never served (R35).
+	IsSpare bool `json:"is_spare,omitempty"`
+	// Spares lists the spares that have recently announced themselves to this member, sorted by address.
+	Spares []SpareReport `json:"spares,omitempty"`
+	// IsReplacementSuspended reports that the node's directory suspends automatic replacement.
+	IsReplacementSuspended bool `json:"is_replacement_suspended,omitempty"`
 }
 
 // IsDuplicate reports whether the node acts as member, and is not the process with startID.
