@@ -143,8 +143,8 @@ func (p *putPlan) hasShorterEntry(entries []Entry, current *request) bool {
 }
 
 // selectRepeatedEntries returns the entries that a full group may accept although it has refused the longer one that
-// they were combined with. For each name they end at its last shortest entry, whose result is final: the others are at
-// least as long if it is refused, and the later ones would add data if it is stored.
+// they were combined with. For each name they end at its last shortest entry, so that one repetition suffices: the
+// others are at least as long if it is refused, and the later ones keep their refusal if it is stored.
 func (p *putPlan) selectRepeatedEntries(entries []Entry, ended *request) (repeated []int) {
 	getLength := func(entryIndex int) int { return entries[entryIndex].getContentBytes() }
 	shortestByOperation := make(map[int]int)

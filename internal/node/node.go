@@ -75,6 +75,8 @@ type Node struct {
 	expiry      clientTask
 	clocks      clockSampler
 	hotNames    hotNameSampler
+	// ceilings is for the time in which the store is near a limit.
+	ceilings ceilingTable
 	// finishedStores holds the stores of the current commit. It belongs to the commit task.
 	finishedStores []*pendingStore
 
@@ -145,6 +147,9 @@ func (n *Node) handleStateChange() {
 // finishCommit follows the callbacks of each commit.
 func (n *Node) finishCommit() {
 	n.flushStoreReplies()
+	if !n.replica.Store.IsNearLimit() {
+		n.ceilings.reset()
+	}
 	n.subscriptions.CheckSnapshot()
 }
 

@@ -40,17 +40,14 @@ func (n *Node) handleQuery(r request, body []byte) error {
 		return err
 	}
 	entryCount, hasher := 0, snapshot.Directory.Manifest.Hasher
-	for len(body) > 0 {
-		count := 0
-		for ; count < lookupBatchLength && len(body) > 0; count++ {
-			query, remaining, isValid := wire.CutQuery(body)
-			entryCount++
-			if !isValid || entryCount > wire.MaxBatchEntries {
-				return fmt.Errorf("%w: query entry %d is invalid or above the limit of %d",
-					wire.ErrMalformed, entryCount, wire.MaxBatchEntries)
-			}
-			body, scratch.queries[count] = remaining, query
-			scratch.keys[count] = table.Key{Hash: hasher.HashName(query.Name()), Name: query.Name()}
+	for remaining := body; len(remaining) > 0; {
+		var count int
+		var isValid bool
+		count, remaining, isValid = scratch.parseQueries(remaining, hasher)
+		entryCount += count
+		if !isValid || entryCount > wire.MaxBatchEntries {
+			return fmt.Errorf("%w: the query entry after %d is invalid or above the limit of %d",
+				wire.ErrMalformed, entryCount, wire.MaxBatchEntries)
 		}
 		n.answerQueries(scratch, count, r.header.Flags)
 		if scratch.isOutputFull {
@@ -83,8 +80,23 @@ func (n *Node) handleQuery(r request, body []byte) error {
 			n.replica.RenewMirrorReservation()
 		}
 	}
+	if r.header.WriteBytes > 0 && r.header.Flags&wire.FlagOnlyDeletes == 0 {
+		n.appendCeilings(&r, body, scratch)
+	}
 	r.reply(snapshot, wire.StatusOK, scratch.answers)
 	return nil
+}
+
+// parseQueries sets the first count queries and keys to the entries at the start of body.
+func (s *queryScratch) parseQueries(body []byte, hasher register.Hasher) (count int, remaining []byte, isValid bool) {
+	for ; count < lookupBatchLength && len(body) > 0; count++ {
+		var query wire.Query
+		if query, body, isValid = wire.CutQuery(body); !isValid {
+			return count, nil, false
+		}
+		s.queries[count], s.keys[count] = query, table.Key{Hash: hasher.HashName(query.Name()), Name: query.Name()}
+	}
+	return count, body, true
 }
 
 // hideExpiry adapts the answers in scratch to a client without R33. If none remains, a refusal spares that client the

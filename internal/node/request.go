@@ -20,6 +20,8 @@ type request struct {
 	header wire.RequestHeader
 	// lacksSpace makes the reply carry FlagNearLimit even if the node is not yet near a limit.
 	lacksSpace bool
+	// hasCeilings makes a reply with StatusOK carry FlagHasCeilings.
+	hasCeilings bool
 }
 
 // HandleFrame implements platform.Handler. It returns an error only for a malformed frame.
@@ -132,6 +134,9 @@ func (r request) reply(snapshot *replica.Snapshot, status wire.Status, body []by
 		header.Flags |= wire.FlagNearLimit
 	} else if r.node.replica.Store.IsNearLimit() {
 		header.Flags |= wire.FlagNearLimit | wire.FlagHasCapacity
+	}
+	if r.hasCeilings && status == wire.StatusOK {
+		header.Flags |= wire.FlagHasCeilings
 	}
 	buffer, _ := headerBufferPool.Get().(*[wire.ReplyHeaderBytes]byte)
 	if !r.conn.Send(header.Append(buffer[:0]), body) {

@@ -10,6 +10,10 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
+// enlargementMarginPercent of the records covers the enlargements in progress, which have no reservation. That suffices
+// while up to a quarter of all values are being overwritten at once.
+const enlargementMarginPercent = 4
+
 // usage holds the inputs of the space limits and the values derived from them.
 type usage struct {
 	table     table.Stats
@@ -154,6 +158,18 @@ func (s *Store) ReserveWrites(growthBytes, largestReplacedBytes int64) bool {
 		s.reservedBytes += growthBytes
 	}
 	return isGranted
+}
+
+// CanEnlargeValues reports whether the volume and the physical memory have ample room for growthBytes, in records of up
+// to largestRecordBytes. It ignores the reservations, which in a full group are mostly those of refused writes.
+func (s *Store) CanEnlargeValues(growthBytes, largestRecordBytes int64) bool {
+	now := s.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	share := s.computeVolumeShare()
+	freeBytes := min(s.computeReservableBytes(&share), s.usage.computeCopyableBytes()-s.queue.growthBytes)
+	marginBytes := s.usage.table.RecordBytes * enlargementMarginPercent / 100
+	return growthBytes+marginBytes <= freeBytes && share.canHoldRecord(largestRecordBytes, now)
 }
 
 // CanHold reports whether the volume and the physical memory could hold recordBytes in place of the current records.

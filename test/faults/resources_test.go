@@ -190,7 +190,7 @@ func TestF18GroupAtItsLimitRefusesOnlyGrowth(t *testing.T) {
 
 			for method, err := range map[string]error{
 				"Create of a new name":  client.Create(t.Context(), "new"),
-				"Put of a longer value": client.Put(t.Context(), accepted[0].Name, make([]byte, valueBytes+1)),
+				"Put of a longer value": client.Put(t.Context(), accepted[0].Name, make([]byte, valueBytes*9/8+1)),
 			} {
 				if !errors.Is(err, quoreg.ErrNoSpace) {
 					t.Errorf("%s = %v, expected ErrNoSpace", method, err)

@@ -28,7 +28,7 @@ func TestF49MergedCommandsOfFullGroupHaveTheirOwnResults(t *testing.T) {
 	}
 	client.SendBytes("SET x new\nGET x\nDEL x\n")
 	client.ExpectReplies(noSpace, "$-1\r\n", ":0\r\n")
-	client.SendBytes("SET existing 2\nGET existing\nSET existing longer\nGET existing\n")
+	client.SendBytes("SET existing 2\nGET existing\nSET existing " + strings.Repeat("v", 200) + "\nGET existing\n")
 	client.ExpectReplies(resp.OK, resptest.EncodeBulk("2"), noSpace, resptest.EncodeBulk("2"))
 }
 

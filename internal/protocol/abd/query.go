@@ -3,7 +3,6 @@ package abd
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -11,8 +10,6 @@ import (
 
 // ErrReclaimed reports a Restore whose shard has been swept (R28), so that storing it could undo a deletion.
 var ErrReclaimed = errors.New("its shard has reclaimed its tombstones, so the name may have been deleted")
-
-var errGroupFull = fmt.Errorf("%w: fewer than 3 replicas are below their memory and disk limits", register.ErrNoSpace)
 
 // HandleQueryResult applies what a quorum of one group has answered. isFinal reports that no further reply is expected.
 func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action {
@@ -78,23 +75,9 @@ func (o *Operation) isConclusive(result *QueryResult, isExhaustive bool) bool {
 	case result.answer == nil, o.Kind == KindLookup && !result.round.hasExpectedView():
 		return false
 	case o.overwrites(result.Tag, result.answer.Has(wire.AnswerExists)):
-		round := result.round
-		if round.hasSpace() || !o.addsData(result.answer) {
-			return true
-		} else if o.isGrowthRefused(round) {
-			// A Delete is refused only on a reservation of Deletes alone, which every wide query gives it.
-			return o.Kind != KindDelete || !round.HasOtherWrites
-		}
-		// Two members cannot refuse a write. It needs three reservations, or its write-backs could fail.
-		return round.hasCapacity() && (isExhaustive || o.Kind == KindDelete)
+		return o.isSpaceDecided(result, isExhaustive)
 	}
 	return isExhaustive || result.IsConfirmed || result.round.isExhaustive
-}
-
-// isGrowthRefused reports whether round leaves no space for the operation's own version. A Delete in a full group does
-// not await a third reservation from members that are down, because those of release 0.3.0 never report one.
-func (o *Operation) isGrowthRefused(round *Round) bool {
-	return round.refusesGrowth(o.Kind) || (round.isExhaustive && round.nearLimit.IsQuorum() && !round.hasCapacity())
 }
 
 func (o *Operation) repeatQuery(isFinal bool) Action {
@@ -142,12 +125,6 @@ func (o *Operation) needsValue(result *QueryResult) bool {
 	return o.Kind == KindGet || o.Kind == KindRestore || mayWriteBack
 }
 
-// addsData reports whether the operation's own version would enlarge a replica that holds answer.
-func (o *Operation) addsData(answer wire.Answer) bool {
-	return answer.Tag().IsZero() ||
-		(o.Kind.HasInputValue() && o.Expiry.GetContentBytes(o.Value) > answer.GetContentBytes())
-}
-
 // mergeResult combines the result of one group with those of the earlier groups of the placement (R10).
 func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 	if o.groupIndex == 0 {
@@ -159,7 +136,7 @@ func (o *Operation) mergeResult(result *QueryResult, needsValue bool) {
 		return
 	}
 	o.exists = result.answer.Has(wire.AnswerExists)
-	o.lacksSpace = o.lacksSpace || (o.isGrowthRefused(result.round) && o.addsData(result.answer))
+	o.lacksSpace = o.lacksSpace || o.isGrowthRefused(result)
 	deadline := result.answer.Deadline()
 	o.Found = o.exists && !o.restoresValue() && !result.round.isOverdue(deadline)
 	switch {

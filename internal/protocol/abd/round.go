@@ -21,8 +21,10 @@ type Round struct {
 	nearLimit quorum.Set
 	// lacksCapacity holds the members of nearLimit that have not reserved the growth of the writes.
 	lacksCapacity quorum.Set
-	mismatched    quorum.Set
-	entryCount    int
+	// hasCeilings holds the members whose element of copies has ceilings.
+	hasCeilings quorum.Set
+	mismatched  quorum.Set
+	entryCount  int
 	// isExhaustive is set by MarkExhaustive.
 	isExhaustive bool
 	// selectedCount exceeds the index of every entry that Select has been called for.
@@ -50,6 +52,8 @@ type Answers struct {
 	body []byte
 	// offsets holds the start of each answer in body, and then the end of body.
 	offsets []uint32
+	// ceilings is valid for the members in Round.hasCeilings.
+	ceilings wire.Ceilings
 }
 
 // Parse replaces the content of a with body. It fails unless body consists of exactly answerCount answers.
@@ -60,12 +64,23 @@ func (a *Answers) Parse(body []byte, answerCount int) (err error) {
 	return err
 }
 
+// parseWithCeilings is Parse for a reply with wire.FlagHasCeilings.
+func (a *Answers) parseWithCeilings(body []byte, answerCount int) error {
+	body, ceilings, err := wire.CutCeilings(body, answerCount)
+	if err != nil {
+		return err
+	}
+	a.ceilings = append(a.ceilings[:0], ceilings...)
+	return a.Parse(body, answerCount)
+}
+
 // QueryResult is what the counted replies to one query say about one name.
 type QueryResult struct {
 	Selection
 	// answer has the selected tag, and the value if any such answer does. It is nil unless a quorum has the placement.
-	answer wire.Answer
-	round  *Round
+	answer     wire.Answer
+	round      *Round
+	entryIndex int
 }
 
 // ValueLength returns the length of the selected value, whether or not a reply carries it.
@@ -88,7 +103,7 @@ func (r *QueryResult) hasReturnableValue(fence uint64) bool {
 func (r *Round) Reset(phase Phase, entryCount int, view *quorum.View, wallClock uint64) {
 	r.phase, r.entryCount, r.wallClock, r.isExhaustive = phase, entryCount, wallClock, false
 	r.tally, r.nearLimit, r.mismatched, r.selectedCount = quorum.Tally{Expected: view}, 0, 0, 0
-	r.lacksCapacity = 0
+	r.lacksCapacity, r.hasCeilings = 0, 0
 }
 
 // AddReply copies a reply with wire.StatusOK, which replaces any earlier one from memberIndex.
@@ -98,9 +113,15 @@ func (r *Round) AddReply(memberIndex int, header *wire.ReplyHeader, body []byte)
 	}
 	answers, member := &r.copies[memberIndex], quorum.SetOf(memberIndex)
 	var err error
-	if r.phase == PhaseStore {
+	r.hasCeilings &^= member
+	switch {
+	case r.phase == PhaseStore:
 		answers.body, err = append(answers.body[:0], body...), wire.ValidateStoreReply(body, r.entryCount)
-	} else {
+	case header.Flags&wire.FlagHasCeilings != 0:
+		if err = answers.parseWithCeilings(body, r.entryCount); err == nil {
+			r.hasCeilings |= member
+		}
+	default:
 		err = answers.Parse(body, r.entryCount)
 	}
 	if err != nil {
@@ -159,7 +180,7 @@ func (r *Round) IsAcknowledged(entryIndex int) bool {
 // Select applies R9, R4 and R27 to the counted answers for one entry of a query, and overwrites result, which is valid
 // for operation. The counted members must be a quorum.
 func (r *Round) Select(entryIndex int, operation *Operation, result *QueryResult) {
-	result.round = r
+	result.round, result.entryIndex = r, entryIndex
 	if !r.selectUnanimous(entryIndex, result) {
 		r.selectAmongVersions(entryIndex, operation, result)
 	}
@@ -223,17 +244,6 @@ func (r *Round) selectAmongVersions(entryIndex int, operation *Operation, result
 			r.replies[memberIndex].staleCount++
 		}
 	}
-}
-
-// hasSpace reports whether a quorum is below its memory and disk limits.
-func (r *Round) hasSpace() bool { return (r.Counted() &^ r.nearLimit).IsQuorum() }
-
-// hasCapacity reports whether a quorum has reserved the growth of the writes, if necessary above its limits.
-func (r *Round) hasCapacity() bool { return (r.Counted() &^ r.lacksCapacity).IsQuorum() }
-
-// refusesGrowth reports whether a quorum has no space for a write of kind. A Delete may use the space above the limits.
-func (r *Round) refusesGrowth(kind Kind) bool {
-	return r.lacksCapacity.IsQuorum() || (kind != KindDelete && r.nearLimit.IsQuorum())
 }
 
 // hasExpectedView reports whether a quorum has the incarnations that the coordinator has cached (R13).
