@@ -22,6 +22,7 @@ const maxUnsummarizedNodeCount = 25
 type statusCommand struct {
 	Summary bool `xor:"detail" help:"Summarize by zone and host, and list only problems (default: on a terminal, above 25 nodes)."`
 	All     bool `xor:"detail" help:"List every node and group, also on a terminal."`
+	Check   bool `env:"-" help:"Exit with 3 unless every group has five serving members that can store."`
 	diagnosisFlags
 }
 
@@ -54,6 +55,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			printMoves(output, status.UnfinishedMoves)
 		}
 	})
+	if err == nil && c.Check {
+		err = status.CheckRedundancy()
+	}
 	return cmp.Or(err, status.CheckThresholds())
 }
 

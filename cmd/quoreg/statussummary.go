@@ -158,8 +158,7 @@ func printNodeProblems(output io.Writer, nodes []admin.NodeReport) {
 // listDegradedGroups returns the groups that are draining, or have a slow or unusable member, the worst first.
 func listDegradedGroups(groups []admin.GroupReport) []admin.GroupReport {
 	degraded := slices.DeleteFunc(slices.Clone(groups), func(group admin.GroupReport) bool {
-		return group.State == directory.GroupActive.String() && group.SlowMemberCount == 0 &&
-			group.ToleratedFailureCount == quorum.MemberCount-quorum.Size
+		return group.State == directory.GroupActive.String() && group.SlowMemberCount == 0 && group.IsFullyRedundant()
 	})
 	slices.SortStableFunc(degraded, func(a, b admin.GroupReport) int {
 		if a.HasQuorum && !b.HasQuorum {

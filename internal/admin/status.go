@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -76,6 +78,24 @@ func (r *GroupReport) applyFailures(members [quorum.MemberCount]NodeReport) {
 	}
 	toleratedCount := tolerance.CountToleratedFailures()
 	r.HasQuorum, r.ToleratedFailureCount = toleratedCount >= 0, max(toleratedCount, 0)
+}
+
+// IsFullyRedundant reports whether all members serve and can store every name.
+func (r *GroupReport) IsFullyRedundant() bool {
+	return r.ToleratedFailureCount == quorum.MemberCount-quorum.Size
+}
+
+// CheckRedundancy fails with register.ErrUnavailable unless s has groups, and each is fully redundant.
+func (s Status) CheckRedundancy() error {
+	if len(s.Groups) == 0 {
+		return fmt.Errorf("%w: no seed belongs to a cluster", register.ErrUnavailable)
+	}
+	degraded := slices.DeleteFunc(slices.Clone(s.Groups), func(r GroupReport) bool { return r.IsFullyRedundant() })
+	if len(degraded) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: groups with fewer than %d serving members that can store every name: %d of %d, such as %v",
+		register.ErrUnavailable, quorum.MemberCount, len(degraded), len(s.Groups), degraded[0].Group)
 }
 
 // GetStatus asks every node, and measures its round trip.

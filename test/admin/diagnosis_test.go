@@ -47,6 +47,28 @@ func TestInitAndStatus(t *testing.T) {
 	c.requireExit(3, c.Nodes[0].Address, "init", members, "--timeout=200ms")
 }
 
+func TestStatusCheckNeedsFiveServingMembersInEveryGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{GroupCount: 2, SkipInit: true})
+	check := []string{"status", "--check", "--timeout=20s"}
+	c.requireExit(3, "no seed belongs to a cluster", check...)
+	c.requireExit(0, "", "init", joinAddresses(c.Nodes...))
+	c.requireSuccess(localcluster.WaitUntilReady(t.Context(), c.Nodes...))
+	c.requireExit(0, "5 of 5", check...)
+
+	groups := c.getStatus().Groups
+	lastGroup := groups[len(groups)-1].Group.String()
+	member := c.getGroups()[lastGroup][0]
+	c.killNodes(member)
+	c.requireExit(0, "4 of 5", "status")
+	c.requireExit(3, "1 of 2, such as "+lastGroup, check...)
+	c.requireExit(3, `"serving_member_count":4`, append(check, "--json")...)
+
+	c.requireSuccess(member.Start())
+	c.requireSuccess(member.WaitUntilReady(t.Context()))
+	c.requireExit(0, "5 of 5", check...)
+}
+
 func TestInspectShowsALaggingReplica(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{})
