@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg"
 	"github.com/korimo/quoreg/internal/admin/backup"
 	"github.com/korimo/quoreg/internal/admin/bulk"
 	"github.com/korimo/quoreg/internal/bench/localcluster"
@@ -81,6 +82,38 @@ func TestValuesThatExpiredSinceTheBackupStayAbsent(t *testing.T) {
 		}
 	}
 	c.requireExit(6, "superseded", "put", "stamped", "late", "--at", fmt.Sprint(timestamp-1))
+}
+
+func TestRestoreIntoTheSameClusterSkipsOnlyValuesThatHaveNotExpired(t *testing.T) {
+	t.Parallel()
+	c, path := startCluster(t, localcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	deadline := time.Now().Add(-time.Minute)
+	client := c.dialClient()
+	for _, name := range []string{"expired", "refreshed", "deleted"} {
+		c.requireSuccess(client.PutEntry(t.Context(), quoreg.Entry{Name: name, Value: []byte("saved"), Deadline: deadline}))
+	}
+	c.requireExit(4, "", "get", "expired")
+	c.requireExit(0, "", "put", "refreshed", "later")
+	c.requireExit(0, "", "delete", "deleted")
+	createBackup := func(deadlines map[string]time.Time) {
+		_, err := backup.Format3.Create(t.Context(), path,
+			func(_ context.Context, visit bulk.Visitor, _ func(float64)) (err error) {
+				for name, deadline := range deadlines {
+					err = errors.Join(err, visit(bulk.Record{
+						Name: []byte(name), Value: []byte("saved"), Deadline: uint64(deadline.UnixMicro()),
+					}))
+				}
+				return err
+			}, bulk.IgnoreProgress)
+		c.requireSuccess(err)
+	}
+	createBackup(map[string]time.Time{"expired": deadline, "refreshed": deadline})
+	c.requireExit(0, "Restored 2 of 2", "restore", path)
+	createBackup(map[string]time.Time{"expired": deadline, "deleted": deadline.Add(time.Hour)})
+	c.requireExit(1, "Skipped deleted\nRestored 1 of 2", "restore", path)
+	if actual := c.scanRecords(""); len(actual) != 1 || actual["refreshed"] != "later" {
+		t.Errorf("records = %q, expected only the later value", actual)
+	}
 }
 
 func TestPutParsesItsTTL(t *testing.T) {

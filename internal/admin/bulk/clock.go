@@ -39,6 +39,10 @@ func fetchClusterClock(ctx context.Context, client *cluster.Client, hash uint64)
 	return &clusterClock{initialTime: initialTime, readTime: now}, nil
 }
 
+func (c *clusterClock) getTime() time.Time {
+	return time.UnixMicro(int64(c.initialTime)).Add(time.Since(c.readTime))
+}
+
 // isValidTimestamp applies the upper limit of R23 at the time of the reading, which bounds the sum of all waits.
 func (c *clusterClock) isValidTimestamp(timestamp uint64) bool {
 	return timestamp <= c.initialTime+abd.MaxTimestampLead
@@ -47,8 +51,7 @@ func (c *clusterClock) isValidTimestamp(timestamp uint64) bool {
 // waitForMinAge returns when timestamp is minTimestampAge old. A Put that a later query misses has then begun after
 // timestamp, so its counter is higher (R2, R5).
 func (c *clusterClock) waitForMinAge(ctx context.Context, timestamp uint64) error {
-	now := time.UnixMicro(int64(c.initialTime)).Add(time.Since(c.readTime))
-	delay := time.UnixMicro(int64(timestamp)).Add(minTimestampAge).Sub(now)
+	delay := time.UnixMicro(int64(timestamp)).Add(minTimestampAge).Sub(c.getTime())
 	if delay <= 0 {
 		return nil
 	}

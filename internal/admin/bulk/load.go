@@ -22,12 +22,13 @@ type LoadOptions struct {
 	AllowReclaimed bool
 	// OnConflict, if set, receives each name that holds another value or a tombstone, and is therefore left alone.
 	// That includes the name of a tombstone of the source that holds a value, and a name below its timestamp.
+	// It excludes the name of a value whose deadline has passed.
 	OnConflict func(name string)
 }
 
 // LoadResult counts the records that Load has finished, apart from tombstones.
 type LoadResult struct {
-	// StoredCount includes the names that already held the same value.
+	// StoredCount includes the names that already held the same value, and the values that have expired.
 	StoredCount   int64
 	ConflictCount int64
 }
@@ -82,7 +83,7 @@ type loader struct {
 	nextDetectionTime time.Time
 	// groupBytes is the size of filling by owner. It is empty unless hasClients is set.
 	groupBytes map[directory.GroupID]int
-	// clock is nil until the first record with a timestamp.
+	// clock is nil until the first record with a timestamp or a deadline.
 	clock *clusterClock
 }
 
@@ -101,6 +102,9 @@ func (l *loader) addRecord(ctx context.Context, record Record) error {
 			return err
 		}
 	}
+	if err := l.prepareClock(ctx, record, hash); err != nil {
+		return err
+	}
 	batch := l.filling
 	batch.values = append(batch.values, value...)
 	batch.bytes += len(name) + len(value)
@@ -115,7 +119,7 @@ func (l *loader) addRecord(ctx context.Context, record Record) error {
 			operation.Kind = coordinator.KindDeleteAt
 		}
 		var err error
-		if operation, err = l.prepareTimestampedWrite(ctx, operation, hash); err != nil {
+		if operation, err = l.prepareTimestampedWrite(ctx, operation); err != nil {
 			return err
 		}
 	}
@@ -127,6 +131,19 @@ func (l *loader) addRecord(ctx context.Context, record Record) error {
 		return nil
 	}
 	return l.finishStep(ctx, hash)
+}
+
+// prepareClock sets clock if record is the first that needs it.
+func (l *loader) prepareClock(ctx context.Context, record Record, hash uint64) (err error) {
+	if l.clock != nil || l.Overwrite || (record.Timestamp == 0 && record.Deadline == 0 && !record.IsTombstone) {
+		return nil
+	}
+	// Unlike the reading of the clocks, this waits for a quorum for the whole timeout of the load.
+	if err := l.yieldToClients(ctx, hash); err != nil {
+		return err
+	}
+	l.clock, err = fetchClusterClock(ctx, l.destination.Cluster(), hash)
+	return err
 }
 
 // addGroupBytes counts a record of filling, and returns the total of its owner.
@@ -193,6 +210,11 @@ func (l *loader) newRestore(name string, value []byte, expiry abd.Expiry) coordi
 	}
 }
 
+// hasExpired reports whether write has a deadline that has passed. Its value is absent whether or not it is stored.
+func (l *loader) hasExpired(write *coordinator.Operation) bool {
+	return write.IsExpiringWrite() && int64(write.Expiry) <= l.clock.getTime().UnixMicro()
+}
+
 func (l *loader) countResults(operations []coordinator.Operation) error {
 	for index := range operations {
 		operation := &operations[index]
@@ -200,7 +222,7 @@ func (l *loader) countResults(operations []coordinator.Operation) error {
 		if operation.Err != nil && !isTimestampRefused(operation) {
 			return fmt.Errorf("write %q: %w", operation.Name, operation.Err)
 		}
-		isConflict := operation.Found && !l.Overwrite
+		isConflict := operation.Found && !l.Overwrite && !l.hasExpired(operation)
 		if isConflict && l.OnConflict != nil {
 			l.OnConflict(operation.Name)
 		}

@@ -11,18 +11,8 @@ import (
 
 // prepareTimestampedWrite returns the operation that restores write, a PutAt or DeleteAt, once it may be submitted.
 func (l *loader) prepareTimestampedWrite(
-	ctx context.Context, write coordinator.Operation, hash uint64,
-) (_ coordinator.Operation, err error) {
-	if l.clock == nil {
-		// Unlike the reading of the clocks, this waits for a quorum for the whole timeout of the load.
-		if err := l.yieldToClients(ctx, hash); err != nil {
-			return write, err
-		}
-		l.clock, err = fetchClusterClock(ctx, l.destination.Cluster(), hash)
-		if err != nil {
-			return write, err
-		}
-	}
+	ctx context.Context, write coordinator.Operation,
+) (coordinator.Operation, error) {
 	if !l.clock.isValidTimestamp(write.Timestamp) {
 		return l.omitTimestamp(&write), nil
 	}
