@@ -170,6 +170,9 @@ func (c *Client) prepareJoin(
 		return request, err
 	}
 	current := connection.Directory()
+	if err := checkExpirySupport(current, []wire.NodeStatus{*r.node}); err != nil {
+		return request, err
+	}
 	if address := r.getMemberAddress(current); address != r.OldAddress && address != r.node.Address {
 		return request, r.newAlreadyReplacedError(address)
 	}

@@ -3,13 +3,20 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
+
+// errExpiringStoreClosed explains a group of release 0.4.0 that was silent when the cluster enabled expiry (R33).
+var errExpiringStoreClosed = errors.New("the members answered the query, but closed their connections at the value " +
+	"with a TTL, as those of release 0.4.0 do; quoreg status shows the releases")
 
 // timeoutErrors are shared by the operations of one group that time out at the same time.
 type timeoutErrors struct {
@@ -68,6 +75,9 @@ func (a *admitter) abortCall(aborted *Call, getCause func(*group, *Operation) er
 }
 
 func (g *group) describeTimeout(operation *Operation) error {
+	if operation.IsSent() && operation.IsExpiringWrite() && g.countClosingMembers() >= quorum.Size {
+		return errExpiringStoreClosed
+	}
 	if members := &g.members; g.timeouts.time != members.now {
 		parts := []string{fmt.Sprintf("no quorum of group %v before the deadline", members.description.ID)}
 		for memberIndex := range members.byIndex {
@@ -82,4 +92,15 @@ func (g *group) describeTimeout(operation *Operation) error {
 		return g.timeouts.noQuorum
 	}
 	return g.timeouts.unavailable
+}
+
+// countClosingMembers returns the number of members that have closed their last connection.
+func (g *group) countClosingMembers() (count int) {
+	for memberIndex := range g.members.byIndex {
+		err := g.members.byIndex[memberIndex].getFailure()
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+			count++
+		}
+	}
+	return count
 }
