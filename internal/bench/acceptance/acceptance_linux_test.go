@@ -4,6 +4,9 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -167,6 +170,30 @@ func TestKilledTestLeavesNoProcessOrFile(t *testing.T) {
 		testkit.RequireNoError(t, command.Process.Kill())
 		_ = command.Wait()
 		testkit.WaitUntil(t, "the cleanup after "+fault, func() bool { return isCleanedUp(t, directory) })
+	}
+}
+
+func TestMemberOfAThirdZoneMustServeBeforeAFault(t *testing.T) {
+	t.Parallel()
+	for fault, refusedZones := range map[string][]int{"pause": {2, 3, 4}, "empty": {0, 1, 4}, "cut": {0, 1, 4}} {
+		for recoveringZone := range zoneCount {
+			m := &machine{schedule: planSchedule(&Config{FaultNames: []string{fault}})}
+			for zone := range zoneCount {
+				server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					if zone == recoveringZone {
+						writer.WriteHeader(http.StatusServiceUnavailable)
+					}
+				}))
+				t.Cleanup(server.Close)
+				members := serverRange{loopbackHost, server.Listener.Addr().(*net.TCPAddr).Port - 2, 1}
+				m.hosts = append(m.hosts, &nodeHost{zone: zone, isLocal: true, members: members})
+			}
+			err := m.checkOtherZones(t.Context(), m.schedule.kinds[0])
+			if isRefused := slices.Contains(refusedZones, recoveringZone); (err != nil) != isRefused {
+				t.Errorf("%s while zone %d recovers: error = %v, expected isRefused=%t",
+					fault, recoveringZone, err, isRefused)
+			}
+		}
 	}
 }
 

@@ -159,6 +159,7 @@ func (m *machine) runSchedule(ctx context.Context) []report.Window {
 	}
 	m.faults = slices.Clone(m.schedule.faults)
 	for index, kind := range m.schedule.kinds {
+		m.startTask("check before fault "+kind.name, func() error { return m.checkOtherZones(ctx, kind) })
 		m.startTask("fault "+kind.name, func() error { return m.runFault(ctx, kind, &m.faults[index]) })
 	}
 	m.tasks.Wait()
@@ -173,6 +174,31 @@ func (m *machine) startTask(name string, task func() error) {
 			m.failures = append(m.failures, fmt.Sprintf("%s: %v", name, err))
 		}
 	})
+}
+
+// checkOtherZones fails if, just before a fault, a member outside its two zones does not serve. The phase would then
+// measure three failed members of a group.
+func (m *machine) checkOtherZones(ctx context.Context, kind faultKind) error {
+	period, _ := m.schedule.findPhase(kind.name)
+	if err := sleepUntil(ctx, m.startTime.Add(period.Start-scrapeLead)); err != nil {
+		return err
+	}
+	failedZones := kind.failedZones
+	if failedZones == nil {
+		failedZones = killedZones
+	}
+	for _, host := range m.listLocalHosts() {
+		if slices.Contains(failedZones, host.zone) {
+			continue
+		}
+		for index := range host.members.count {
+			if _, err := fetchHTTP(ctx, host.members.getHTTPAddress(index), "/readyz", waitTimeout); err != nil {
+				return fmt.Errorf("%s in zone %d does not serve, so its group could have three failed members: %w",
+					host.members.getAddress(index), host.zone, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (m *machine) runFault(ctx context.Context, kind faultKind, fault *report.Fault) error {

@@ -28,11 +28,14 @@ type faultKind struct {
 	procedureFactor int
 	isOverload      bool
 	restartsZones   bool
+	// failedZones are the zones whose members may be down when the fault begins. The default is killedZones, which can
+	// still be recovering from an earlier fault.
+	failedZones []int
 }
 
 // faultKinds ends with the growth, so that every other fault applies to all groups.
 var faultKinds = []faultKind{
-	{name: "pause", inject: (*machine).pauseZones},
+	{name: "pause", inject: (*machine).pauseZones, failedZones: pausedZones},
 	{name: "kill", inject: (*machine).killZones, restartsZones: true},
 	{name: "empty", inject: (*machine).killAndEraseZones, restartsZones: true},
 	{name: faultCutOff, inject: (*machine).cutOffZone},
