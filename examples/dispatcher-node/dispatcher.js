@@ -1,8 +1,9 @@
 // Assigns each trip on stdin (one JSON object per line) to the nearest free driver.
 // A watch keeps the positions in an R-tree. That can lag, so the candidates are read again before one is assigned.
-// This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
-// It first writes each assignment to driver/{<city>}/<first id>/intent, from which a replacement finishes it.
+// The process that started last for a range of drivers is the only writer of their driver/{<city>}/<id>/assignment.
+// An earlier one exits at its next trip. docs/modeling.md explains this under "Failing over a single writer".
 
+import { randomUUID } from "node:crypto";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -13,23 +14,27 @@ import findNearestItems from "rbush-knn";
 const TIMEOUT_MS = 3000; // Above the gateway's --timeout.
 const RETRY_DELAY_MS = 100;
 const PING_INTERVAL_MS = 1000;
+const HEARTBEAT_INTERVAL_MS = 1000;
+const HEARTBEAT_TTL_MS = 5000;
 const MAX_ATTEMPT_COUNT = 6;
 const MAX_MGET_LENGTH = 5000;
 const CANDIDATE_COUNT = 8;
 const MAX_POSITION_AGE_SECONDS = 300;
 const TRANSIENT_ERROR_CODES = /^(UNAVAILABLE|UNKNOWNOUTCOME|OVERLOADED)/;
 
+/** Reports that another dispatcher has taken over the drivers. */
+class ReplacedError extends Error {}
+
 /** Sends commands to one gateway, and fails over to the next after an error. */
 class Gateways {
   #urls;
   #client;
-  #isClosed = false;
 
   constructor(urls) {
     this.#urls = [...urls];
   }
 
-  /** Runs a read or a QUOREG.SETAT. */
+  /** Runs a command whose repeated or late execution is harmless, such as a read or a QUOREG.SETAT. */
   async runRepeatableCommand(...command) {
     for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       this.#client ??= createClient(this.#urls[0].trim());
@@ -42,19 +47,34 @@ class Gateways {
     throw new Error(`${command[0]} failed in all ${MAX_ATTEMPT_COUNT} attempts`);
   }
 
-  /** Calls handleMessage with each channel and payload until close. Each new connection begins with a snapshot. */
+  async storeVersion(name, timestamp, value) {
+    // A failed attempt may still take effect, so every attempt has the same name, timestamp and value.
+    if (!(await this.runRepeatableCommand("QUOREG.SETAT", name, timestamp, value))) {
+      throw new ReplacedError(`${name} has a version above ${timestamp}`);
+    }
+  }
+
+  async scanNames(pattern) {
+    const names = [];
+    for (let cursor, page; cursor !== "0"; names.push(...page)) {
+      [cursor, page] = await this.runRepeatableCommand("SCAN", cursor ?? "0", "MATCH", pattern, "COUNT", 5000);
+    }
+    return names;
+  }
+
+  /** Calls handleMessage with each channel and payload. Each new connection begins with a snapshot. */
   async watchNames(pattern, handleMessage) {
-    while (!this.#isClosed) {
+    for (;;) {
       this.#client = createClient(this.#urls[0].trim());
       this.#client.on("pmessage", (_pattern, channel, payload) => handleMessage(channel, payload));
       try {
         await this.#client.psubscribe(`__watch__:${pattern}`);
         for (;;) {
-          await sleep(PING_INTERVAL_MS, undefined, { ref: false });
+          await sleep(PING_INTERVAL_MS);
           await this.#client.ping(); // Only this tells a paused gateway from one without changes.
         }
       } catch (error) {
-        if (!this.#isClosed) await this.#switchGateway("PSUBSCRIBE", error);
+        await this.#switchGateway("PSUBSCRIBE", error);
       }
     }
   }
@@ -66,11 +86,6 @@ class Gateways {
     this.#client = undefined;
     this.#urls.push(this.#urls.shift());
     await sleep(RETRY_DELAY_MS);
-  }
-
-  close() {
-    this.#isClosed = true;
-    this.#client?.disconnect();
   }
 }
 
@@ -138,6 +153,94 @@ class PositionWatch {
   }
 }
 
+/** Makes this process the only writer of a range of drivers, even if its predecessor still runs. */
+class Ownership {
+  #gateways;
+  #heartbeatGateways;
+  #prefix;
+  #epoch;
+  #intentName;
+  #intentTimestamp;
+  #previousIntentNames;
+
+  constructor(gateways, heartbeatGateways, prefix) {
+    this.#gateways = gateways;
+    this.#heartbeatGateways = heartbeatGateways;
+    this.#prefix = prefix;
+  }
+
+  /** Returns once the owner's heartbeat has expired. This decides only when to take over, and may be wrong. */
+  async waitForVacancy() {
+    for (;;) {
+      const name = `${this.#prefix}/heartbeat/${await this.#readEpoch()}`;
+      if (!(await this.#gateways.runRepeatableCommand("EXISTS", name))) return;
+      await sleep(HEARTBEAT_INTERVAL_MS);
+    }
+  }
+
+  /** Begins an epoch, and returns the last intent of the latest earlier one. A predecessor may still execute it. */
+  async takeOver() {
+    this.#epoch = this.#intentTimestamp = advanceTimestamp(await this.#readEpoch());
+    await this.#storeHeartbeat();
+    this.#repeatHeartbeat();
+    // Of two processes that choose the same epoch, at least one finds this name of the other.
+    this.#intentName = `${this.#prefix}/intent/${this.#epoch}/${randomUUID()}`;
+    await this.#gateways.storeVersion(this.#intentName, this.#epoch, "");
+    await this.#gateways.storeVersion(`${this.#prefix}/epoch`, this.#epoch, this.#epoch);
+    const names = (await this.#gateways.scanNames(`${this.#prefix}/intent/*`))
+      .filter((name) => name !== this.#intentName)
+      .sort((left, right) => parseEpoch(right) - parseEpoch(left));
+    if (names.length > 0 && parseEpoch(names[0]) >= this.#epoch) {
+      throw new ReplacedError(`${names[0]} is not older than epoch ${this.#epoch}`);
+    }
+    this.#previousIntentNames = names;
+    for (const name of names) {
+      const value = await this.#gateways.runRepeatableCommand("GET", name);
+      if (value) return JSON.parse(value);
+    }
+    return {};
+  }
+
+  /** Returns only if every successor will find intent, or a later one of this process. */
+  async commitIntent(intent) {
+    await this.storeIntent(intent);
+    await this.checkEpoch();
+    if (this.#previousIntentNames.length > 0) {
+      await this.#gateways.runRepeatableCommand("DEL", ...this.#previousIntentNames.splice(0));
+    }
+  }
+
+  async storeIntent(intent) {
+    this.#intentTimestamp = advanceTimestamp(this.#intentTimestamp);
+    await this.#gateways.storeVersion(this.#intentName, this.#intentTimestamp, JSON.stringify(intent));
+  }
+
+  async checkEpoch() {
+    const epoch = await this.#readEpoch();
+    if (epoch !== this.#epoch) throw new ReplacedError(`epoch ${epoch} has followed epoch ${this.#epoch}`);
+  }
+
+  async #readEpoch() {
+    return Number(await this.#gateways.runRepeatableCommand("GET", `${this.#prefix}/epoch`));
+  }
+
+  #storeHeartbeat() {
+    const name = `${this.#prefix}/heartbeat/${this.#epoch}`;
+    return this.#heartbeatGateways.runRepeatableCommand("SET", name, "", "PX", HEARTBEAT_TTL_MS);
+  }
+
+  async #repeatHeartbeat() {
+    for (;;) {
+      await sleep(HEARTBEAT_INTERVAL_MS);
+      await this.#storeHeartbeat().catch((error) => console.error(`heartbeat failed: ${error.message}`));
+    }
+  }
+}
+
+function parseEpoch(intentName) {
+  return Number(intentName.split("/").at(-2));
+}
+
 /** Owns the assignments of a range of the drivers with one home city. */
 class Dispatcher {
   #gateways;
@@ -145,29 +248,28 @@ class Dispatcher {
   #drivers;
   #positions;
   #assignments;
-  #intentName;
-  #intentTimestamp;
+  #ownership;
 
-  constructor(gateways, watchGateways, city, drivers) {
-    this.#gateways = gateways;
+  constructor(urls, city, drivers) {
+    this.#gateways = new Gateways(urls);
     this.#prefix = `driver/{${city}}`; // The hash tag keeps each MGET within one group.
     this.#drivers = drivers;
-    this.#positions = new PositionWatch(watchGateways, this.#prefix, drivers);
-    this.#intentName = `${this.#prefix}/${drivers[0]}/intent`;
+    this.#positions = new PositionWatch(new Gateways(urls), this.#prefix, drivers);
+    this.#ownership = new Ownership(this.#gateways, new Gateways(urls), `${this.#prefix}/${drivers[0]}`);
   }
 
-  /** Stores the assignment that the previous dispatcher may have sent, which could otherwise appear at any time. */
-  async recoverAssignments() {
-    // This process is their only writer, so it reads the assignments once.
+  /** Also stores the assignment that a predecessor may have sent, which could otherwise appear at any time. */
+  async takeOver(isStandby) {
+    if (isStandby) await this.#ownership.waitForVacancy();
+    const { driver, assignment } = await this.#ownership.takeOver();
+    // This process is now their only writer, so it reads the assignments once.
     this.#assignments = new Map(await this.#readRecords(this.#drivers, "assignment"));
-    const [value] = await this.#gateways.runRepeatableCommand("MGET", this.#intentName);
-    const { driver, assignment, timestamp } = JSON.parse(value ?? "{}");
-    this.#intentTimestamp = timestamp;
     if (this.#drivers.includes(driver) && (this.#assignments.get(driver)?.timestamp ?? 0) < assignment.timestamp) {
       // The original timestamp may have expired. The app ignores a repeated sequence.
       await this.#storeAssignment(driver, { ...assignment, timestamp: advanceTimestamp(assignment.timestamp) });
+    } else {
+      await this.#ownership.commitIntent({});
     }
-    await this.#storeIntent({}); // This supersedes an intent that is still in transit, whose assignment was never sent.
   }
 
   /** Returns the driver of trip, or null if no driver is free. Calls must not overlap. */
@@ -177,13 +279,14 @@ class Dispatcher {
     }
     const candidates = await this.#readFreeCandidates(trip);
     candidates.sort(([, left], [, right]) => computeDistance(left, trip) - computeDistance(right, trip));
-    if (candidates.length === 0) return null;
+    if (candidates.length === 0) {
+      await this.#ownership.checkEpoch(); // A successor may have assigned the trip.
+      return null;
+    }
     const [driver, position] = candidates[0];
     const timestamp = advanceTimestamp(this.#assignments.get(driver)?.timestamp);
     const assignment = { trip: trip.trip, sequence: position.completed_sequence + 1, timestamp };
-    await this.#storeIntent({ driver, assignment });
     await this.#storeAssignment(driver, assignment);
-    await this.#storeIntent({});
     return driver;
   }
 
@@ -200,22 +303,12 @@ class Dispatcher {
     }
   }
 
-  async #storeIntent(intent) {
-    this.#intentTimestamp = advanceTimestamp(this.#intentTimestamp);
-    await this.#storeRecord(this.#intentName, { ...intent, timestamp: this.#intentTimestamp });
-  }
-
   async #storeAssignment(driver, assignment) {
-    await this.#storeRecord(`${this.#prefix}/${driver}/assignment`, assignment);
+    await this.#ownership.commitIntent({ driver, assignment });
+    const name = `${this.#prefix}/${driver}/assignment`;
+    await this.#gateways.storeVersion(name, assignment.timestamp, JSON.stringify(assignment));
     this.#assignments.set(driver, assignment);
-  }
-
-  async #storeRecord(name, record) {
-    // A failed attempt may still take effect, so every attempt has the same name, timestamp and value.
-    const { timestamp } = record;
-    if (!(await this.#gateways.runRepeatableCommand("QUOREG.SETAT", name, timestamp, JSON.stringify(record)))) {
-      throw new Error(`${name} has a version above ${timestamp}: it has another writer`);
-    }
+    await this.#ownership.storeIntent({}); // Otherwise a successor would restore the assignment after a deletion.
   }
 
   #isFree(driver, position) {
@@ -257,18 +350,21 @@ const { values: options } = parseArgs({
     city: { type: "string", default: "helsinki" },
     "first-driver": { type: "string", default: "0" },
     "driver-count": { type: "string", default: "20" },
+    standby: { type: "boolean", default: false }, // Take over only when the owner's heartbeat has expired.
   },
 });
 const firstDriver = Number(options["first-driver"]);
 const drivers = Array.from({ length: Number(options["driver-count"]) }, (_, index) => firstDriver + index);
-const urls = options.gateways.split(",");
-const [gateways, watchGateways] = [new Gateways(urls), new Gateways(urls)];
-const dispatcher = new Dispatcher(gateways, watchGateways, options.city, drivers);
-await dispatcher.recoverAssignments();
-for await (const line of createInterface({ input: process.stdin })) {
-  if (line.trim() === "") continue;
-  const trip = JSON.parse(line);
-  console.log(JSON.stringify({ trip: trip.trip, driver: await dispatcher.assignTrip(trip) }));
+try {
+  const dispatcher = new Dispatcher(options.gateways.split(","), options.city, drivers);
+  await dispatcher.takeOver(options.standby);
+  for await (const line of createInterface({ input: process.stdin })) {
+    if (line.trim() === "") continue;
+    const trip = JSON.parse(line);
+    console.log(JSON.stringify({ trip: trip.trip, driver: await dispatcher.assignTrip(trip) }));
+  }
+} catch (error) {
+  console.error(error instanceof ReplacedError ? `another dispatcher has taken over: ${error.message}` : error);
+  process.exitCode = 1;
 }
-gateways.close();
-watchGateways.close();
+process.stdout.write("", () => process.exit()); // The watch and the heartbeat never end.

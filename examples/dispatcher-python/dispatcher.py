@@ -1,8 +1,8 @@
 """Assign each trip on stdin (one JSON object per line) to the nearest free driver.
 
 A watch keeps the positions in an R-tree. That can lag, so the candidates are read again before one is assigned.
-This process must be the only writer of driver/{<city>}/<id>/assignment for its range of drivers.
-It first writes each assignment to driver/{<city>}/<first id>/intent, from which a replacement finishes it.
+The process that started last for a range of drivers is the only writer of their driver/{<city>}/<id>/assignment.
+An earlier one exits at its next trip. docs/modeling.md explains this under "Failing over a single writer".
 """
 
 import argparse
@@ -12,8 +12,10 @@ import os
 import sys
 import threading
 import time
+import uuid
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 import redis
 from redis.backoff import NoBackoff
@@ -23,11 +25,17 @@ from rtree.index import Index
 TIMEOUT_SECONDS = 3  # Above the gateway's --timeout.
 RETRY_DELAY_SECONDS = 0.1
 PING_INTERVAL_SECONDS = 1
+HEARTBEAT_INTERVAL_SECONDS = 1
+HEARTBEAT_TTL_SECONDS = 5
 MAX_ATTEMPT_COUNT = 6
 MAX_MGET_LENGTH = 5000
 CANDIDATE_COUNT = 8
 MAX_POSITION_AGE_SECONDS = 300
 TRANSIENT_ERROR_CODES = ("UNAVAILABLE", "UNKNOWNOUTCOME", "OVERLOADED")
+
+
+class ReplacedError(Exception):
+    """Another dispatcher has taken over the drivers."""
 
 
 class Gateways:
@@ -44,14 +52,26 @@ class Gateways:
             for url in urls
         )
 
-    def run_repeatable_command(self, *command: str) -> list[bytes | None] | int:
-        """Run a read or a QUOREG.SETAT."""
+    def run_repeatable_command(self, *command: str) -> Any:
+        """Run a command whose repeated or late execution is harmless, such as a read or a QUOREG.SETAT."""
         for _ in range(MAX_ATTEMPT_COUNT):
             try:
                 return self._clients[0].execute_command(*command)
             except redis.RedisError as error:
                 self._switch_gateway(command[0], error)
         raise redis.ConnectionError(f"{command[0]} failed in all {MAX_ATTEMPT_COUNT} attempts")
+
+    def store_version(self, name: str, timestamp: int, value: str) -> None:
+        # A failed attempt may still take effect, so every attempt has the same name, timestamp and value.
+        if not self.run_repeatable_command("QUOREG.SETAT", name, str(timestamp), value):
+            raise ReplacedError(f"{name} has a version above {timestamp}")
+
+    def scan_names(self, pattern: str) -> list[str]:
+        cursor, names = None, []
+        while cursor != 0:
+            cursor, page = self.run_repeatable_command("SCAN", str(cursor or 0), "MATCH", pattern, "COUNT", "5000")
+            names += [name.decode() for name in page]
+        return names
 
     def watch_names(self, pattern: str) -> Iterator[tuple[bytes, bytes]]:
         """Yield the channel and payload of each message. Each new connection begins with a snapshot."""
@@ -146,19 +166,90 @@ class PositionWatch:
                 self._condition.notify()
 
 
+class Ownership:
+    """Makes this process the only writer of a range of drivers, even if its predecessor still runs."""
+
+    def __init__(self, gateways: Gateways, heartbeat_gateways: Gateways, prefix: str) -> None:
+        self._gateways = gateways
+        self._heartbeat_gateways = heartbeat_gateways
+        self._prefix = prefix
+        self._epoch = self._intent_timestamp = 0
+        self._intent_name = ""
+        self._previous_intent_names: list[str] = []
+
+    def wait_for_vacancy(self) -> None:
+        """Return once the owner's heartbeat has expired. This decides only when to take over, and may be wrong."""
+        while self._gateways.run_repeatable_command("EXISTS", f"{self._prefix}/heartbeat/{self._read_epoch()}"):
+            time.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    def take_over(self) -> dict:
+        """Begin an epoch, and return the last intent of the latest earlier one. A predecessor may still execute it."""
+        self._epoch = self._intent_timestamp = advance_timestamp(self._read_epoch())
+        self._store_heartbeat()
+        threading.Thread(target=self._repeat_heartbeat, daemon=True).start()
+        # Of two processes that choose the same epoch, at least one finds this name of the other.
+        self._intent_name = f"{self._prefix}/intent/{self._epoch}/{uuid.uuid4()}"
+        self._gateways.store_version(self._intent_name, self._epoch, "")
+        self._gateways.store_version(f"{self._prefix}/epoch", self._epoch, str(self._epoch))
+        names = [name for name in self._gateways.scan_names(f"{self._prefix}/intent/*") if name != self._intent_name]
+        names.sort(key=parse_epoch, reverse=True)
+        if names and parse_epoch(names[0]) >= self._epoch:
+            raise ReplacedError(f"{names[0]} is not older than epoch {self._epoch}")
+        self._previous_intent_names = names
+        values = (self._gateways.run_repeatable_command("GET", name) for name in names)
+        return json.loads(next(filter(None, values), "{}"))
+
+    def commit_intent(self, intent: dict) -> None:
+        """Return only if every successor will find intent, or a later one of this process."""
+        self.store_intent(intent)
+        self.check_epoch()
+        if self._previous_intent_names:
+            self._gateways.run_repeatable_command("DEL", *self._previous_intent_names)
+            self._previous_intent_names = []
+
+    def store_intent(self, intent: dict) -> None:
+        self._intent_timestamp = advance_timestamp(self._intent_timestamp)
+        self._gateways.store_version(self._intent_name, self._intent_timestamp, json.dumps(intent))
+
+    def check_epoch(self) -> None:
+        if (epoch := self._read_epoch()) != self._epoch:
+            raise ReplacedError(f"epoch {epoch} has followed epoch {self._epoch}")
+
+    def _read_epoch(self) -> int:
+        return int(self._gateways.run_repeatable_command("GET", f"{self._prefix}/epoch") or 0)
+
+    def _store_heartbeat(self) -> None:
+        name = f"{self._prefix}/heartbeat/{self._epoch}"
+        self._heartbeat_gateways.run_repeatable_command("SET", name, "", "EX", str(HEARTBEAT_TTL_SECONDS))
+
+    def _repeat_heartbeat(self) -> None:
+        while True:
+            time.sleep(HEARTBEAT_INTERVAL_SECONDS)
+            try:
+                self._store_heartbeat()
+            except redis.RedisError as error:
+                print(f"heartbeat failed: {error}", file=sys.stderr)
+
+
+def parse_epoch(intent_name: str) -> int:
+    return int(intent_name.split("/")[-2])
+
+
 class Dispatcher:
     """Owns the assignments of a range of the drivers with one home city."""
 
-    def __init__(self, urls: list[str], city: str, drivers: range) -> None:
+    def __init__(self, urls: list[str], city: str, drivers: range, is_standby: bool) -> None:
         self._gateways = Gateways(urls)
         self._prefix = f"driver/{{{city}}}"  # The hash tag keeps each MGET within one group.
         self._drivers = drivers
         self._positions = PositionWatch(Gateways(urls), self._prefix, drivers)
-        # This process is their only writer, so it reads the assignments once.
+        self._ownership = Ownership(self._gateways, Gateways(urls), f"{self._prefix}/{drivers.start}")
+        if is_standby:
+            self._ownership.wait_for_vacancy()
+        intent = self._ownership.take_over()
+        # This process is now their only writer, so it reads the assignments once.
         self._assignments = self._read_records(drivers, "assignment")
-        self._intent_name = f"{self._prefix}/{drivers.start}/intent"
-        self._intent_timestamp = 0
-        self._finish_previous_intent()
+        self._finish_previous_intent(intent)
 
     def assign_trip(self, trip: dict) -> int | None:
         """Return the driver of trip, or None if no driver is free."""
@@ -167,14 +258,13 @@ class Dispatcher:
                 return driver
         positions = self._read_free_candidates(trip)
         if not positions:
+            self._ownership.check_epoch()  # A successor may have assigned the trip.
             return None
         driver = min(positions, key=lambda driver: math.dist(project_point(positions[driver]), project_point(trip)))
         timestamp = advance_timestamp(self._assignments.get(driver, {}).get("timestamp", 0))
         sequence = positions[driver]["completed_sequence"] + 1
         assignment = {"trip": trip["trip"], "sequence": sequence, "timestamp": timestamp}
-        self._store_intent({"driver": driver, "assignment": assignment})
         self._store_assignment(driver, assignment)
-        self._store_intent({})
         return driver
 
     def _read_free_candidates(self, trip: dict) -> dict[int, dict]:
@@ -191,31 +281,21 @@ class Dispatcher:
             rejected.update(candidates)
         return {}
 
-    def _finish_previous_intent(self) -> None:
-        """Store the assignment that the previous dispatcher may have sent, which could otherwise appear at any time."""
-        [value] = self._gateways.run_repeatable_command("MGET", self._intent_name)
-        intent = json.loads(value or "{}")
-        self._intent_timestamp = intent.get("timestamp", 0)
-        if (driver := intent.get("driver")) in self._drivers:
-            assignment = intent["assignment"]
-            if self._assignments.get(driver, {}).get("timestamp", 0) < assignment["timestamp"]:
-                # The original timestamp may have expired. The app ignores a repeated sequence.
-                self._store_assignment(driver, {**assignment, "timestamp": advance_timestamp(assignment["timestamp"])})
-        self._store_intent({})  # This supersedes an intent that is still in transit, whose assignment was never sent.
-
-    def _store_intent(self, intent: dict) -> None:
-        self._intent_timestamp = advance_timestamp(self._intent_timestamp)
-        self._store_record(self._intent_name, {**intent, "timestamp": self._intent_timestamp})
+    def _finish_previous_intent(self, intent: dict) -> None:
+        """Store the assignment that a predecessor may have sent, which could otherwise appear at any time."""
+        driver, assignment = intent.get("driver"), intent.get("assignment")
+        if driver in self._drivers and self._assignments.get(driver, {}).get("timestamp", 0) < assignment["timestamp"]:
+            # The original timestamp may have expired. The app ignores a repeated sequence.
+            self._store_assignment(driver, {**assignment, "timestamp": advance_timestamp(assignment["timestamp"])})
+        else:
+            self._ownership.commit_intent({})
 
     def _store_assignment(self, driver: int, assignment: dict) -> None:
-        self._store_record(f"{self._prefix}/{driver}/assignment", assignment)
+        self._ownership.commit_intent({"driver": driver, "assignment": assignment})
+        name = f"{self._prefix}/{driver}/assignment"
+        self._gateways.store_version(name, assignment["timestamp"], json.dumps(assignment))
         self._assignments[driver] = assignment
-
-    def _store_record(self, name: str, record: dict) -> None:
-        # A failed attempt may still take effect, so every attempt has the same name, timestamp and value.
-        timestamp = str(record["timestamp"])
-        if not self._gateways.run_repeatable_command("QUOREG.SETAT", name, timestamp, json.dumps(record)):
-            raise RuntimeError(f"{name} has a version above {timestamp}: it has another writer")
+        self._ownership.store_intent({})  # Otherwise a successor would restore the assignment after a deletion.
 
     def _is_free(self, driver: int, position: dict) -> bool:
         assigned_sequence = self._assignments.get(driver, {}).get("sequence", 0)
@@ -246,14 +326,18 @@ def main() -> None:
     parser.add_argument("--city", default="helsinki", help="home city of the drivers")
     parser.add_argument("--first-driver", type=int, default=0)
     parser.add_argument("--driver-count", type=int, default=20)
+    parser.add_argument("--standby", action="store_true", help="take over only when the owner's heartbeat has expired")
     options = parser.parse_args()
 
     drivers = range(options.first_driver, options.first_driver + options.driver_count)
-    dispatcher = Dispatcher(options.gateways.split(","), options.city, drivers)
+    dispatcher = Dispatcher(options.gateways.split(","), options.city, drivers, options.standby)
     for line in filter(str.strip, sys.stdin):
         trip = json.loads(line)
         print(json.dumps({"trip": trip["trip"], "driver": dispatcher.assign_trip(trip)}), flush=True)
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    except ReplacedError as replacement:
+        sys.exit(f"another dispatcher has taken over: {replacement}")
