@@ -23,9 +23,24 @@ const (
 	// recordBytesPerListingByte sizes the buffer of a listing for records of at least 128 bytes.
 	recordBytesPerListingByte = 16
 
-	// With hash tags, a range of a summary has at most 1/maxRangeFraction of a large table. Each larger one is divided
+	// A range of a summary has at most 1/maxRangeFraction of a large table. Each larger one is divided
 	// into 16, so a summary has about 4,096 + 16 * 1,024 entries of 30 bytes at most, or 600 KiB.
 	maxRangeFraction = 1024
+
+	// Narrowing ends once the recent records exceed 1/maxRecentFraction of a table, because listing it is then cheaper.
+	maxRecentFraction = 3
+	// A request for split summaries has minSplitRangeCount ranges after the share of recent records has changed. That
+	// grows by splitGrowthFactor up to maxSplitRangeCount, whose indexes take about 2 ms to scan.
+	minSplitRangeCount = 16
+	maxSplitRangeCount = 256
+	splitGrowthFactor  = 4
+	// maxSplitHashCount ends a reply with split summaries at 640 KiB, and is also the limit for one range.
+	maxSplitHashCount = 32 << 10
+	// The scan of a range's index, and the digest of one hash, take as long as a listing of these bytes of records.
+	indexScanCostBytes  = 8 << 10
+	recentHashCostBytes = 64
+	// minSingleHashBytes limits a chunk to 16,384 single hashes, whose listing has at most 46 bytes for each.
+	minSingleHashBytes = 128
 
 	// reservationTimeout is the longest time for which a stream waits for the ranges that other streams are
 	// fetching, and so the longest time by which a slow peer delays a transfer.

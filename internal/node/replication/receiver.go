@@ -36,6 +36,9 @@ func NewReceiver(local *replica.Replica) *Receiver {
 // merges the records that free space before it returns register.ErrNoSpace, so that the next call succeeds.
 func (r *Receiver) MergeTable(peer Peer) error {
 	s, err := openStream(r.local, peer)
+	if err == nil {
+		s.pending, err = s.narrowRanges(s.pending)
+	}
 	if err != nil {
 		return err
 	}

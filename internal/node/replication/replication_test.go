@@ -155,10 +155,13 @@ func FuzzAppendReply(f *testing.F) {
 	for _, hashes := range []register.HashRange{{Last: hashesPerPartition - 1}, {First: 1, Last: 1 << 60}, {First: 1}} {
 		listing := wire.Listing{Ranges: []wire.RangeListing{{Hashes: hashes, RecordDigests: make([]byte, 9)}}}
 		f.Add(uint64(0), listing.Encode())
+		f.Add(uint64(1), wire.AppendRecentRange(nil, hashes, []uint64{hashes.First}))
 	}
 	f.Fuzz(func(t *testing.T, firstHash uint64, input []byte) {
 		_, _ = wire.ParseSummary(input)
 		_, _, _ = wire.ParseChunk(input)
+		_, _ = new(wire.SplitSummary).Cut(input, register.HashRange{First: firstHash, Last: math.MaxUint64})
+		_, _, _ = AppendReply(nil, sender, wire.TransferRequest{IsSummary: true, RecentBytes: int64(firstHash)}, input)
 		request := wire.TransferRequest{Hashes: register.HashRange{First: firstHash, Last: math.MaxUint64}}
 		payload, reply, err := AppendReply(nil, sender, request, input)
 		if errors.Is(err, wire.ErrMalformed) {

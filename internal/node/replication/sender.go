@@ -1,11 +1,11 @@
 // Package replication is the part of a transfer that runs on a node. It is separate from package transfer so that
 // clients do not link the table.
 //
-// Recovery and repair merge a peer's table in two steps. The receiver first reads a summary with one digest per
-// range of hashes. For the ranges that differ, it then sends listings with one digest per record that it holds, and the
-// peer replies with its other records. The first peer therefore sends the values of a range, and later peers send
-// only the versions that differ. The sender keeps no state between requests. A range is a table partition, or with hash
-// tags a part of a large one.
+// Recovery and repair merge a peer's table in three steps. The receiver first reads a summary with one digest per
+// range of hashes. It narrows the ranges that differ to their recently changed hashes, where the other hashes agree.
+// For what remains, it sends listings with one digest per record that it holds, and the peer replies with its other
+// records. The first peer therefore sends the values of a range, and later peers send only the versions that differ.
+// The sender keeps no state between requests. A range is a table partition, a part of a large one, or one hash.
 package replication
 
 import (
@@ -76,6 +76,9 @@ func AppendReply(
 	buffer []byte, source *replica.Replica, request wire.TransferRequest, encodedListing []byte,
 ) (payload []byte, reply wire.TransferReply, err error) {
 	records := source.Store.Table()
+	if request.IsSummary && request.RecentBytes > 0 {
+		return appendSplitSummaries(buffer, source, request, encodedListing)
+	}
 	if request.IsSummary {
 		payload = appendSummary(buffer, records, source.Directory().Manifest.Hasher)
 		return payload, wire.TransferReply{RecordBytes: records.Stats().RecordBytes}, nil
@@ -100,17 +103,20 @@ func AppendReply(
 }
 
 func appendSummary(summary []byte, source *table.Table, hasher register.Hasher) []byte {
-	maxRecordCount := math.MaxInt
-	if hasher.UsesHashTags {
-		stats := source.Stats()
-		maxRecordCount = int((stats.RecordCount + stats.TombstoneCount) / maxRangeFraction)
-	}
+	stats := source.Stats()
+	var entries []wire.RangeDigest
+	hasEqualRanges := !hasher.UsesHashTags
+	maxRecordCount := int((stats.RecordCount + stats.TombstoneCount) / maxRangeFraction)
 	source.VisitSummaries(maxRecordCount, func(entry table.RangeSummary) {
-		if !hasher.UsesHashTags {
+		entries = append(entries, wire.RangeDigest(entry))
+		hasEqualRanges = hasEqualRanges && entry.Hashes.Last-entry.Hashes.First == math.MaxUint64/table.PartitionCount
+	})
+	for _, entry := range entries {
+		if hasEqualRanges {
 			entry.RecordCount = 0
 		}
-		summary = wire.RangeDigest(entry).Append(summary)
-	})
+		summary = entry.Append(summary)
+	}
 	return summary
 }
 
@@ -167,12 +173,16 @@ func (s *tableScan) visitRange(
 			visit(record)
 		})
 		records.RUnlock()
-		if s.visitedBytes >= scanStepBytes {
-			s.visitedBytes = 0
-			s.source.Runtime.Yield()
-		}
+		s.yieldIfDue()
 		if lastHash == hashes.Last || isFull() {
 			return lastHash
 		}
+	}
+}
+
+func (s *tableScan) yieldIfDue() {
+	if s.visitedBytes >= scanStepBytes {
+		s.visitedBytes = 0
+		s.source.Runtime.Yield()
 	}
 }

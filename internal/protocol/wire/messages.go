@@ -217,6 +217,9 @@ type TransferRequest struct {
 	IncludesVoid bool `json:"includes_void,omitempty"`
 	// IsSummary makes a replication request return the digests of the nonempty table partitions, and no records.
 	IsSummary bool `json:"is_summary,omitempty"`
+	// RecentBytes, with IsSummary, requests a SplitSummary of the ranges in the payload, with the hashes of at least
+	// that many bytes of the last records that the node has written. Release 0.4.0 ignores it.
+	RecentBytes int64 `json:"recent_bytes,omitempty"`
 	// HasCounters reports that the listing also has the counter of each name, so that the node can omit older records.
 	// Release 0.3.0 ignores it.
 	HasCounters bool `json:"has_counters,omitempty"`
@@ -241,6 +244,8 @@ type TransferReply struct {
 	FreedSweep uint64 `json:"freed_sweep,omitempty"`
 	// RecordBytes is the size of all the records in a summary.
 	RecordBytes int64 `json:"record_bytes,omitempty"`
+	// RecentBytes confirms TransferRequest.RecentBytes, rounded up to what the node has selected.
+	RecentBytes int64 `json:"recent_bytes,omitempty"`
 	// IsUsage confirms TransferRequest.IsUsage, which earlier releases ignore.
 	IsUsage bool `json:"is_usage,omitempty"`
 	// StoreDelay is the time by which the sender's recent acknowledgements of clients' stores were later than usual.

@@ -69,8 +69,6 @@ type Candidate struct {
 // appendHashes encodes a whole table partition as its index (2), or any range as:
 //
 //	explicitRangeIndex (2) | first hash (8) | last hash (8)
-//
-// Only clusters with hash tags use the second form, which earlier releases do not know.
 func appendHashes(payload []byte, hashes register.HashRange, isExplicit bool) []byte {
 	if index := hashes.First >> partitionShift; !isExplicit && hashes == getPartitionRange(index) {
 		return binary.LittleEndian.AppendUint16(payload, uint16(index))
@@ -106,7 +104,7 @@ func decodeHashes(payload []byte) (hashes register.HashRange, byteCount int) {
 type RangeDigest struct {
 	Hashes register.HashRange
 	Digest uint64
-	// RecordCount is 0 in a cluster without hash tags, whose ranges are partitions of about equal size.
+	// RecordCount is 0 in a summary whose ranges are partitions of about equal size.
 	RecordCount int
 }
 

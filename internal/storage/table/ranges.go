@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -22,6 +23,14 @@ func containsHash(hashes register.HashRange, hash uint64) bool {
 // deterministic order. lastHash is below hashes.Last only if the records total at least maxBytes, which they exceed by
 // at most the records of one hash. Void records count toward maxBytes, but are not visited.
 func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(register.Record)) (lastHash uint64) {
+	if hashes.First == hashes.Last {
+		for record := range t.recordsWithHash(hashes.First) {
+			if !t.isVoid(record, hashes.First) {
+				visit(record)
+			}
+		}
+		return hashes.Last
+	}
 	remainingBytes := max(maxBytes, 1)
 	var selected []slot
 	for {
@@ -62,6 +71,19 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 		hashes.First = window.Last + 1
 	}
 	return hashes.Last
+}
+
+// recordsWithHash iterates over the user records with hash, void ones included, without scanning their leaf.
+func (t *Table) recordsWithHash(hash uint64) iter.Seq[register.Record] {
+	return func(yield func(register.Record) bool) {
+		leaf := t.getLeaf(hash>>partitionShift, hash)
+		for position := hash; len(leaf.slots) > 0; position++ {
+			position = leaf.probe(hash, position)
+			if probed := leaf.getSlot(position); probed.isEmpty() || !yield(t.arena.getRecord(probed)) {
+				return
+			}
+		}
+	}
 }
 
 // selectWindow returns the initial subrange of hashes in a nonempty leaf, whose hashes are covered. Its records

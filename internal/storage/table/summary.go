@@ -14,7 +14,19 @@ type RangeSummary struct {
 func (t *Table) SummarizeRange(hashes register.HashRange) RangeSummary {
 	t.RLock()
 	defer t.RUnlock()
+	return t.summarizeLeaves(hashes)
+}
+
+// summarizeLeaves is SummarizeRange for a caller that holds the lock.
+func (t *Table) summarizeLeaves(hashes register.HashRange) RangeSummary {
 	summary := RangeSummary{Hashes: hashes}
+	if hashes.First == hashes.Last {
+		for record := range t.recordsWithHash(hashes.First) {
+			summary.Digest += computeDigest(hashes.First, record)
+			summary.RecordCount++
+		}
+		return summary
+	}
 	for leaf, covered := range t.nonemptyLeaves(hashes) {
 		if hashes.Intersect(covered) == covered {
 			summary.Digest += leaf.digest

@@ -70,6 +70,20 @@ func TestStaleValueSourceIsCorrectedByOtherPeers(t *testing.T) {
 	})
 }
 
+// The peers have written most of the lost versions too long ago for the first exclusion (R37).
+func TestRolledBackDiskRecoversWritesThatAreNotRecent(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		a, b, c, d, e := s.getMembers()
+		s.putLargeValues(s.connectClient())
+		a.disk.saveImage()
+		s.putLargeValuesWithout(d, e)
+		a.damageDisk((*disk).restoreImage)
+		a.start()
+		s.waitUntilServing(a)
+		s.readAllNamesWithout(b, c)
+	})
+}
+
 func TestValueSourceThatChangesInMidTransferStartsOver(t *testing.T) {
 	const servesAgain = "wipe and recovery" // B then serves at both of A's probes.
 	for name, stop := range map[string]func(*machine){

@@ -26,17 +26,23 @@ func Open(t testing.TB, disk *vfstest.MemoryDisk) *replica.Replica {
 // OpenWithHasher is Open for a cluster that hashes names with hasher.
 func OpenWithHasher(t testing.TB, disk *vfstest.MemoryDisk, hasher register.Hasher) *replica.Replica {
 	t.Helper()
-	return openReplica(t, disk, hasher, nil)
+	return openReplica(t, disk, hasher, nil, 0)
 }
 
 // OpenWithMirror is Open for a node that has a relay.
 func OpenWithMirror(t testing.TB, disk *vfstest.MemoryDisk, writer *mirror.Writer) *replica.Replica {
 	t.Helper()
-	return openReplica(t, disk, register.Hasher{}, writer)
+	return openReplica(t, disk, register.Hasher{}, writer, 0)
+}
+
+// OpenWithSegmentBytes is Open with segments of segmentBytes, which gives a small table many generations.
+func OpenWithSegmentBytes(t testing.TB, disk *vfstest.MemoryDisk, segmentBytes int64) *replica.Replica {
+	t.Helper()
+	return openReplica(t, disk, register.Hasher{}, nil, segmentBytes)
 }
 
 func openReplica(
-	t testing.TB, disk *vfstest.MemoryDisk, hasher register.Hasher, writer *mirror.Writer,
+	t testing.TB, disk *vfstest.MemoryDisk, hasher register.Hasher, writer *mirror.Writer, segmentBytes int64,
 ) *replica.Replica {
 	t.Helper()
 	var group directory.GroupManifest
@@ -48,8 +54,11 @@ func openReplica(
 	testkit.RequireNoError(t, err)
 	opened, err := replica.Open(replica.Config{
 		Runtime: platform.System{}, Mirror: writer,
-		Storage: storage.Options{FileSystem: disk.Mount(), Directory: "/data", AfterCallbacks: func() {}},
-		Member:  group.Founders[0].Member, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
+		Storage: storage.Options{
+			FileSystem: disk.Mount(), Directory: "/data", AfterCallbacks: func() {},
+			MinSegmentBytes: segmentBytes, MaxSegmentBytes: segmentBytes,
+		},
+		Member: group.Founders[0].Member, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
 	})
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { testkit.RequireNoError(t, opened.Store.Close()) })
