@@ -40,7 +40,7 @@ type Config struct {
 	// Timeout ends a call whose context has no deadline, and a step of a Scan that receives nothing for that long. The
 	// default is 2 s.
 	Timeout time.Duration
-	// Zone makes reads take their values from a replica in this zone, if one is among the three preferred ones.
+	// Zone makes reads take their values from a replica in this zone, so that only tags cross zones.
 	Zone string
 	// Logger, if set, gets a record when a replica becomes slow or recovers.
 	Logger *slog.Logger

@@ -11,3 +11,8 @@ share one disk, so that machine cannot say:
    the load, before 200 machines are borrowed.
 
 Ten machines are the fewest whose tunnels carry the bytes (`fleet.md`).
+
+## Second question
+
+Written before the runs. With 200 nodes on ten machines, 20 connections share each tunnel and each disk, and a node serves one worker instead of ten. So that shape cannot say what
+one-core machines with one node each gain from narrower queries, held replies and deferred stores, or what each costs them in CPU time. That needs 200 such machines and ten workers.

@@ -57,7 +57,7 @@ type clusterFlags struct {
 type clientFlags struct {
 	clusterFlags
 	Timeout time.Duration `default:"2s" help:"Timeout of each operation."`
-	Zone    string        `help:"Zone of this process. Of the 3 replicas that a read asks, one in it returns the value."`
+	Zone    string        `help:"Zone of this process. Reads take their values from a replica in it."`
 }
 
 // bulkFlags is embedded by the backup, restore and import commands.

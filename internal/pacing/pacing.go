@@ -37,9 +37,12 @@ var DefaultParameters = Parameters{
 // flush there shows a cost that a longer interval does save.
 var RelayParameters = Parameters{CostFactor: 4, MaxCost: 4 * time.Millisecond}
 
+// On a long route, every delay of a window can exceed the lowest one by 1/jitterDivisor without a queue.
+const jitterDivisor = 8
+
 // computeQueueWait returns the wait for the standing delay of queue, which gain multiplies.
 func (p Parameters) computeQueueWait(queue *queueEstimator, gain float64) time.Duration {
-	excess := max(queue.standingDelay-p.Tolerance, 0)
+	excess := max(queue.standingDelay-max(p.Tolerance, queue.getBaseline()/jitterDivisor), 0)
 	return min(scaleDuration(excess, p.QueueFactor*gain), p.MaxWait)
 }
 

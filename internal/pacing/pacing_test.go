@@ -32,6 +32,15 @@ func TestLatencyAndJitterDoNotLengthenTheInterval(t *testing.T) {
 	}
 }
 
+func TestOneFastReplyOnALongRouteDoesNotLengthenTheInterval(t *testing.T) {
+	policy := FlushPolicy{Parameters: DefaultParameters}
+	policy.RecordRoundTrip(time.Nanosecond, 31*time.Millisecond)
+	actual := runTrace(&policy, time.Second, func() time.Duration { return 34 * time.Millisecond })
+	if expected := 2 * flushCost; actual.Round(time.Microsecond) != expected {
+		t.Errorf("median interval = %v, expected %v", actual, expected)
+	}
+}
+
 func TestSlowerNetworkCountsAsAQueueOnlyUntilTheBaselineExpires(t *testing.T) {
 	policy := FlushPolicy{Parameters: DefaultParameters}
 	expected := runTrace(&policy, time.Second, func() time.Duration { return time.Millisecond })
