@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,16 +17,23 @@ import (
 type diskBenchmark struct {
 	*harness
 	recordCount uint64
-	records     []byte
+	// hotCount is the number of names that are rewritten.
+	hotCount uint64
+	records  []byte
 }
 
 func newDiskBenchmark(b *testing.B, recordCount uint64) *diskBenchmark {
+	// Writing each name once and then 4 times at random reaches the steady state of compaction.
+	return loadDiskBenchmark(b, recordCount, recordCount, 5*recordCount)
+}
+
+// loadDiskBenchmark writes writeCount records, of which the first recordCount have distinct names.
+func loadDiskBenchmark(b *testing.B, recordCount, hotCount, writeCount uint64) *diskBenchmark {
 	options := Options{FileSystem: vfs.OS{}, Directory: b.TempDir()}
-	d := &diskBenchmark{harness: newHarness(b, 1), recordCount: recordCount}
+	d := &diskBenchmark{harness: newHarness(b, 1), recordCount: recordCount, hotCount: hotCount}
 	d.options = options
 	d.restartStore()
-	// Writing each name once and then 4 times at random reaches the steady state of compaction.
-	for d.counter < 5*recordCount {
+	for d.counter < writeCount {
 		d.commitAndWait(d.makeRequest(int(min(recordCount, 4000))))
 	}
 	return d
@@ -46,7 +54,7 @@ func (d *diskBenchmark) makeRequest(recordCount int) []byte {
 		number := d.counter
 		d.counter++
 		if number >= d.recordCount {
-			number = d.random.Uint64N(d.recordCount)
+			number = d.random.Uint64N(d.hotCount) * (d.recordCount / d.hotCount)
 		}
 		for index := range 8 {
 			name[len(name)-1-index] = 'a' + byte(number>>(4*index)&15)
@@ -56,9 +64,13 @@ func (d *diskBenchmark) makeRequest(recordCount int) []byte {
 	return d.records
 }
 
-func (h *harness) getCPUTime() time.Duration {
-	var usage syscall.Rusage
+func (h *harness) getResourceUsage() (usage syscall.Rusage) {
 	h.requireSuccess(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func (h *harness) getCPUTime() time.Duration {
+	usage := h.getResourceUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -93,6 +105,33 @@ func BenchmarkOpenLoopWrites(b *testing.B) {
 			b.ReportMetric(latencies[b.N-1].Seconds()*1e3, "max-ms")
 			b.ReportMetric(float64(peakDiskBytes)/1e6, "disk-MB")
 			b.ReportMetric(float64(d.store.Stats().MemoryBytes)/1e6, "table-MB")
+		})
+	}
+}
+
+var recordCountFlag = flag.Uint64("record-count", 1_000_000, "records of BenchmarkWriteAmplification")
+
+// BenchmarkWriteAmplification rewrites a share of the records at random, 4 times the size of the table per iteration.
+// It takes the written bytes from the kernel, so it needs Linux and a real disk.
+func BenchmarkWriteAmplification(b *testing.B) {
+	const recordsPerRequest, accountedBlockBytes = 2000, 512
+	for _, hotPercent := range []uint64{5, 25, 100} {
+		b.Run(fmt.Sprintf("rewritten=%d%%", hotPercent), func(b *testing.B) {
+			recordCount := *recordCountFlag
+			d := loadDiskBenchmark(b, recordCount, recordCount*hotPercent/100, recordCount)
+			var requestBytes, peakDiskBytes int64
+			startBlockCount, startCPUTime := d.getResourceUsage().Oublock, d.getCPUTime()
+			for b.Loop() {
+				for range 4 * recordCount / recordsPerRequest {
+					d.commitAndWait(d.makeRequest(recordsPerRequest))
+					requestBytes += int64(len(d.records))
+					peakDiskBytes = max(peakDiskBytes, d.store.getUsage().diskBytes)
+				}
+			}
+			writtenBytes := accountedBlockBytes * (d.getResourceUsage().Oublock - startBlockCount)
+			b.ReportMetric(float64(writtenBytes)/float64(requestBytes), "written/requested")
+			b.ReportMetric(float64(peakDiskBytes)/float64(d.store.getUsage().table.RecordBytes), "disk/live")
+			b.ReportMetric(float64(d.getCPUTime()-startCPUTime)/float64(d.counter-recordCount), "cpu-ns/record")
 		})
 	}
 }

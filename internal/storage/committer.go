@@ -257,7 +257,10 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	if c.attacher.needsMark {
 		addedBytes += batchHeaderBytes
 	}
-	c.compactor.addDebt(store.table, addedBytes, &c.usage, c.isRemovingDamage)
+	if c.compactor.needsSelection(&c.usage, c.isRemovingDamage) {
+		c.compactor.selectPass(store.table, &c.usage, c.isRemovingDamage, c.allowsGaps(addedBytes > 0))
+	}
+	c.compactor.addDebt(addedBytes, &c.usage, c.isRemovingDamage)
 	if c.lacksCompactionSpace(0) {
 		c.compactor.narrowPass()
 	}
@@ -277,17 +280,27 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		written.requested, written.generation = requested, c.active.tableGeneration
 	}
 	c.finishEvacuationStep(written, evacuatedBytes)
-	if compacted := c.compactor.takeCompactedSegments(); len(compacted) > 0 {
-		store.updateState(func() {
-			store.compacted = append(store.compacted, compacted...)
-			store.usage.writtenBytes = c.computeWrittenBytes()
-		})
-		// Otherwise the next rotation wakes the maintainer, and one manifest update serves both.
-		if requestBytes == 0 || compacted[0].isUntrusted || c.usage.isOversized(compacted[0].fileBytes) {
-			store.maintainer.signal.Notify()
-		}
+	if c.compactor.isPassComplete() {
+		c.releaseSegments(c.compactor.finishPass(c.allowsGaps(false)), requestBytes > 0)
 	}
 	return written, nil
+}
+
+// releaseSegments passes compacted segments to the maintainer.
+func (c *committer) releaseSegments(compacted []*segment, hasRequests bool) {
+	if len(compacted) == 0 {
+		return
+	}
+	store := c.store
+	isUrgent := compacted[0].isUntrusted || c.usage.isOversized(compacted[0].fileBytes)
+	store.updateState(func() {
+		store.compacted = append(store.compacted, compacted...)
+		store.usage.writtenBytes = c.computeWrittenBytes()
+	})
+	// Otherwise the next rotation wakes the maintainer, and one manifest update serves both.
+	if !hasRequests || isUrgent {
+		store.maintainer.signal.Notify()
+	}
 }
 
 func (c *committer) writeBatch(current *commitBatch, hasRequests bool) error {

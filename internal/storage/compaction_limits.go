@@ -27,7 +27,7 @@ const (
 	preparedSegmentCount = 2
 	// A store may always keep minRecyclableCount compacted files for reuse. The committer can fill, and so compact,
 	// this many segments during one update of the manifest. With space to spare, it keeps up to maxRecyclableCount,
-	// because a recovery replaces the records of several segments at once.
+	// because a recovery replaces the records of several segments at once, besides those of one scan of the table.
 	minRecyclableCount = preparedSegmentCount + 1
 	maxRecyclableCount = 8
 	// maxSurplusFileCount bounds the further files that a store removes at one per volumePollInterval. It covers the
@@ -37,8 +37,17 @@ const (
 	// spaceAmplificationPercent is the size of the full segments, relative to the live data, at which compaction
 	// starts.
 	spaceAmplificationPercent = 250
-	// Compaction starts earlier if at most nearlyDeadPercent of the oldest segment is live.
+	// Compaction starts earlier for segments of which at most nearlyDeadPercent is live.
 	nearlyDeadPercent = 5
+	// scanBytesPerRecord is the size of the segments or spans that is worth scanning one record of the table.
+	scanBytesPerRecord = 16
+	// A segment is overdue once maxSegmentAge later ones exist, and is compacted without requests at twice that age,
+	// which is half of the range of table.Generation. The later ones have at least 16 times the live data.
+	maxSegmentAge = 1 << 12
+	// The oldest segments are also overdue while those that may hold dropped records have maxPinnedGarbagePercent of
+	// the live data as garbage. At overdueSpeedFactor, their compaction ends before spaceAmplificationPercent.
+	maxPinnedGarbagePercent = 50
+	overdueSpeedFactor      = 1
 	// Each byte of requests pays for compacting compactionSpeedFactor bytes of segments, or stallSpeedFactor bytes
 	// above stallPercent. At the latter, the files grow by 3% of the live data while compaction copies all of it.
 	compactionSpeedFactor = 4

@@ -1,23 +1,29 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/table"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// compactor empties the oldest segments in passes. A pass scans the table for the records that those segments hold
+// compactor empties full segments in passes. A pass scans the table for the records that those segments hold
 // and adds them to the batches being committed anyway. It reads no segment, and cannot restore a dropped record.
 // It belongs to the committer.
 type compactor struct {
 	// full holds the segments before the active one, oldest first.
 	full      []*segment
 	fullBytes int64
-	// The current pass covers full[:passSegmentCount], of passBytes in total. Each partition accounts for
-	// partitionBytes.
-	passSegmentCount          int
-	passBytes, partitionBytes int64
-	pass                      table.CompactionPass
+	// lastOrdinal is that of the last segment that was added to full.
+	lastOrdinal uint64
+	// selected holds the segments of the current pass, oldest first. The pass scans up to partitionCount partitions,
+	// each of which accounts for partitionBytes.
+	selected                       []*segment
+	partitionCount, partitionBytes int64
+	pass                           table.CompactionPass
+	// isOverduePass is set if the pass is not for space, and so may be slow.
+	isOverduePass bool
 	// debtBytes is the size of the segment data that should have been compacted by now.
 	debtBytes int64
 	// lastCleanupOrdinal is the newest segment that existed at the last request. Cleanup stops after it, so an idle
@@ -25,46 +31,47 @@ type compactor struct {
 	lastCleanupOrdinal uint64
 	// forcedGeneration is the newest segment that cleanup compacts however little garbage there is.
 	forcedGeneration uint64
-	// isOldestLive is the result of the last check since a segment was added.
-	isOldestLive bool
+	// droppedGeneration is the newest segment that may hold a dropped record. The segments through it are pinned: they
+	// leave in order, or a replay could load an older record of that name in its place.
+	droppedGeneration uint64
+	// isSelectionEmpty is set from a selection without a result until another segment is full.
+	isSelectionEmpty bool
 }
 
 func (c *compactor) addSegment(full *segment) {
 	c.full = append(c.full, full)
 	c.fullBytes += full.fileBytes
-	c.isOldestLive = false
+	c.lastOrdinal, c.isSelectionEmpty = full.ordinal, false
 }
 
-// measureSegments updates the sums after files have been extended.
-func (c *compactor) measureSegments() {
-	c.fullBytes, c.passBytes = 0, 0
-	for index, full := range c.full {
-		c.fullBytes += full.fileBytes
-		if index < c.passSegmentCount {
-			c.passBytes += full.fileBytes
-		}
+// measureSegments updates fullBytes after files have been extended or removed.
+func (c *compactor) measureSegments() { c.fullBytes = sumFileBytes(c.full) }
+
+func sumFileBytes(segments []*segment) (totalBytes int64) {
+	for _, counted := range segments {
+		totalBytes += counted.fileBytes
 	}
+	return totalBytes
 }
 
-// isOldestNearlyDead reports whether compacting the oldest segment is so cheap that it need not wait for the threshold.
-// Records that are rewritten in a cycle thus take little more space than their size. After a negative result it checks
-// again only when another segment is full. Such a segment is then usually dead, so that its pass scans nothing.
-func (c *compactor) isOldestNearlyDead(source *table.Table) bool {
-	if !c.isOldestLive {
-		liveBytes := source.EstimatePassBytes(c.full[0].tableGeneration)
-		c.isOldestLive = 100*liveBytes > nearlyDeadPercent*c.full[0].fileBytes
-	}
-	return !c.isOldestLive
+// getOldestAge returns the number of full segments that have followed the oldest one, which exists.
+func (c *compactor) getOldestAge() uint64 { return c.lastOrdinal - c.full[0].ordinal }
+
+// mustCompactOldest reports whether the oldest segment, which exists, has to leave whatever its garbage is.
+func (c *compactor) mustCompactOldest(isRemovingDamage bool) bool {
+	oldest := c.full[0]
+	return (isRemovingDamage && oldest.isUntrusted) || oldest.generation <= c.forcedGeneration ||
+		c.getOldestAge() > 2*maxSegmentAge
 }
 
-// hasCleanup reports whether compaction has to run even without requests: to remove damage, up to forcedGeneration,
-// or because deletes or dropped shards have left much more garbage than writes do.
+// hasCleanup reports whether compaction has to run even without requests: for the oldest segment, or because deletes or
+// dropped shards have left much more garbage than writes do.
 func (c *compactor) hasCleanup(usage *usage, isRemovingDamage bool) bool {
 	if len(c.full) == 0 {
 		return false
 	}
 	hasGarbage := c.fullBytes > usage.amplifiedBytes()+maxLagSegmentCount*usage.segmentBytes
-	return (isRemovingDamage && c.full[0].isUntrusted) || c.full[0].generation <= c.forcedGeneration ||
+	return c.mustCompactOldest(isRemovingDamage) ||
 		(hasGarbage && (c.full[0].ordinal <= c.lastCleanupOrdinal || usage.isOversized(c.full[0].preparedBytes)))
 }
 
@@ -77,50 +84,42 @@ func (c *compactor) stallsRequests(usage *usage) bool {
 	return c.debtBytes > maxDebtBytes || (c.debtBytes > 0 && c.fullBytes > usage.computeThreshold(stallPercent))
 }
 
-// addDebt accounts for a batch with requestBytes of requests, and starts a pass if one is due.
-func (c *compactor) addDebt(source *table.Table, requestBytes int, usage *usage, isRemovingDamage bool) {
-	hasCleanup := c.hasCleanup(usage, isRemovingDamage)
-	if c.passSegmentCount == 0 {
-		excessBytes := c.fullBytes
-		if !hasCleanup {
-			excessBytes -= usage.compactionThresholdBytes()
-		}
-		if len(c.full) == 0 || (excessBytes < 0 && !c.isOldestNearlyDead(source)) {
-			c.debtBytes = 0
-			return
-		}
-		c.startPass(min(excessBytes, c.fullBytes/maxPassFraction))
-		c.partitionBytes = c.passBytes/int64(max(source.CountPassPartitions(), 1)) + 1
-	}
+// addDebt accounts for a batch with requestBytes of requests.
+func (c *compactor) addDebt(requestBytes int, usage *usage, isRemovingDamage bool) {
 	paddedBytes := int64(vfs.RoundUpToBlock(requestBytes))
-	if c.fullBytes > usage.computeThreshold(stallPercent) {
+	switch {
+	case len(c.selected) == 0:
+		c.debtBytes = 0
+		return
+	case c.fullBytes > usage.computeThreshold(stallPercent):
 		c.debtBytes += stallSpeedFactor * paddedBytes
-	} else {
+	case c.isOverduePass && c.fullBytes < usage.compactionThresholdBytes():
+		c.debtBytes += overdueSpeedFactor * paddedBytes
+	default:
 		c.debtBytes += compactionSpeedFactor * paddedBytes
 	}
-	if hasCleanup && requestBytes == 0 {
+	if requestBytes == 0 && c.hasCleanup(usage, isRemovingDamage) {
 		c.debtBytes = max(c.debtBytes, compactionSpeedFactor*bulkSliceBytes)
 	}
 }
 
-// startPass selects the oldest segment, and the following ones that fit in maxBytes.
-func (c *compactor) startPass(maxBytes int64) {
-	c.passSegmentCount, c.passBytes = 1, c.full[0].fileBytes
-	for _, next := range c.full[1:] {
-		if c.passBytes+next.fileBytes > maxBytes {
-			break
+// startPass starts a pass over selected, which is a nonempty subsequence of full.
+func (c *compactor) startPass(selected []*segment) {
+	c.selected, c.partitionBytes = selected, sumFileBytes(selected)/max(c.partitionCount, 1)+1
+	c.pass = table.CompactionPass{Through: selected[len(selected)-1].tableGeneration}
+	for index := 0; len(selected) > 0; index++ {
+		if c.full[index] == selected[0] {
+			selected = selected[1:]
+		} else {
+			c.pass.RetainGeneration(c.full[index].tableGeneration)
 		}
-		c.passSegmentCount++
-		c.passBytes += next.fileBytes
 	}
-	c.pass = table.CompactionPass{Through: c.full[c.passSegmentCount-1].tableGeneration}
 }
 
-// narrowPass reduces the current pass to the oldest segment, which then needs only the space for its own copies.
+// narrowPass reduces the current pass to its oldest segment, which then needs only the space for its own copies.
 func (c *compactor) narrowPass() {
-	if c.passSegmentCount > 1 {
-		c.partitionBytes = c.partitionBytes*c.full[0].fileBytes/max(c.passBytes, 1) + 1
-		c.startPass(0)
+	if len(c.selected) > 1 {
+		c.startPass(c.selected[:1])
 	}
 }
 
@@ -132,7 +131,7 @@ func (c *compactor) copyLiveRecords(
 	// The last copy exceeds the limit of a step, so half a block is left for it.
 	maxLength := len(current.buffer) + bulkSliceBytes - vfs.BlockBytes/2
 	appendRecord := func(record register.Record) { current.appendRecords(record) }
-	for c.passSegmentCount > 0 && !c.pass.IsComplete() && c.debtBytes > 0 && len(current.buffer) < maxLength {
+	for len(c.selected) > 0 && !c.pass.IsComplete() && c.debtBytes > 0 && len(current.buffer) < maxLength {
 		freeBytes := max(roomBytes-len(current.buffer), 0)
 		remainingBytes := min(maxLength-len(current.buffer), freeBytes+1)
 		partitionCount := min(c.debtBytes, int64(remainingBytes))/c.partitionBytes + 1
@@ -144,14 +143,14 @@ func (c *compactor) copyLiveRecords(
 	}
 }
 
-// takeCompactedSegments ends the pass if it is complete, and returns its segments. The caller has made every
-// copy durable (R22).
-func (c *compactor) takeCompactedSegments() (compacted []*segment) {
-	if c.passSegmentCount == 0 || !c.pass.IsComplete() {
-		return nil
-	}
-	compacted, c.full = c.full[:c.passSegmentCount], c.full[c.passSegmentCount:]
-	c.fullBytes -= c.passBytes
-	c.passSegmentCount = 0
+func (c *compactor) isPassComplete() bool { return len(c.selected) > 0 && c.pass.IsComplete() }
+
+// finishPass ends a complete pass, and returns the segments that may leave. Records may have been dropped from them
+// during the pass. The caller has made every copy durable (R22).
+func (c *compactor) finishPass(allowsGaps bool) []*segment {
+	compacted := c.selectRemovable(allowsGaps, func(full *segment) bool { return slices.Contains(c.selected, full) })
+	c.full = slices.DeleteFunc(c.full, func(full *segment) bool { return slices.Contains(compacted, full) })
+	c.selected = nil
+	c.measureSegments()
 	return compacted
 }

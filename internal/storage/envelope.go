@@ -27,7 +27,8 @@ const (
 //
 //	magic (8) | checksum (8) | format version (4) | payload length (4) | payload | zeros to a block boundary
 //
-// The checksum is the xxhash64 of all bytes after it.
+// The checksum is the xxhash64 of all bytes after it. A trailer, which releases up to 0.4.0 ignore, may precede the
+// zeros.
 const (
 	envelopeChecksumOffset = 8
 	envelopeVersionOffset  = 16
@@ -46,16 +47,17 @@ var ErrUnknownFormat = errors.New("unknown format version")
 var errCorrupt = errors.New("content is corrupt")
 
 func encodeEnvelope(magic string, payload []byte) []byte {
-	return encodeEnvelopeOfVersion(magic, FormatVersion, payload)
+	return encodeEnvelopeOfVersion(magic, FormatVersion, payload, nil)
 }
 
-func encodeEnvelopeOfVersion(magic string, version uint32, payload []byte) []byte {
-	envelope := vfs.NewAlignedBuffer(vfs.RoundUpToBlock(envelopeHeaderBytes + len(payload)))
+func encodeEnvelopeOfVersion(magic string, version uint32, payload, trailer []byte) []byte {
+	envelope := vfs.NewAlignedBuffer(vfs.RoundUpToBlock(envelopeHeaderBytes + len(payload) + len(trailer)))
+	copy(envelope[envelopeHeaderBytes+len(payload):], trailer)
 	fillEnvelope(envelope, magic, version, payload)
 	return envelope
 }
 
-// fillEnvelope encodes payload into envelope, which has zeros after it.
+// fillEnvelope encodes payload into envelope, which has its trailer and zeros after it.
 func fillEnvelope(envelope []byte, magic string, version uint32, payload []byte) {
 	copy(envelope, magic)
 	binary.LittleEndian.PutUint32(envelope[envelopeVersionOffset:], version)

@@ -104,11 +104,10 @@ func (c *committer) scheduleEvacuation(now time.Duration) {
 // live. That keeps the log, and its replay, short.
 func (c *committer) countDeadSpans() (spanCount int) {
 	store, spans := c.store, c.store.log.spans
-	stats := store.usage.table
 	for count := 1; count < len(spans); count++ {
 		spanBytes, liveBytes := sumSpanBytes(spans[:count]), store.table.EstimatePassBytes(spans[count-1].generation)
-		isCheap := liveBytes == 0 || (100*liveBytes <= nearlyDeadPercent*spanBytes &&
-			(stats.RecordCount+stats.TombstoneCount)*scanBytesPerRecord <= spanBytes)
+		isCheap := liveBytes == 0 ||
+			(100*liveBytes <= nearlyDeadPercent*spanBytes && store.usage.computeScanBytes() <= spanBytes)
 		if isCheap && spanBytes >= min(minReleaseBytes, store.usage.segmentBytes) {
 			spanCount = count
 		}

@@ -176,7 +176,7 @@ func TestF106PassOverMissingSegmentsCanBeNarrowed(t *testing.T) {
 	var c compactor
 	c.addSegment(&segment{tableGeneration: 1})
 	c.addSegment(&segment{tableGeneration: 2})
-	c.startPass(0)
+	c.startPass(c.full)
 	if c.narrowPass(); c.partitionBytes <= 0 {
 		t.Errorf("partitionBytes = %d, expected a positive size", c.partitionBytes)
 	}

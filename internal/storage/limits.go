@@ -69,8 +69,6 @@ const (
 	idleRetentionCount = 4
 	// minReleaseBytes is the least size of dead spans that is worth a manifest, which costs three syncs.
 	minReleaseBytes = 2 << 20
-	// scanBytesPerRecord is the size of dead spans that is worth scanning one record of the table.
-	scanBytesPerRecord = 16
 	// One step of an evacuation scans about scanStepRecordCount records, which takes 0.3 ms. The next one follows after
 	// evacuationPause, so that a node with one thread runs its cycles in between.
 	scanStepRecordCount = 16 << 10

@@ -20,9 +20,9 @@ var errNoNextSegment = errors.New("prepare the next segment")
 type maintainer struct {
 	store  *Store
 	signal platform.Signal
-	// listed and compactedSequence are the content of the next manifest.
-	listed            []*segment
-	compactedSequence uint64
+	// listed and startSequence are the content of the next manifest.
+	listed        []*segment
+	startSequence uint64
 	// added and released are the differences between listed and the durable manifest.
 	added    *segment
 	released []*segment
@@ -177,10 +177,8 @@ func (m *maintainer) updateSegments() error {
 	store.compacted = nil
 	store.mutex.Unlock()
 
-	if len(compacted) > 0 {
-		m.listed = slices.Delete(m.listed, 0, len(compacted))
-		m.released = append(m.released, compacted...)
-		m.compactedSequence = compacted[len(compacted)-1].lastSequence
+	for _, released := range compacted {
+		m.releaseSegment(released)
 	}
 	if needsSegment {
 		// If the volume is full, releasing segments provides the next one. A detachment must not wait for that.
@@ -234,7 +232,8 @@ func (m *maintainer) keepRecyclableFiles(unlisted []*segment, segmentBytes int64
 	m.store.mutex.Unlock()
 	unused := slices.Concat(m.recyclable, unlisted)
 	m.recyclable = nil
-	maxCount := min(minRecyclableCount+int(max(spareBytes, 0)/segmentBytes), maxRecyclableCount)
+	maxCount := minRecyclableCount + int(min(max(spareBytes, 0)/segmentBytes,
+		maxRecyclableCount-minRecyclableCount+current.computeScanBytes()/segmentBytes))
 	defersRemovals := m.store.options.NodesPerDisk > 1 && !current.isSpaceScarce()
 	for _, file := range unused {
 		hasSimilarSize := 3*file.fileBytes >= 2*segmentBytes && 2*file.fileBytes <= 3*segmentBytes
@@ -270,6 +269,17 @@ func (m *maintainer) listSegment(descriptor segmentDescriptor) *segment {
 	}
 	m.listed = append(m.listed, added)
 	return added
+}
+
+// releaseSegment removes a compacted segment from the next manifest, in which its batches become a gap.
+func (m *maintainer) releaseSegment(compacted *segment) {
+	index, resumeSequence := slices.Index(m.listed, compacted), max(compacted.lastSequence, compacted.resumeSequence)
+	if index == 0 {
+		m.startSequence = resumeSequence
+	} else {
+		m.listed[index-1].resumeSequence = resumeSequence
+	}
+	m.listed, m.released = slices.Delete(m.listed, index, index+1), append(m.released, compacted)
 }
 
 // prepareSegment sets added to a durable, empty segment in a recycled file, or else in a new file of about
@@ -357,12 +367,15 @@ func (m *maintainer) createSegmentFile(created *segment) error {
 
 func (m *maintainer) writeManifest() error {
 	next := manifest{
-		compactedSequence: m.compactedSequence,
-		durableSequence:   m.store.CommitSequence(),
-		hasMetadata:       m.store.Metadata() != nil,
+		startSequence:   m.startSequence,
+		durableSequence: m.store.CommitSequence(),
+		hasMetadata:     m.store.Metadata() != nil,
 	}
-	for _, listed := range m.listed {
+	for index, listed := range m.listed {
 		next.segments = append(next.segments, listed.segmentDescriptor)
+		if listed.resumeSequence != 0 {
+			next.gaps = append(next.gaps, sequenceGap{index, listed.lastSequence, listed.resumeSequence})
+		}
 	}
 	m.store.mutex.Lock()
 	next.log = m.store.log.next

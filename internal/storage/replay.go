@@ -62,10 +62,16 @@ func replayDirectory(store *Store) error {
 			return err
 		}
 	}
-	r.sequence, store.maintainer.compactedSequence = loaded.compactedSequence, loaded.compactedSequence
-	for _, descriptor := range slices.Concat(loaded.segments, unlisted) {
-		if err := r.replaySegment(store.maintainer.listSegment(descriptor)); err != nil {
+	r.sequence, store.maintainer.startSequence = loaded.startSequence, loaded.startSequence
+	gaps := loaded.gaps
+	for index, descriptor := range slices.Concat(loaded.segments, unlisted) {
+		replayed := store.maintainer.listSegment(descriptor)
+		if err := r.replaySegment(replayed); err != nil {
 			return err
+		}
+		if len(gaps) > 0 && gaps[0].segmentIndex == index {
+			r.skipGap(replayed, gaps[0])
+			gaps = gaps[1:]
 		}
 	}
 	r.checkDurableSequence(manifestFileName, loaded.durableSequence)
@@ -102,6 +108,13 @@ func (r *replayer) checkDurableSequence(fileName string, durableSequence uint64)
 		r.reportDamage(fileName,
 			fmt.Errorf("batch %d was durable, but the segments end at batch %d", durableSequence, r.sequence))
 	}
+}
+
+// skipGap continues after the compacted segments that followed replayed. No later batch shows the loss of its last one.
+func (r *replayer) skipGap(replayed *segment, gap sequenceGap) {
+	r.checkDurableSequence(replayed.fileName(), gap.lastSequence)
+	r.sequence = max(r.sequence, gap.resumeSequence)
+	replayed.resumeSequence = r.sequence
 }
 
 // recycleUnusedFiles passes unusedFiles to the maintainer, which removes those that it does not reuse.
@@ -272,6 +285,7 @@ func (r *replayer) mergeBatches(replayed *segment) {
 			r.sequence = parsed.sequence - 1
 		}
 		if parsed.isIntact {
+			replayed.isUnverified = replayed.isUnverified || parsed.sequence <= r.sequence
 			replayed.largestRecordBytes = max(replayed.largestRecordBytes, measureLargestRecord(parsed.records))
 			r.store.table.Replay(parsed.records, replayed.tableGeneration)
 			r.sequence, replayed.appendOffset = max(r.sequence, parsed.sequence), int64(parsed.endOffset)

@@ -44,6 +44,13 @@ type segment struct {
 	appendOffset int64
 	// lastSequence is the commit sequence at the end of the segment.
 	lastSequence uint64
+	// resumeSequence is the lastSequence of the compacted segments that followed this one, or 0. It always belongs to
+	// the maintainer.
+	resumeSequence uint64
+	// liveBytes is the estimate from the last selection of segments for compaction.
+	liveBytes int64
+	// isUnverified is set if the manifest lacks the gap that follows the segment, because 0.4.0 has rewritten it.
+	isUnverified bool
 	// isUntrusted marks the segments of a damaged directory. They are never appended to or recycled.
 	isUntrusted bool
 	// unwrittenBytes is the length of the end of the file that is allocated and has never been written.
@@ -108,7 +115,7 @@ type Store struct {
 	log   logState
 	// prepared holds the empty segments that the durable manifest lists, oldest first.
 	prepared []*segment
-	// compacted holds the segments whose live records are durable in later segments, oldest first.
+	// compacted holds the segments whose live records are durable in later segments.
 	compacted []*segment
 	// enlargement is set while the committer waits for the maintainer to serve it.
 	enlargement *enlargementRequest

@@ -13,9 +13,12 @@ const (
 )
 
 // CompactionPass is an incremental pass over the records, system records included, whose generation is at most
-// Through. While it lasts, every call of Merge and AdvancePass must pass a later generation, or one of the other space.
+// Through and is not retained. While it lasts, every call of Merge and AdvancePass must pass a later generation, or one
+// of the other space.
 type CompactionPass struct {
 	Through Generation
+	// retained is 1 at the distance of each retained generation from Through. It is empty or ends with 0.
+	retained []uint8
 	// BlockedBytes is the size of the record that exceeded the roomBytes of the last AdvancePass, or 0.
 	BlockedBytes int
 	// System records are rarely rewritten, so they are often the only ones to visit, and come first.
@@ -26,7 +29,14 @@ type CompactionPass struct {
 	isComplete        bool
 }
 
-// IsComplete reports whether no record has a generation at or below Through.
+// RetainGeneration excludes a generation below Through from a pass that has not begun.
+func (s *CompactionPass) RetainGeneration(generation Generation) {
+	distance := s.Through.subtract(generation)
+	s.retained = append(s.retained, make([]uint8, max(distance+2-len(s.retained), 0))...)
+	s.retained[distance] = 1
+}
+
+// IsComplete reports whether no record has a generation of the pass.
 func (s *CompactionPass) IsComplete() bool { return s.isComplete }
 
 // finishLeaf moves the pass past its next leaf, whose hashes differ in their low shift bits.
@@ -70,8 +80,11 @@ func (t *Table) AdvancePass(
 		cells = cells[:0]
 	}
 	defer visitCells()
-	through := pass.Through
-	for remainingBytes := t.generations.sumBytes(through); remainingBytes > 0; {
+	through, retained := pass.Through, pass.retained
+	if len(retained) == 0 {
+		retained = []uint8{0}
+	}
+	for remainingBytes := t.generations.sumBytes(through, retained); remainingBytes > 0; {
 		partitionIndex, hash := uint64(systemPartitionIndex), pass.lowestScannedHash-1
 		if pass.hasScannedSystemRecords {
 			partitionIndex = hash >> partitionShift
@@ -98,7 +111,7 @@ func (t *Table) AdvancePass(
 			if !copied.generation.isInSpaceOf(through) {
 				distance = 1
 			}
-			if distance > 0 {
+			if max(distance, 0)|int(retained[min(uint(-distance), uint(len(retained)-1))]) != 0 {
 				continue
 			}
 			if maxBytes <= 0 {
@@ -128,6 +141,16 @@ func (t *Table) AdvancePass(
 func (t *Table) EstimatePassBytes(through Generation) int64 {
 	t.RLock()
 	defer t.RUnlock()
-	share := float64(t.generations.sumBytes(through)) / float64(max(t.arena.occupiedBytes, 1))
-	return int64(share * float64(t.stats.RecordBytes))
+	return t.estimateRecordBytes(t.generations.sumBytes(through, nil))
+}
+
+// EstimateGenerationBytes returns about the size of the records with generation. It takes the lock.
+func (t *Table) EstimateGenerationBytes(generation Generation) int64 {
+	t.RLock()
+	defer t.RUnlock()
+	return t.estimateRecordBytes(t.generations.getBytes(generation))
+}
+
+func (t *Table) estimateRecordBytes(cellBytes int64) int64 {
+	return int64(float64(cellBytes) / float64(max(t.arena.occupiedBytes, 1)) * float64(t.stats.RecordBytes))
 }

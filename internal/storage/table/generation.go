@@ -31,13 +31,25 @@ func (u *generationUsage) addBytes(generation Generation, deltaBytes int) {
 	u[generation>>generationSpaceShift].addBytes(generation, deltaBytes)
 }
 
-// sumBytes returns the size of the cells whose generation is at most through.
-func (u *generationUsage) sumBytes(through Generation) (totalBytes int64) {
+// sumBytes returns the size of the cells whose generation is at most through, and not in CompactionPass.retained.
+func (u *generationUsage) sumBytes(through Generation, retained []uint8) (totalBytes int64) {
 	space := &u[through>>generationSpaceShift]
-	for index := range min(through.subtract(space.first)+1, len(space.cellBytes)) {
-		totalBytes += space.cellBytes[index]
+	lastIndex := through.subtract(space.first)
+	for index := range min(lastIndex+1, len(space.cellBytes)) {
+		if distance := lastIndex - index; distance >= len(retained) || retained[distance] == 0 {
+			totalBytes += space.cellBytes[index]
+		}
 	}
 	return totalBytes
+}
+
+// getBytes returns the size of the cells with generation.
+func (u *generationUsage) getBytes(generation Generation) int64 {
+	space := &u[generation>>generationSpaceShift]
+	if index := generation.subtract(space.first); uint(index) < uint(len(space.cellBytes)) {
+		return space.cellBytes[index]
+	}
+	return 0
 }
 
 // spaceUsage is the generationUsage of one space.
