@@ -90,6 +90,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	connected := coordinator.New(client, coordinator.Config{
 		Runtime: platform.System{}, Network: network, Zone: config.Zone, Timeout: timeout, Logger: config.Logger,
 	})
+	connected.FollowDirectory()
 	return &Client{coordinator: connected, watches: watch.NewEngine(connected, watch.Config{}), timeout: timeout}, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
+	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/platform/logging"
 	"github.com/korimo/quoreg/internal/platform/process"
@@ -101,6 +102,8 @@ func newParser(commands *commandLine, arguments ...string) *kong.Kong {
 			"default_seeds":                 defaultSeeds,
 			"default_node_address":          defaultNodeAddress,
 			"default_gateway_address":       defaultGatewayAddress,
+			"default_replace_after":         admin.DefaultReplaceAfter.String(),
+			"default_replace_interval":      admin.DefaultReplaceInterval.String(),
 			"default_recovery_grace_period": recovery.DefaultGracePeriod.String(),
 		})
 }

@@ -40,7 +40,7 @@ type nodeFlags struct {
 	DataDir             string        `required:"" placeholder:"DIR" help:"Data directory. Created if necessary."`
 	Listen              listenAddress `default:"${default_node_address}" help:"Address to bind. Any but loopback needs TLS or --insecure."`
 	Advertise           dialAddress   `placeholder:"ADDR" help:"Address at which nodes and clients reach this node (default: --listen)."`
-	Seeds               addressList   `placeholder:"ADDR,..." help:"Nodes through which this node finds its peers when their recorded addresses no longer answer."`
+	Seeds               addressList   `placeholder:"ADDR,..." help:"Nodes through which this node finds its peers when their recorded addresses no longer answer, and a spare its cluster."`
 	Zone                string        `help:"Failure zone. At most 2 members of a group share one."`
 	Host                string        `help:"Physical machine. At most 2 members of a group share one (default: the host name)."`
 	MaxMemoryBytes      byteCount     `placeholder:"SIZE" help:"Limit on the records in memory (default: half of the cgroup's limit, or of the machine's memory)."`
@@ -48,6 +48,7 @@ type nodeFlags struct {
 	CommitInterval      time.Duration `placeholder:"DURATION" help:"Least time between two syncs under load (default: derived from the duration of syncs). A longer one saves CPU time and adds write latency."`
 	RecoveryGracePeriod time.Duration `default:"${default_recovery_grace_period}" help:"How long recovery waits for members that do not answer when fewer than 3 serve."`
 	Insecure            bool          `help:"Allow a non-loopback address without TLS. Anyone who reaches it has the role admin."`
+	spareFlags
 	tlsFlags
 	httpFlags
 }
@@ -77,6 +78,9 @@ func (f *nodeFlags) normalize() (*security.Credentials, error) {
 		return nil, newUsageError("--commit-interval=%v: expected 0 to 1s", f.CommitInterval)
 	case f.RecoveryGracePeriod <= 0:
 		return nil, newUsageError("--recovery-grace-period=%v: expected a positive duration", f.RecoveryGracePeriod)
+	}
+	if err := f.validateSpareFlags(); err != nil {
+		return nil, err
 	}
 	if f.MaxMemoryBytes == 0 {
 		availableBytes, err := getPhysicalMemoryBytes()
@@ -147,6 +151,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 		Address:             address,
 		Seeds:               c.Seeds,
+		IsSpare:             c.Spare,
 		Zone:                c.Zone,
 		Host:                c.Host,
 		Version:             getVersion(),
@@ -172,6 +177,9 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer stopHTTP()
 	logger.Info("node started", "listen", listener.Addr().String(), "state", server.Node.Status().State,
 		"tls", credentials != nil, "max_memory_bytes", int64(c.MaxMemoryBytes), "version", getVersion())
+	if c.SupervisorAddress == "" { // The nodes command decides for all its nodes together.
+		defer c.startSpare(ctx, []string{address}, credentials, logger)()
+	}
 	<-ctx.Done()
 	logger.Info("draining")
 	c.markIfRemoved(server.Node, logger)

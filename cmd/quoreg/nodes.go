@@ -264,6 +264,9 @@ func (c *nodesCommand) describeNodes(planned []localNode, global *commandLine) (
 	if len(c.Seeds) > 0 {
 		environment = append(environment, "QUOREG_SEEDS="+strings.Join(c.Seeds, ","))
 	}
+	if c.Spare {
+		environment = append(environment, "QUOREG_SPARE=true")
+	}
 	for _, node := range nodes {
 		if err := (directory.Member{Address: node.Address, Zone: c.Zone, Host: c.Host}).Validate(); err != nil {
 			return nil, err

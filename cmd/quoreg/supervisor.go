@@ -107,6 +107,11 @@ func (c *nodesCommand) superviseChildren(
 			logger.Warn("cannot print the addresses of the nodes", "error", err)
 		}
 	}()
+	addresses := make([]string, len(output.Nodes))
+	for index, node := range output.Nodes {
+		addresses[index] = node.Address
+	}
+	defer c.startSpare(ctx, addresses, credentials, logger)()
 	if err := parent.Run(ctx); err != nil {
 		return err
 	}

@@ -15,18 +15,24 @@ import (
 // groupCandidates holds the replacement of each member of one group, or the zero value.
 type groupCandidates = [quorum.MemberCount]wire.Candidate
 
+// getCandidates returns the nodes of joins by group.
+func getCandidates(current *directory.Directory, joins []MemberReplacement) map[directory.GroupID]groupCandidates {
+	byGroup := make(map[directory.GroupID]groupCandidates)
+	for _, join := range joins {
+		own, memberIndex := byGroup[join.Group], join.member.MemberIndex
+		incarnation := current.GetGroup(join.Group).View[memberIndex]
+		own[memberIndex] = wire.Candidate{Member: join.node.Member, ReplacedIncarnation: incarnation}
+		byGroup[join.Group] = own
+	}
+	return byGroup
+}
+
 // announceCandidates tells a quorum of each group of the nodes of joins, and then checks their colocation with the
 // members and with the candidates of other commands. Of two concurrent commands, at least one thus sees the other.
 func (c *Client) announceCandidates(
 	ctx context.Context, s *probeRound, joins []MemberReplacement, allowColocation bool,
 ) error {
-	byGroup := make(map[directory.GroupID]groupCandidates)
-	for _, join := range joins {
-		own, memberIndex := byGroup[join.Group], join.member.MemberIndex
-		incarnation := s.connection.Directory().GetGroup(join.Group).View[memberIndex]
-		own[memberIndex] = wire.Candidate{Member: join.node.Member, ReplacedIncarnation: incarnation}
-		byGroup[join.Group] = own
-	}
+	byGroup := getCandidates(s.connection.Directory(), joins)
 	groups := slices.Sorted(maps.Keys(byGroup))
 	err := c.runConcurrently(len(groups), func(index int) error {
 		group := groups[index]

@@ -108,10 +108,7 @@ func (c *Client) executeReplacements(
 	if err != nil {
 		return err
 	}
-	encoded := wire.EncodeDirectory(s.connection.Directory())
-	err = c.runConcurrently(len(joins), func(index int) error {
-		return c.sendJoin(ctx, joins[index].node.Address, requests[index], encoded)
-	})
+	err = c.sendJoins(ctx, s.connection.Directory(), joins, requests)
 	if err == nil {
 		err = c.runConcurrently(len(plan), func(index int) error {
 			return c.waitForReplacement(ctx, s.connection, plan[index])
@@ -121,6 +118,16 @@ func (c *Client) executeReplacements(
 		return err
 	}
 	return c.announceDirectory(ctx, s.connection)
+}
+
+// sendJoins sends each of requests, with the directory current, to the node of the join with the same index.
+func (c *Client) sendJoins(
+	ctx context.Context, current *directory.Directory, joins []MemberReplacement, requests []wire.JoinRequest,
+) error {
+	encoded := wire.EncodeDirectory(current)
+	return c.runConcurrently(len(joins), func(index int) error {
+		return c.sendJoin(ctx, joins[index].node.Address, requests[index], encoded)
+	})
 }
 
 // getMemberAddress returns the address that current holds for the replaced member.
@@ -176,10 +183,15 @@ func (c *Client) prepareJoin(
 	if address := r.getMemberAddress(current); address != r.OldAddress && address != r.node.Address {
 		return request, r.newAlreadyReplacedError(address)
 	}
+	return r.newJoinRequest(current, peers[0]), checkCapacity(*r.node, peers)
+}
+
+// newJoinRequest covers the incarnation that current holds for the member. peer is a member of the same group.
+func (r MemberReplacement) newJoinRequest(current *directory.Directory, peer wire.NodeStatus) wire.JoinRequest {
 	return wire.JoinRequest{
-		Group: peers[0].GroupManifest, MemberIndex: r.member.MemberIndex, Secret: peers[0].Secret,
+		Group: peer.GroupManifest, MemberIndex: r.member.MemberIndex, Secret: peer.Secret,
 		Replace: true, ReplacedIncarnation: current.GetGroup(r.Group).View[r.member.MemberIndex],
-	}, checkCapacity(*r.node, peers)
+	}
 }
 
 func (r MemberReplacement) newAlreadyReplacedError(address string) error {

@@ -95,11 +95,7 @@ func (c *Client) planHostReplacement(
 	ctx context.Context, current *directory.Directory, old Host, addresses []string,
 ) (plan []MemberReplacement, err error) {
 	retryErr := c.retryCall(ctx, func() error {
-		answers := make([]*probe, len(addresses))
-		_ = c.runConcurrently(len(addresses), func(index int) error { // No task returns an error.
-			answers[index] = runProbe(addresses[index], c.getEndpoint(addresses[index]))
-			return nil
-		})
+		answers := c.probeAddresses(addresses)
 		var members []memberEntry
 		if members, err = old.selectMembers(listReplaceableMembers(current, answers)); err != nil {
 			return nil
@@ -113,6 +109,30 @@ func (c *Client) planHostReplacement(
 		return nil
 	})
 	return plan, cmp.Or(retryErr, err)
+}
+
+// probeAddresses asks each of addresses once.
+func (c *Client) probeAddresses(addresses []string) []*probe {
+	answers := make([]*probe, len(addresses))
+	_ = c.runConcurrently(len(addresses), func(index int) error { // No task returns an error.
+		answers[index] = runProbe(addresses[index], c.getEndpoint(addresses[index]))
+		return nil
+	})
+	return answers
+}
+
+// isUnused reports whether answer is from an empty node that has no member's address.
+func isUnused(current *directory.Directory, answer *probe) bool {
+	if answer.node.State != wire.StateUninitialized || answer.node.HasData {
+		return false
+	}
+	_, isMember := findMember(current, answer.address)
+	return !isMember
+}
+
+// isMeantFor reports whether the node has joined as member, or copies its records as a spare.
+func (p *probe) isMeantFor(member memberEntry) bool {
+	return cmp.Or(p.node.Target, p.node.Copy.Target) == member.Target
 }
 
 // listReplaceableMembers returns the members as they were before the nodes of answers took over any of them.
@@ -133,13 +153,12 @@ func listReplaceableMembers(current *directory.Directory, answers []*probe) []me
 // repeated and concurrent runs choose the same pairs.
 func pairMembers(current *directory.Directory, members []memberEntry, answers []*probe) ([]MemberReplacement, error) {
 	empty := slices.DeleteFunc(slices.Clone(answers), func(answer *probe) bool {
-		_, isMember := findMember(current, answer.address)
-		return answer.node.State != wire.StateUninitialized || answer.node.HasData || isMember
+		return !isUnused(current, answer) || slices.ContainsFunc(members, answer.isMeantFor)
 	})
 	var plan []MemberReplacement
 	for _, member := range members {
 		var chosen *probe
-		index := slices.IndexFunc(answers, func(answer *probe) bool { return answer.node.Target == member.Target })
+		index := slices.IndexFunc(answers, func(answer *probe) bool { return answer.isMeantFor(member) })
 		switch {
 		case index >= 0:
 			chosen = answers[index]

@@ -35,19 +35,19 @@ func (c *Client) SuspendReplacement(ctx context.Context, duration time.Duration)
 	case duration < 0:
 		return Suspension{}, fmt.Errorf("%w: duration is %v, expected at least 0", register.ErrInvalidArgument, duration)
 	case duration == 0:
-		return c.storeSuspension(ctx, directory.Indefinite)
+		return c.storeSuspension(ctx, func(uint64) uint64 { return directory.Indefinite })
 	}
-	return c.storeSuspension(ctx, platform.ReadUnixMicroseconds(c.config.Runtime)+uint64(duration.Microseconds()))
+	return c.storeSuspension(ctx, func(now uint64) uint64 { return now + uint64(duration.Microseconds()) })
 }
 
 // ResumeReplacement ends a suspension, if there is one.
 func (c *Client) ResumeReplacement(ctx context.Context) (Suspension, error) {
-	return c.storeSuspension(ctx, 0)
+	return c.storeSuspension(ctx, func(uint64) uint64 { return 0 })
 }
 
 // storeSuspension needs a quorum of only one group, because maintenance may have stopped others. A spare merges the
 // directories of all members that answer, and does nothing while many are silent.
-func (c *Client) storeSuspension(ctx context.Context, endTime uint64) (Suspension, error) {
+func (c *Client) storeSuspension(ctx context.Context, getEndTime func(now uint64) uint64) (Suspension, error) {
 	s, err := c.probeCluster(ctx, c.getCallTimeout())
 	if err != nil {
 		return Suspension{}, err
@@ -56,7 +56,8 @@ func (c *Client) storeSuspension(ctx context.Context, endTime uint64) (Suspensio
 		return Suspension{}, errNotAdmin
 	}
 	connection, now := s.connection, platform.ReadUnixMicroseconds(c.config.Runtime)
-	_ = connection.MergeDirectory([]directory.Register{connection.Directory().NewSuspensionRegister(now, endTime)})
+	changed := connection.Directory().NewSuspensionRegister(now, getEndTime(now))
+	_ = connection.MergeDirectory([]directory.Register{changed}) // It never fails.
 	groups := connection.Directory().ListLiveGroups()
 	failures := make([]error, len(groups))
 	_ = c.runConcurrently(len(groups), func(index int) error { // No task returns an error.

@@ -88,6 +88,7 @@ func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinato
 		cancel()
 		if err == nil {
 			connected := coordinator.New(client, config)
+			connected.FollowDirectory()
 			b.watches.Store(watch.NewEngine(connected, watch.Config{}))
 			b.connected.Store(connected)
 			b.logger.Info("connected to the cluster")

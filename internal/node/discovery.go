@@ -2,12 +2,12 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -29,7 +29,8 @@ type discoveryState struct {
 	mutex         sync.Mutex
 	announcements map[directory.GroupID][quorum.MemberCount]wire.Announcement
 	// candidates lets concurrent replacements in the node's group see each other.
-	candidates [quorum.MemberCount]wire.Candidate
+	candidates     [quorum.MemberCount]wire.Candidate
+	candidateTimes [quorum.MemberCount]time.Duration
 }
 
 type seedState struct{ isCalling, hasFailed atomic.Bool }
@@ -79,8 +80,8 @@ func (n *Node) handleAnnounce(call controlCall[wire.Announcements, wire.Announce
 	}
 	reply := n.mergeAnnouncements(call.message)
 	reply.Seeds = n.exchangeSeeds(call.message.Seeds)
-	if call.conn.Role() == platform.RoleAdmin && call.message.Group == call.snapshot.Target.Group {
-		reply.Candidates = n.discovery.mergeCandidates(call.message.Candidates)
+	if call.message.Candidates != reply.Candidates && call.message.Group == call.snapshot.Target.Group {
+		reply.Candidates = n.discovery.mergeCandidates(call.message.Candidates, n.config.Runtime.Now())
 	}
 	if call.message.Reserved == reply.Reserved || call.message.Group != call.snapshot.Target.Group {
 		return call.respond(reply, nil)
@@ -93,18 +94,31 @@ func (n *Node) handleAnnounce(call controlCall[wire.Announcements, wire.Announce
 
 // mergeCandidates records received, and returns the latest candidate for each member.
 func (s *discoveryState) mergeCandidates(
-	received [quorum.MemberCount]wire.Candidate,
+	received [quorum.MemberCount]wire.Candidate, now time.Duration,
 ) [quorum.MemberCount]wire.Candidate {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, candidate := range received {
 		if candidate.Address != "" && !candidate.IsWithdrawn {
-			s.candidates[index] = candidate
+			s.candidates[index], s.candidateTimes[index] = candidate, now
 		} else if candidate.Member == s.candidates[index].Member {
 			s.candidates[index] = wire.Candidate{}
 		}
 	}
 	return s.candidates
+}
+
+// listCommandClaims returns the recent candidates that can still supersede a member of view. Every spare yields to them.
+func (s *discoveryState) listCommandClaims(view quorum.View, now time.Duration) (claims []wire.Claim) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, candidate := range s.candidates {
+		if candidate.Address != "" && !candidate.ReplacedIncarnation.Less(view[index]) &&
+			now-s.candidateTimes[index] < commandClaimLifetime {
+			claims = append(claims, wire.Claim{Address: candidate.Address, Priority: math.MaxUint32})
+		}
+	}
+	return claims
 }
 
 // startAnnouncements exchanges announcements with the peers in the background. It includes the seeds only if the node's

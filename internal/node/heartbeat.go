@@ -11,6 +11,7 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -36,6 +37,32 @@ type peerState struct {
 	// Silence does not count from the contact itself, because idle members have none for longer than a grace period.
 	silenceStartTime atomic.Int64
 	hasContact       atomic.Bool
+	// unanswered is nil unless the latest heartbeat has failed. Unlike silenceStartTime, it ignores the probes of nodes
+	// that do not serve, because a replaced node keeps sending them.
+	unanswered atomic.Pointer[unansweredHeartbeat]
+}
+
+// unansweredHeartbeat is the first of the consecutive heartbeats that one incarnation of a peer has not answered.
+type unansweredHeartbeat struct {
+	incarnation register.Tag
+	sendTime    time.Duration
+}
+
+// recordHeartbeatResult notes the error of a heartbeat that was sent to incarnation at sendTime.
+func (p *peerState) recordHeartbeatResult(err error, incarnation register.Tag, sendTime time.Duration) {
+	if first := p.unanswered.Load(); err == nil {
+		p.unanswered.Store(nil)
+	} else if first == nil || first.incarnation != incarnation {
+		p.unanswered.Store(&unansweredHeartbeat{incarnation, sendTime})
+	}
+}
+
+// getUnansweredDuration returns the time for which incarnation of the peer has answered no heartbeat (R35).
+func (p *peerState) getUnansweredDuration(incarnation register.Tag, now time.Duration) time.Duration {
+	if first := p.unanswered.Load(); first != nil && first.incarnation == incarnation {
+		return now - first.sendTime
+	}
+	return 0
 }
 
 // recordContact notes a probe or a probe reply from the peer.
@@ -118,8 +145,10 @@ func (n *Node) sendHeartbeat(memberIndex int) error {
 		request.Clock = platform.ReadUnixMicroseconds(n.config.Runtime)
 	}
 	n.peers[memberIndex].agreed.Store(nil)
-	n.peers[memberIndex].silenceStartTime.CompareAndSwap(0, int64(n.config.Runtime.Now()))
+	sendTime := n.config.Runtime.Now()
+	n.peers[memberIndex].silenceStartTime.CompareAndSwap(0, int64(sendTime))
 	reply, err := rpc.Call(endpoint, wire.Probe, request, nil)
+	n.peers[memberIndex].recordHeartbeatResult(err, current.Group.View[memberIndex], sendTime)
 	hasPredecessor := len(current.Metadata.Manifest.Ancestry.Predecessors) > 0
 	if errors.Is(err, wire.StatusUninitialized) || (hasPredecessor && errors.Is(err, wire.StatusWrongTarget)) {
 		return n.invitePeer(endpoint)
@@ -172,6 +201,7 @@ func (n *Node) invitePeer(endpoint rpc.Endpoint) error {
 // observePeer processes the heartbeat of a serving peer.
 func (n *Node) observePeer(memberIndex int, progress wire.Progress, tableDigest uint64, failure string) {
 	n.peers[memberIndex].failure.Store(&failure)
+	n.peers[memberIndex].unanswered.Store(nil)
 	n.peers[memberIndex].lastServingTime.Store(int64(n.config.Runtime.Now()))
 	n.replica.ObserveProgress(memberIndex, progress)
 	if n.Snapshot().State != wire.StateServing {

@@ -30,6 +30,12 @@ func (j *pendingJoin) getTarget() wire.Target {
 	return wire.Target{Cluster: j.directory.Manifest.ClusterID, Group: j.Group.ID(), MemberIndex: j.MemberIndex}
 }
 
+// assignMember makes next the metadata of the member that j names.
+func (j *pendingJoin) assignMember(next *replica.Metadata) {
+	next.Manifest, next.Secret = j.directory.Manifest, j.Secret
+	next.Group, next.MemberIndex = j.Group, j.MemberIndex
+}
+
 // isRepetition reports whether j gives a node at address, in the state current, no authority that it lacks.
 func (j *pendingJoin) isRepetition(current *replica.Snapshot, address string) bool {
 	isExtension := current.MayReplace && current.Metadata.ReplacedIncarnation.Less(j.ReplacedIncarnation)
@@ -97,7 +103,10 @@ func (n *Node) runLifecycle() {
 	if err := n.replica.FinishAdoption(); err != nil {
 		n.config.Logger.Error("adoption of the successor failed", "error", err)
 	}
-	config := n.newRecoveryConfig()
+	if n.Snapshot().Metadata.IsCopying {
+		n.discardCopy("the node has restarted")
+	}
+	config, isRetirementLogged := n.newRecoveryConfig(), false
 	for timeout := time.Duration(0); !n.isClosed.Load(); {
 		changes := n.changes.Take(timeout)
 		if timeout == platform.NoTimeout {
@@ -111,7 +120,17 @@ func (n *Node) runLifecycle() {
 			n.pendingChangeCount.Add(-1)
 			change.done(err)
 		}
-		if n.getState(n.Snapshot()) != wire.StateRecovering || n.isClosed.Load() {
+		n.discardIfVoid()
+		current := n.Snapshot()
+		if current.Metadata.IsCopying && !n.restart.isPending.Load() && !config.IsInterrupted() {
+			timeout = n.continueCopy(config.IsInterrupted)
+			continue
+		}
+		if current.State == wire.StateRetired && !current.Metadata.IsSpare && !isRetirementLogged {
+			isRetirementLogged = true
+			n.logRetirement(current)
+		}
+		if n.getState(current) != wire.StateRecovering || n.isClosed.Load() {
 			timeout = platform.NoTimeout
 			continue
 		}
@@ -123,11 +142,25 @@ func (n *Node) runLifecycle() {
 	}
 }
 
+// logRetirement tells the operator of a returning node why it does not serve.
+func (n *Node) logRetirement(current *replica.Snapshot) {
+	logger := n.config.Logger.With("group", current.Target.Group, "member_address", current.GetRecordedAddress())
+	message := "another node is this member"
+	if joinTime := directory.GetSpareJoinTime(current.Group.View[current.Target.MemberIndex]); joinTime != 0 {
+		message = "a spare has replaced this node while it was silent"
+		logger = logger.With("replaced_at", time.UnixMicro(int64(joinTime)).UTC())
+	}
+	logger.Warn(message + "; the node keeps its records and serves none, " +
+		"and can be used again once its data directory has been deleted")
+}
+
 // applyJoin applies R20.
 func (n *Node) applyJoin(join *pendingJoin) (err error) {
 	current, target, owner := n.Snapshot(), join.getTarget(), n.replica.GetSegmentOwner()
 	ancestry, isUninitialized := join.directory.Manifest.Ancestry, current.State == wire.StateUninitialized
 	switch {
+	case join.SpareStep != "" || current.Metadata.IsCopying:
+		return n.applySpareJoin(join)
 	case (isUninitialized || join.Ballot != 0) && join.StartID != 0 && join.StartID != n.startID:
 		return errRestarted
 	case ancestry.Succeeds(current.Target.Cluster) || (isUninitialized && ancestry.Succeeds(owner.Cluster)):
@@ -143,8 +176,7 @@ func (n *Node) applyJoin(join *pendingJoin) (err error) {
 		return n.adoptSuccessor(join)
 	case isUninitialized:
 		err = n.replica.UpdateMetadata(func(next *replica.Metadata) {
-			next.Manifest, next.Secret = join.directory.Manifest, join.Secret
-			next.Group, next.MemberIndex = join.Group, join.MemberIndex
+			join.assignMember(next)
 			if join.Replace {
 				n.markReplacing(next, join)
 			} else if join.Group.Founders[join.MemberIndex].ID == next.NodeID {
@@ -179,9 +211,13 @@ func (n *Node) markReplacing(next *replica.Metadata, join *pendingJoin) {
 func (n *Node) logJoin(join *pendingJoin, err error) {
 	target := join.getTarget()
 	logger := n.config.Logger.With("cluster", target.Cluster, "group", target.Group, "member_index", target.MemberIndex,
-		"is_replacement", join.Replace)
+		"is_replacement", join.Replace || join.SpareStep != "")
 	if err != nil {
 		logger.Warn("join refused", "error", err)
+		return
+	}
+	if join.SpareStep == wire.SpareStepCopy {
+		logger.Info("copying the records of a group")
 		return
 	}
 	logger.Info("joined group")

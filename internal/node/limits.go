@@ -44,6 +44,19 @@ const (
 	maxPendingChanges  = 16
 )
 
+// Spares.
+const (
+	// maxSpareCount reports of wire.MaxSpareTextBytes fit into the 128 KiB of a status. Further spares wait.
+	maxSpareCount = 64
+	// maxSpareLifetime is well above the lifetime that a spare requests, 17 s.
+	maxSpareLifetime = time.Minute
+	// commandClaimLifetime is the default time for which a command tries to reach the node that it has announced.
+	commandClaimLifetime = 10 * time.Second
+	// A spare has caught up after a pass of shortCopyPassDuration. It then repeats the pass every copyRefreshInterval.
+	shortCopyPassDuration = 2 * time.Second
+	copyRefreshInterval   = 10 * time.Second
+)
+
 // Heartbeats and gossip.
 const (
 	heartbeatInterval = time.Second

@@ -31,6 +31,8 @@ type Config struct {
 	Address, Zone, Host string
 	// Seeds are nodes of any group, through which the node finds peers whose recorded addresses no longer answer.
 	Seeds []string
+	// IsSpare lets a peer with the role node make the empty node replace a member (R35). It needs Start.
+	IsSpare bool
 	// Version is the release that Status reports.
 	Version string
 	// Supervisor is the nodes command that Status reports.
@@ -81,6 +83,8 @@ type Node struct {
 	finishedStores []*pendingStore
 
 	discovery             discoveryState
+	spares                spareTable
+	copy                  copyState
 	storeLatency          latencyMeter
 	recoveryReceivedBytes atomic.Uint64
 

@@ -156,6 +156,7 @@ func (n *Node) adoptSuccessor(join *pendingJoin) error {
 		if next.Group == (directory.GroupManifest{}) {
 			next.Secret, next.Group, next.MemberIndex = join.Secret, join.Group, join.MemberIndex
 		}
+		next.IsSpare = false // The disk may receive the only copies of records.
 		if join.IsLost {
 			next.Incarnation = join.directory.GetGroup(join.Group.ID()).View[join.MemberIndex]
 			next.IsTrusted, next.IsIntactCopy = false, next.IsTrusted || next.IsIntactCopy
@@ -197,8 +198,13 @@ func (n *Node) eraseIfRemoved() error {
 		return fmt.Errorf("group %v is %v, expected removed", group.ID, group.State)
 	}
 	n.config.Logger.Warn("erasing the data directory", "reason", "its group is removed")
+	n.startErasure()
+	return nil
+}
+
+// startErasure makes the Process replace the Node with an empty one.
+func (n *Node) startErasure() {
 	n.restart.needsErasure.Store(true)
 	n.restart.isPending.Store(true)
 	n.config.onRestart()
-	return nil
 }

@@ -29,6 +29,9 @@ func (n *Node) newRelayLink() *relay.Link {
 		Handler: n, Logger: n.config.Logger,
 		GetIdentity: func() relay.Identity {
 			current := n.Snapshot()
+			if current.Metadata.IsCopying {
+				return relay.Identity{}
+			}
 			return relay.Identity{Target: current.Target, Incarnation: current.Metadata.Incarnation}
 		},
 		GetLogAnnouncement: func() []byte { return n.replica.Store.LogAnnouncement() },

@@ -53,7 +53,7 @@ func (n *Node) HandleClose(conn platform.Conn, _ error) { n.subscriptions.Handle
 func (n *Node) checkTarget(header wire.RequestHeader) error {
 	current := n.Snapshot()
 	needsMembership := header.Target != wire.Target{} ||
-		(header.Kind != wire.GetStatus.Kind && header.Kind != wire.Join.Kind)
+		(header.Kind != wire.GetStatus.Kind && header.Kind != wire.Join.Kind && header.Kind != wire.DiscardCopy.Kind)
 	switch {
 	case needsMembership && current.State == wire.StateUninitialized:
 		return wire.StatusUninitialized.Refuse("it joins a cluster through init, group add or replace")
@@ -93,6 +93,10 @@ func (n *Node) handleRequest(r request, body []byte) error {
 		return handleControl(r, body, wire.Transfer, n.handleTransfer)
 	case wire.Announce.Kind:
 		return handleControl(r, body, wire.Announce, n.handleAnnounce)
+	case wire.AnnounceSpare.Kind:
+		return handleControl(r, body, wire.AnnounceSpare, n.handleAnnounceSpare)
+	case wire.DiscardCopy.Kind:
+		return handleControl(r, body, wire.DiscardCopy, n.handleDiscardCopy)
 	case wire.Forward.Kind:
 		return handleControl(r, body, wire.Forward, n.handleForward)
 	case wire.Move.Kind:

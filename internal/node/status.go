@@ -45,7 +45,7 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 		State: n.getReportedState(current), Supervisor: n.config.Supervisor,
 		Version: n.config.Version, StartID: n.startID,
 		IsTrusted: current.IsTrusted, Incarnation: current.Metadata.Incarnation,
-		HasData:       n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0,
+		HasData:       n.hasData(),
 		GroupManifest: current.Metadata.Group, Failure: n.describeFailure(),
 		ReplacedAddress: current.Metadata.ReplacedAddress, ReplacedHost: current.Metadata.ReplacedHost,
 		RelayPort: n.config.Relay.Port, Seal: current.Metadata.Seal, SupportsRebuild: true, SupportsExpiry: true,
@@ -68,7 +68,11 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 	if store.Damage() != nil {
 		status.RecoveryProgress += stats.CommittedRecordCount // Step 4 of R16 copies every record.
 	}
-	if current.Directory != nil {
+	status.IsSpare = n.config.IsSpare && (current.State == wire.StateUninitialized || current.Metadata.IsSpare)
+	status.Spares, status.Copy = n.spares.listReports(n.config.Runtime.Now()), n.describeCopy(current)
+	if current.Metadata.IsCopying { // Every command may treat it as an empty node.
+		status.Target, status.GroupManifest, status.HasData = wire.Target{}, directory.GroupManifest{}, false
+	} else if current.Directory != nil {
 		status.HighestFloor = current.Directory.GetHighestFloor()
 		ancestry := current.Metadata.Manifest.Ancestry
 		status.Origin, status.Ballot = ancestry.Origin, ancestry.Ballot
@@ -77,6 +81,12 @@ func (n *Node) buildStatus(current *replica.Snapshot) wire.NodeStatus {
 	}
 	status.ServingMemberCount, status.UnusableMemberCount = n.countMembers(status.State, status.Failure)
 	return status
+}
+
+// hasData reports whether the disk has belonged to a group.
+func (n *Node) hasData() bool {
+	stats := n.replica.Store.Table().Stats()
+	return n.replica.GetSegmentOwner() != wire.Target{} || stats.RecordCount+stats.TombstoneCount > 0
 }
 
 // countMembers returns the member counts of the status of a node that has state and failure.

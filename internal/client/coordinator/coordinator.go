@@ -61,6 +61,7 @@ type Coordinator struct {
 	activeLoopCount atomic.Uint32
 	refusedCount    atomic.Uint64
 	knownRoutes     atomic.Pointer[knownRoutes]
+	closeSignal     platform.Signal
 }
 
 // Connect reads the directory from one of config.Seeds.
@@ -83,6 +84,7 @@ func New(client *cluster.Client, config Config) *Coordinator {
 	config.MinLoopCount = min(max(config.MinLoopCount, 1), maxLoopCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Coordinator{config: config, client: client, hasher: client.Directory().Manifest.Hasher}
+	c.closeSignal = config.Runtime.NewSignal()
 	c.routes.Store(new(routingTable).update(client.Directory()))
 	c.activeLoopCount.Store(uint32(config.MinLoopCount))
 	for index := range c.loops {
@@ -173,6 +175,7 @@ func (c *Coordinator) Cancel(call *Call) {
 // Close fails the current and all later operations with register.ErrClosed.
 func (c *Coordinator) Close() {
 	c.client.Pool.Close()
+	c.closeSignal.Notify()
 	for _, current := range c.loops {
 		current.inbox.close()
 	}

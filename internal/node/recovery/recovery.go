@@ -193,7 +193,12 @@ func (a *attempt) persistIncarnation() error {
 // clock to outrank those that peers of release 0.3.0 have not reserved.
 func (a *attempt) newIncarnation() register.Tag {
 	runtime, knownCounter := a.Pool.Runtime, max(a.getStoredCounter(), a.getReservedIncarnation().Counter)
+	var sequence uint64
+	if a.start.Metadata.IsSpare {
+		sequence = directory.SpareSequence
+	}
 	return register.Tag{
+		Sequence: sequence,
 		Counter:  max(knownCounter+1, platform.ReadUnixMicroseconds(runtime)),
 		WriterID: runtime.Random() >> 2 << 1, // The top bit is clear, so that restarts cannot overflow it.
 	}

@@ -131,12 +131,17 @@ func (r *round) isGroupServing() bool {
 // scheduleChunk returns the pause before a chunk that arrived at now is processed. The chunks of all sources share one
 // schedule, so that their work is evenly spaced. The caller holds the mutex.
 func (r *round) scheduleChunk(now time.Duration, chunk wire.TransferReply) (pause time.Duration) {
-	startTime, interval := max(now, r.nextChunkTime), maxChunkInterval
-	if chunk.StoreRate < busyStoreRate {
-		interval = min(interval, pacing.ComputeBackgroundPause(chunk.StoreDelay))
-	}
-	r.nextChunkTime = startTime + interval
+	startTime := max(now, r.nextChunkTime)
+	r.nextChunkTime = startTime + ComputeChunkInterval(chunk)
 	return startTime - now
+}
+
+// ComputeChunkInterval returns the time from chunk to the next one, for a group that serves without the receiver.
+func ComputeChunkInterval(chunk wire.TransferReply) time.Duration {
+	if chunk.StoreRate < busyStoreRate {
+		return min(maxChunkInterval, pacing.ComputeBackgroundPause(chunk.StoreDelay))
+	}
+	return maxChunkInterval
 }
 
 // prefersServingPeers reports whether serving peers are still sending the values. The disk of a peer that does not

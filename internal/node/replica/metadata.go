@@ -33,6 +33,10 @@ type Metadata struct {
 	ReplacedIncarnation register.Tag `json:"replaced_incarnation,omitzero"`
 	// IsSelfAuthorized reports that no command has set IsReplacing, but a damaged disk at a new address.
 	IsSelfAuthorized bool `json:"is_self_authorized,omitempty"`
+	// IsSpare reports that the node has joined as a spare, and that its disk has never been trusted (R35).
+	IsSpare bool `json:"is_spare,omitempty"`
+	// IsCopying reports that such a node is not the member yet. It counts as uninitialized, but has a directory.
+	IsCopying bool `json:"is_copying,omitempty"`
 	// AddressPredecessors are the other members that the directory listed at this node's address when it took
 	// Incarnation. They had left that address.
 	AddressPredecessors []wire.Target `json:"address_predecessors,omitempty"`

@@ -173,6 +173,7 @@ func (r *Replica) publish(update func(next *Snapshot)) (previous, next *Snapshot
 func (r *Replica) UpdateMetadata(update func(next *Metadata)) error {
 	metadata := r.Snapshot().Metadata
 	update(&metadata)
+	metadata.IsSpare = metadata.IsSpare && !metadata.IsTrusted
 	encoded, err := metadata.encode()
 	if err == nil {
 		err = r.Store.SetMetadata(encoded)

@@ -12,7 +12,7 @@ import (
 // Snapshot is an immutable view of a replica's durable identity and directory, and of the state that follows from them.
 type Snapshot struct {
 	Metadata Metadata
-	// Directory is nil in wire.StateUninitialized.
+	// Directory is nil in wire.StateUninitialized, unless Metadata.IsCopying is set.
 	Directory *directory.Directory
 	Group     directory.Group
 	Target    wire.Target
@@ -100,6 +100,8 @@ func (s *Snapshot) derive(address string) {
 	s.MayReplace = s.Metadata.IsReplacing && !s.Metadata.ReplacedIncarnation.Less(s.Group.View[s.Target.MemberIndex])
 	s.NeedsCommand = !s.IsTrusted && !s.MayReplace && s.GetRecordedAddress() != address
 	switch {
+	case s.Metadata.IsCopying:
+		s.State, s.NeedsCommand = wire.StateUninitialized, true
 	case s.Metadata.IsSealed():
 		s.State = wire.StateSealed
 	// A void replacement retires even if it has already chosen a higher incarnation.

@@ -27,3 +27,15 @@ func (d *Directory) GetSuspensionEnd(now uint64) (endTime uint64) {
 	}
 	return 0
 }
+
+// SpareSequence is the sequence of the incarnation with which a spare becomes a member. Restarts keep it. The
+// other incarnations have 0, or the ballot of a rebuild, which is far higher.
+const SpareSequence = 1
+
+// GetSpareJoinTime returns the time in Unix microseconds at which a spare took incarnation, or 0 if none did.
+func GetSpareJoinTime(incarnation register.Tag) uint64 {
+	if incarnation.Sequence != SpareSequence {
+		return 0
+	}
+	return incarnation.Counter
+}

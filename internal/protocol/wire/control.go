@@ -17,7 +17,7 @@ const maxMessageBytes = 128 << 10
 type Message interface {
 	Empty | NodeStatus | ExchangeReply | JoinRequest | ProbeRequest | ProbeReply |
 		TransferRequest | TransferReply | MoveRequest | HotNames | Announcements | ForwardRequest | ForwardReply |
-		RebuildRequest
+		RebuildRequest | SpareAnnouncement | SpareReply
 }
 
 // Method describes one control request. Its body and the body of its reply are:
@@ -37,8 +37,8 @@ var (
 	// ExchangeDirectory merges the request's registers durably, and then returns those that the caller may lack. Both
 	// payloads are encoded by EncodeExchange.
 	ExchangeDirectory = Method[Empty, ExchangeReply]{Kind: 5, Role: platform.RoleClient}
-	// Join makes a node a member (R19, R20). The request payload is encoded by EncodeDirectory. Every mode but the
-	// invitation, which has neither Replace nor Ballot, needs platform.RoleAdmin.
+	// Join makes a node a member (R19, R20). The request payload is encoded by EncodeDirectory. Replace and Ballot need
+	// platform.RoleAdmin. The invitation and the steps of a spare have neither.
 	Join = Method[JoinRequest, Empty]{Kind: 6, Role: platform.RoleNode}
 	// Probe exchanges the state that R17 and R18 need.
 	Probe = Method[ProbeRequest, ProbeReply]{Kind: 7, Role: platform.RoleNode}
@@ -56,6 +56,10 @@ var (
 	Forward = Method[ForwardRequest, ForwardReply]{Kind: 12, Role: platform.RoleNode}
 	// Rebuild performs one RebuildStep (R19). Release 0.4.0 refuses it.
 	Rebuild = Method[RebuildRequest, Empty]{Kind: 32, Role: platform.RoleAdmin}
+	// AnnounceSpare tells a member of a spare, and returns what that needs to decide (R35). Release 0.4.0 refuses it.
+	AnnounceSpare = Method[SpareAnnouncement, SpareReply]{Kind: 48, Role: platform.RoleNode}
+	// DiscardCopy makes a spare that copies empty again. It has no effect on any other node.
+	DiscardCopy = Method[Empty, Empty]{Kind: 49, Role: platform.RoleNode}
 )
 
 // EncodeControl returns the body of a control request or reply.

@@ -106,6 +106,8 @@ type NodeStatus struct {
 
 	// IsSpare reports that the node was started with --spare, and has never served (R35).
 	IsSpare bool `json:"is_spare,omitempty"`
+	// Copy is zero unless such a node copies the records of a group.
+	Copy SpareCopy `json:"copy,omitzero"`
 	// Spares lists the spares that have recently announced themselves to this member, sorted by address.
 	Spares []SpareReport `json:"spares,omitempty"`
 	// IsReplacementSuspended reports that the node's directory suspends automatic replacement.
@@ -154,6 +156,8 @@ type JoinRequest struct {
 	// IsLost makes the node the untrusted member of a lost group, with the incarnation in the request's directory. It
 	// needs Ballot, and also applies to an uninitialized node.
 	IsLost bool `json:"is_lost,omitempty"`
+	// SpareStep is accepted only by a node with NodeStatus.IsSpare. It needs StartID, and excludes the other modes.
+	SpareStep SpareStep `json:"spare_step,omitempty"`
 }
 
 // Progress is what R18 compares to detect a disk that was rolled back.

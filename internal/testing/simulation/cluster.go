@@ -89,18 +89,23 @@ func formatMachineAddress(index int) string { return fmt.Sprintf("node%d:%d", in
 // addMachines starts count nodes with empty disks.
 func (c *cluster) addMachines(count int) []*machine {
 	for range count {
-		address := c.formatMachineAddress(len(c.machines))
-		added := &machine{cluster: c, address: address, disk: newDisk(c.Scheduler, c.config.diskLatency)}
-		c.machines, c.byAddress[added.address] = append(c.machines, added), added
-		if len(c.seeds) < len(c.machines) {
-			c.seeds = append(c.seeds, added.address)
-		}
-		added.start()
+		c.newMachine().start()
 	}
 	return slices.Clip(c.machines[len(c.machines)-count:])
 }
 
 func getZone(machineIndex int) string { return fmt.Sprint("zone-", machineIndex%quorum.MemberCount) }
+
+// newMachine adds a machine with an empty disk, and does not start it.
+func (c *cluster) newMachine() *machine {
+	address := c.formatMachineAddress(len(c.machines))
+	added := &machine{cluster: c, address: address, disk: newDisk(c.Scheduler, c.config.diskLatency)}
+	c.machines, c.byAddress[added.address] = append(c.machines, added), added
+	if len(c.seeds) < len(c.machines) {
+		c.seeds = append(c.seeds, added.address)
+	}
+	return added
+}
 
 func listAddresses(machines []*machine) (addresses []string) {
 	for _, listed := range machines {

@@ -16,6 +16,9 @@ import (
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
 )
 
+// location is where a machine says that it is. Without a host name, it has a host of its own.
+type location struct{ zone, hostName string }
+
 // machine is an address with a disk, on which at most one node runs at a time.
 type machine struct {
 	cluster     *cluster
@@ -25,6 +28,10 @@ type machine struct {
 	limits      spaceLimits
 	// seeds is node.Config.Seeds.
 	seeds []string
+	location
+	// spare is nil unless the node runs with --spare. isReplacing is set while it copies or joins as one.
+	spare       *spare
+	isReplacing bool
 
 	// host is nil while no process runs. node and snapshot are nil until the process has opened its data directory.
 	host     *network.Host
@@ -61,10 +68,11 @@ func (m *machine) start() {
 	config.Storage.MaxDiskBytes = cmp.Or(m.limits.diskBytes, config.Storage.MaxDiskBytes)
 	config.Relay = m.newRelayConfig()
 	m.mountLog(&config.Storage)
+	config.Host = cmp.Or(m.hostName, m.address) // The members of a group may share a relay here.
+	config.Zone, config.IsSpare = m.zone, m.spare != nil
 	if c.config.clientZone != "" {
 		config.Zone = getZone(slices.Index(c.machines, m))
 	}
-	config.Host = m.address // The members of a group may share a relay here.
 	config.Seeds, config.Reclamation = m.seeds, c.config.reclamation
 	if c.config.awaitsEveryPeer {
 		config.RecoveryGracePeriod = platform.NoTimeout
@@ -75,6 +83,7 @@ func (m *machine) start() {
 		switch {
 		case err == nil:
 			host.Listen(m.node)
+			m.startSpare()
 		case errors.Is(err, errInjected), errors.Is(err, syscall.EMFILE):
 			m.crash()
 		default:
@@ -136,6 +145,7 @@ func (m *machine) observeSnapshot() {
 	}
 	c, previous, current := m.cluster, m.snapshot, m.node.Snapshot()
 	m.snapshot = current
+	defer m.observeSpare(current)
 	if current.State == wire.StateUninitialized {
 		if previous != nil && previous.State != wire.StateUninitialized { // The node has erased its disk (R20).
 			m.markDamaged()
@@ -150,7 +160,7 @@ func (m *machine) observeSnapshot() {
 	switch {
 	case current.State == wire.StateServing:
 		m.isDamaged, m.hasServed, m.servedCluster = false, true, current.Target.Cluster
-	case current.IsTrusted || m.isDamaged:
+	case current.IsTrusted || m.isDamaged || current.Metadata.IsSpare:
 	case own.Sequence != 0 && own.Sequence == current.Metadata.Manifest.Ancestry.Ballot &&
 		m.servedCluster != current.Target.Cluster:
 		m.markDamaged() // It is a member of a lost group.

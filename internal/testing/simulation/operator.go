@@ -19,6 +19,7 @@ type operator struct {
 	commands         []*command
 	addedFounders    []*machine
 	replacementCount int
+	spareCount       int
 	// lostGroups may have lost acknowledged writes in a rebuild.
 	lostGroups []directory.GroupID
 }

@@ -51,6 +51,7 @@ type run struct {
 	clockSteps clockSteps
 	operator   operator
 	watches    watchLoad
+	hasSpares  bool
 	isHealed   bool
 	// isOver skips the remaining phases.
 	isOver bool
@@ -79,6 +80,10 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r.watches.isEnabled = seed%watchSeedInterval < 2
 	r.drawNames("driver/")
 	r.drawFaults()
+	r.hasSpares = seed%spareSeedInterval == spareSeedInterval-1
+	if r.hasSpares {
+		r.faults = slices.Concat(r.faults, slices.Repeat(spareFaults, 1+len(r.faults)/10))
+	}
 	return r
 }
 
@@ -185,6 +190,9 @@ func (r *run) formCluster() {
 	}
 	for _, founder := range r.machines {
 		founder.disk.saveImage()
+	}
+	if r.hasSpares {
+		r.injectFault(spareFaults[0])
 	}
 	if r.reclaimProbability > 0 {
 		r.RunFor(firstSampleDelay + r.config.reclamation.MinAge)

@@ -46,13 +46,14 @@ func TestSeedSample(t *testing.T) {
 		relayedFrameCountName, mirrorAnswerCountName, "operation: repeated PutAt", "outcome: superseded",
 		"operation: repeated DeleteAt", "outcome: expired", forwardStepCountName,
 		commandCycleCountName, automaticCycleCountName, logEntryCountName, logRefusalCountName, logReplayCountName, mirrorBankCountName,
+		spareReplacementCountName, discardedCopyCountName, spareFaultCountName,
 	} {
 		if counts[name] == 0 && !t.Failed() {
 			t.Errorf("no seed had the %s", name)
 		}
 	}
 	allFaults := slices.Concat(crashFaults, relayFaults, logFaults, logDamageFaults, evidentDamageFaults,
-		silentDamageFaults, operatorActions, lastingClockFaults, getRebuildActions(), watchActions,
+		silentDamageFaults, operatorActions, lastingClockFaults, getRebuildActions(), watchActions, spareFaults,
 		[]fault{shortClockStep, {name: "interrupted rebuild"}})
 	for _, expected := range allFaults {
 		if counts["fault: "+expected.name] == 0 && !t.Failed() {

@@ -12,11 +12,12 @@ import (
 var frameKindNames = map[wire.Kind]string{
 	wire.KindQuery: "query", wire.KindStore: "store", wire.GetStatus.Kind: "status", wire.GetManifest.Kind: "manifest",
 	wire.ExchangeDirectory.Kind: "exchange", wire.Join.Kind: "join", wire.Probe.Kind: "probe",
-	wire.Transfer.Kind: "transfer",
-	wire.Move.Kind:     "move",
-	wire.Forward.Kind:  "forward",
-	wire.KindWatch:     "watch",
-	wire.KindHostQuery: "host query", wire.KindHostStore: "host store",
+	wire.Transfer.Kind:      "transfer",
+	wire.Move.Kind:          "move",
+	wire.Forward.Kind:       "forward",
+	wire.AnnounceSpare.Kind: "spare",
+	wire.KindWatch:          "watch",
+	wire.KindHostQuery:      "host query", wire.KindHostStore: "host store",
 }
 
 // getFrameKind returns the kind of the request or reply in packet, or 0 if it has no frame. A host frame has the

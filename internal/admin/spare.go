@@ -1,0 +1,314 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Defaults of SpareOptions.
+const (
+	DefaultReplaceAfter    = 10 * time.Minute
+	DefaultReplaceInterval = time.Hour
+)
+
+const (
+	// The interval between two surveys is a quarter of SpareOptions.ReplaceAfter, within these bounds. At the upper
+	// one, a spare costs each member fewer calls than one idle peer does.
+	minSurveyInterval = 100 * time.Millisecond
+	maxSurveyInterval = 5 * time.Second
+	// surveyTimeout is the delay that a powered-off host adds to each survey.
+	surveyTimeout = time.Second
+	// copyPollInterval bounds the delay in noticing that the nodes have caught up.
+	copyPollInterval = 50 * time.Millisecond
+	// maxStartAttemptCount iterations leave the nodes at least 2 s to start before a warning.
+	maxStartAttemptCount = 20
+	// A spare whose steps have failed for maxFailureDuration leaves its claims to others for failureBackoff.
+	maxFailureDuration = 10 * time.Second
+	failureBackoff     = 30 * time.Second
+)
+
+// SpareOptions are the parameters of RunSpare.
+type SpareOptions struct {
+	// Addresses are those that the nodes of the spare advertise. The first identifies the spare.
+	Addresses []string
+	// ReplaceAfter is the time for which three serving members must have had no answer from a member.
+	ReplaceAfter time.Duration
+	// ReplaceInterval is the least time between two automatic replacements in one group.
+	ReplaceInterval time.Duration
+	AllowColocation bool
+	Logger          *slog.Logger
+}
+
+// spare is the state of RunSpare. All of it can be lost: the nodes hold what a restarted spare needs to continue.
+type spare struct {
+	*Client
+	options SpareOptions
+	// connection is nil until a seed has answered.
+	connection *cluster.Client
+	// report and claims are what the next survey announces.
+	report wire.SpareReport
+	claims map[directory.GroupID]wire.Claim
+
+	// outageStartTime is the start of the current wide outage, or 0. Replacement waits until outageEndTime.
+	outageStartTime, outageEndTime time.Duration
+	// copyUseTimes holds the latest time at which a due plan has needed each node.
+	copyUseTimes map[string]time.Duration
+	// failure is the latest error of the steps, which have failed since failureStartTime, unless that is 0.
+	failure                          error
+	failureStartTime, backoffEndTime time.Duration
+	// unreachableCount counts the iterations in which no node of the spare has answered.
+	unreachableCount                  int
+	hasSeedFailure, isRepeatingSurvey bool
+}
+
+// RunSpare makes the empty nodes at options.Addresses replace silent members (R35), until ctx ends or the Client is
+// closed. It needs only the role node. Any number of spares may run, and none of them leads.
+func (c *Client) RunSpare(ctx context.Context, options SpareOptions) {
+	s := &spare{Client: c, options: options, copyUseTimes: make(map[string]time.Duration)}
+	c.pool.IdleTimeout = 3 * maxSurveyInterval
+	for ctx.Err() == nil && !c.pool.IsClosed() {
+		platform.Sleep(c.config.Runtime, s.runIteration(ctx))
+	}
+}
+
+func (s *spare) getSurveyInterval() time.Duration {
+	return min(max(s.options.ReplaceAfter/4, minSurveyInterval), maxSurveyInterval)
+}
+
+// getLifetime returns the time for which an announcement is valid. It covers two lost ones.
+func (s *spare) getLifetime() time.Duration { return 3*s.getSurveyInterval() + 2*surveyTimeout }
+
+// runIteration surveys the cluster, takes the step that follows from that, and returns the time until the next survey.
+func (s *spare) runIteration(ctx context.Context) (delay time.Duration) {
+	nodes, interval := spareNodes(s.probeAddresses(s.options.Addresses)), s.getSurveyInterval()
+	if !slices.ContainsFunc(nodes, func(own *probe) bool { return own.err == nil }) {
+		if s.unreachableCount++; s.unreachableCount == maxStartAttemptCount {
+			s.options.Logger.Warn("spare cannot reach its own nodes; check --advertise", "error", nodes[0].err)
+		}
+		return min(interval, surveyTimeout/2)
+	}
+	// After the last node has joined, one more survey withdraws the announcement and passes on the new addresses.
+	if s.report.NodeCount == 0 && !slices.ContainsFunc(nodes, func(own *probe) bool { return own.node.IsSpare }) {
+		s.claims = nil
+		return maxSurveyInterval
+	}
+	if s.connection == nil {
+		if s.connectToSeeds(ctx, nodes); s.connection == nil {
+			return min(interval, surveyTimeout)
+		}
+	}
+	s.describeNodes(nodes)
+	result := s.surveyMembers()
+	if !result.hasAnswer() {
+		s.connectToSeeds(ctx, nodes)
+	}
+	// Members that know other incarnations are no witnesses, so a second survey gives the better report.
+	s.isRepeatingSurvey = !s.isRepeatingSurvey && result.isOutdated(s.connection.Directory())
+	if s.isRepeatingSurvey {
+		return 0
+	}
+	plan := s.planReplacement(result, nodes)
+	s.discardUnusedCopies(nodes, plan)
+	hasChanged := s.updateAnnouncement(plan)
+	if plan.state == wire.SpareCopying {
+		return s.executePlan(ctx, result, plan)
+	}
+	s.failureStartTime = 0
+	switch {
+	case hasChanged:
+		return copyPollInterval
+	case plan.state == wire.SpareJoining || plan.isDue:
+		return min(interval, surveyTimeout/2)
+	}
+	return min(interval, cmp.Or(plan.remainingDuration, interval))
+}
+
+// spareNodes holds a probe of each node of a spare, in the order of SpareOptions.Addresses.
+type spareNodes []*probe
+
+// listEmpty returns the nodes that can replace a member. The peers of a member invite an empty node at its address.
+func (n spareNodes) listEmpty(current *directory.Directory) spareNodes {
+	return slices.DeleteFunc(slices.Clone(n), func(own *probe) bool {
+		return !own.node.IsSpare || own.node.Address != own.address || !isUnused(current, own)
+	})
+}
+
+// listJoining returns the nodes that have been authorized to supersede a member, and do not serve yet.
+func (n spareNodes) listJoining() spareNodes {
+	return slices.DeleteFunc(slices.Clone(n), func(own *probe) bool {
+		return !own.node.IsSpare || own.node.State != wire.StateRecovering
+	})
+}
+
+// describeNodes updates the part of the report that follows from nodes.
+func (s *spare) describeNodes(nodes spareNodes) {
+	unused := slices.Concat(nodes.listEmpty(s.connection.Directory()), nodes.listJoining())
+	s.report.State = cmp.Or(s.report.State, wire.SpareIdle)
+	s.report.NodeCount, s.report.ReplaceAfter = len(unused), s.options.ReplaceAfter
+	if len(unused) > 0 {
+		s.report.Member, s.report.Version = unused[0].node.Member, unused[0].node.Version
+	}
+	s.report.Address = s.options.Addresses[0]
+}
+
+// connectToSeeds reads the directory from a seed, or from a node of the spare that has become a member.
+func (s *spare) connectToSeeds(ctx context.Context, nodes spareNodes) {
+	seeds := slices.Clone(s.config.Seeds)
+	if index := slices.IndexFunc(nodes, func(own *probe) bool { return own.node.State == wire.StateServing }); index >= 0 {
+		seeds = append(seeds, nodes[index].address)
+	}
+	connection, err := cluster.Connect(ctx, s.pool, seeds)
+	if err != nil && !s.hasSeedFailure {
+		s.options.Logger.Warn("spare cannot read the directory from its seeds, and keeps trying", "error", err)
+	}
+	s.hasSeedFailure = err != nil
+	if err != nil {
+		return
+	}
+	if found := connection.Directory(); s.connection != nil {
+		known := s.connection.Directory().Manifest
+		if found.Manifest.ClusterID == known.ClusterID || known.Ancestry.Succeeds(found.Manifest.ClusterID) {
+			_ = s.connection.MergeRemoteDirectory(found.Manifest.ClusterID, found.Registers()) // It refuses a predecessor's.
+			return
+		}
+	}
+	s.options.Logger.Info("spare has found the cluster", "cluster", connection.Directory().Manifest.ClusterID)
+	connection.SetFollowing(true)
+	s.connection, s.claims = connection, nil
+}
+
+// discardUnusedCopies frees the nodes that copy for a member outside plan. Unless plan needs such a node, it waits for
+// a while, so that one failed survey does not waste a long copy.
+func (s *spare) discardUnusedCopies(nodes spareNodes, plan sparePlan) {
+	now := s.config.Runtime.Now()
+	for _, own := range nodes {
+		index := slices.IndexFunc(plan.joins, func(join MemberReplacement) bool { return join.NewAddress == own.address })
+		isUnused := now-s.copyUseTimes[own.address] >= s.getLifetime()
+		if plan.isDue && index >= 0 {
+			s.copyUseTimes[own.address], isUnused = now, plan.joins[index].member != own.node.Copy.Target
+		}
+		if isUnused && own.node.Copy.Target != (wire.Target{}) {
+			_, _ = rpc.Call(s.getEndpoint(own.address), wire.DiscardCopy, wire.Empty{}, nil) // The next survey repeats it.
+		}
+	}
+}
+
+// executePlan takes the next step of a due plan, beside whose claims no other stands. It returns the time until the
+// next survey.
+func (s *spare) executePlan(ctx context.Context, result *survey, plan sparePlan) (delay time.Duration) {
+	var err error
+	unreachedIndex := slices.IndexFunc(plan.joins, func(join MemberReplacement) bool { return !result.isNodeReached(join) })
+	switch {
+	case unreachedIndex >= 0: // That is also so until a survey has announced the claims.
+		err = fmt.Errorf("the members of group %v do not reach the spare at %s; check its --advertise",
+			plan.joins[unreachedIndex].Group, plan.joins[unreachedIndex].NewAddress)
+	case slices.ContainsFunc(plan.joins, func(join MemberReplacement) bool { return !join.isCaughtUp() }):
+		err = s.continueCopies(ctx, result, plan.joins)
+	default:
+		err = s.startReplacements(ctx, result, plan.joins)
+	}
+	if s.recordFailure(err); err != nil {
+		return min(s.getSurveyInterval(), surveyTimeout/4)
+	}
+	return copyPollInterval
+}
+
+// continueCopies starts the missing copies, and returns when all have caught up or the next survey is due.
+func (s *spare) continueCopies(ctx context.Context, result *survey, joins []MemberReplacement) error {
+	missing := slices.DeleteFunc(slices.Clone(joins), func(join MemberReplacement) bool {
+		return join.node.Copy.Target == join.member
+	})
+	if err := s.sendStep(ctx, result, missing, wire.SpareStepCopy); err != nil {
+		return err
+	}
+	for _, join := range joins {
+		if failure := join.node.Copy.Failure; failure != "" {
+			return fmt.Errorf("the copy to %s fails: %s", join.NewAddress, failure)
+		}
+	}
+	runtime := s.config.Runtime
+	for endTime := runtime.Now() + s.getSurveyInterval(); len(joins) > 0 && runtime.Now() < endTime; {
+		if runProbe(joins[0].NewAddress, s.getEndpoint(joins[0].NewAddress)).node.Copy.IsCaughtUp {
+			joins = joins[1:]
+		} else {
+			platform.Sleep(runtime, copyPollInterval)
+		}
+	}
+	return nil
+}
+
+// startReplacements authorizes the nodes of joins as the replace command does. They then run R16 by themselves.
+func (s *spare) startReplacements(ctx context.Context, result *survey, joins []MemberReplacement) error {
+	if err := s.announceCandidates(ctx, &result.probeRound, joins, s.options.AllowColocation); err != nil {
+		return err
+	}
+	for _, join := range joins {
+		s.options.Logger.Warn("spare replaces a silent member",
+			"group", join.Group, "old_address", join.OldAddress, "new_address", join.NewAddress)
+	}
+	return s.sendStep(ctx, result, joins, wire.SpareStepReplace)
+}
+
+// sendStep covers only the incarnations that the survey has found silent, and the processes that it has probed.
+func (s *spare) sendStep(ctx context.Context, result *survey, joins []MemberReplacement, step wire.SpareStep) error {
+	requests := make([]wire.JoinRequest, len(joins))
+	for index, join := range joins {
+		request := join.newJoinRequest(result.directory, result.listServing(join.Group)[0].Status)
+		request.Replace, request.SpareStep, request.StartID = false, step, join.node.StartID
+		requests[index] = request
+	}
+	return s.sendJoins(ctx, result.directory, joins, requests)
+}
+
+func (r MemberReplacement) isCaughtUp() bool {
+	return r.node.Copy.Target == r.member && r.node.Copy.IsCaughtUp
+}
+
+// recordFailure notes the result of a step, which is nil after a success.
+func (s *spare) recordFailure(err error) {
+	switch now := s.config.Runtime.Now(); {
+	case err == nil:
+		s.failureStartTime = 0
+	case s.failureStartTime == 0:
+		s.failureStartTime = now
+	case now-s.failureStartTime >= maxFailureDuration:
+		s.failure, s.failureStartTime, s.backoffEndTime = err, 0, now+failureBackoff
+	}
+}
+
+// updateAnnouncement describes plan in the next survey, and reports whether that changes more than its details.
+func (s *spare) updateAnnouncement(plan sparePlan) (hasChanged bool) {
+	previous, report := s.report, &s.report
+	report.State, report.Reason, report.Detail = plan.state, plan.wait.reason, ""
+	report.SilentHost, report.SilentMemberCount = truncateText(plan.host, maxHostTextBytes), plan.silentCount
+	detailBytes := wire.MaxSpareTextBytes - report.CountTextBytes()
+	report.Detail = truncateText(strings.ReplaceAll(plan.wait.detail, "\n", "; "), detailBytes)
+	hasChanged = previous.State != report.State || previous.Reason != report.Reason ||
+		previous.SilentHost != report.SilentHost
+	if hasChanged {
+		s.options.Logger.Info("spare is "+string(report.State), "silent_host", report.SilentHost,
+			"silent_member_count", report.SilentMemberCount, "reason", report.Reason, "detail", report.Detail)
+	}
+	hasChanged = hasChanged || !maps.Equal(s.claims, plan.claims)
+	s.claims = plan.claims
+	return hasChanged
+}
+
+// maxHostTextBytes is the longest DNS name.
+const maxHostTextBytes = 255
+
+func truncateText(text string, maxBytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), max(maxBytes, 0))], "")
+}

@@ -1,0 +1,342 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// This file holds the decisions of R35. It performs no I/O.
+
+// maxSilenceSkew bounds the difference between the silences of members that have stopped together. Idle members
+// exchange a heartbeat every 4 s, and a call takes up to 2 s to fail.
+const maxSilenceSkew = 6 * time.Second
+
+// The parts of wire.Claim.Priority, in ascending order of weight. The lower bits prefer the spare with fewer nodes.
+const (
+	prioritySameZone uint32 = 1 << (16 + iota)
+	priorityWholeHost
+	priorityDue
+	priorityCopying
+	priorityJoined
+)
+
+// spareWait says why a spare takes no step. It is zero if nothing prevents one.
+type spareWait struct {
+	reason wire.WaitReason
+	detail string
+}
+
+func newWait(reason wire.WaitReason, format string, arguments ...any) spareWait {
+	return spareWait{reason, fmt.Sprintf(format, arguments...)}
+}
+
+// sparePlan is what a spare does about the silent members of one host.
+type sparePlan struct {
+	state       wire.SpareState
+	host        string
+	silentCount int
+	// joins are the replacements that the spare claims. They may have to wait.
+	joins  []MemberReplacement
+	claims map[directory.GroupID]wire.Claim
+	// isDue reports that all members of joins have been silent for long enough. Otherwise remainingDuration may be set.
+	isDue             bool
+	remainingDuration time.Duration
+	wait              spareWait
+}
+
+// silentHost lists the members of one host that do not answer the spare, in descending order of silence.
+type silentHost struct {
+	name    string
+	members []silentMember
+	// isWhole reports that the host has no other member.
+	isWhole bool
+}
+
+type silentMember struct {
+	memberEntry
+	silence time.Duration
+}
+
+// listSilentHosts omits the members that joining nodes are about to supersede. The longest silence is first.
+func (s *survey) listSilentHosts(joining spareNodes) (hosts []silentHost) {
+	memberCounts, indexByName := make(map[string]int), make(map[string]int)
+	for _, member := range s.members {
+		name, reply := getHost(member.Member), s.replies[member.Target]
+		isTaken := slices.ContainsFunc(joining, func(own *probe) bool { return own.node.Target == member.Target })
+		if isTaken {
+			continue
+		}
+		if memberCounts[name]++; !reply.isSilent() {
+			continue
+		}
+		if _, isListed := indexByName[name]; !isListed {
+			indexByName[name], hosts = len(hosts), append(hosts, silentHost{name: name})
+		}
+		host := &hosts[indexByName[name]]
+		host.members = append(host.members, silentMember{member, s.getSilence(member.Target)})
+	}
+	for index, host := range hosts {
+		hosts[index].isWhole = len(host.members) == memberCounts[host.name]
+	}
+	slices.SortStableFunc(hosts, func(a, b silentHost) int { return cmp.Compare(b.getSilence(), a.getSilence()) })
+	return hosts
+}
+
+// getSilence returns the longest silence of a member.
+func (h silentHost) getSilence() (longest time.Duration) {
+	for _, member := range h.members {
+		longest = max(longest, member.silence)
+	}
+	return longest
+}
+
+// describeWideOutage returns "" unless so much is silent that the cause is unlikely to be a broken machine.
+func describeWideOutage(hosts []silentHost, memberCount int) string {
+	silentCount, hostByZone := 0, make(map[string]string)
+	for _, host := range hosts {
+		silentCount += len(host.members)
+		for _, member := range host.members {
+			if other, isListed := hostByZone[member.Zone]; isListed && member.Zone != "" && other != host.name {
+				return fmt.Sprintf("the hosts %q and %q of zone %q are silent", other, host.name, member.Zone)
+			}
+			hostByZone[member.Zone] = host.name
+		}
+	}
+	isOneHost := len(hosts) == 1 && hosts[0].isWhole && silentCount < memberCount
+	if 4*silentCount > memberCount && !isOneHost {
+		return fmt.Sprintf("%d of %d members are silent, which is over a quarter", silentCount, memberCount)
+	}
+	return ""
+}
+
+// checkWideOutage also waits after an outage, for as long as it has lasted, because its hosts return one by one.
+func (s *spare) checkWideOutage(result *survey, hosts []silentHost) spareWait {
+	now := s.config.Runtime.Now()
+	if outage := describeWideOutage(hosts, len(result.members)); outage != "" {
+		s.outageStartTime = cmp.Or(s.outageStartTime, now)
+		s.outageEndTime = max(s.outageEndTime, now+min(now-s.outageStartTime, s.options.ReplaceAfter))
+		return newWait(wire.WaitWideOutage, "%s; use replace for a host that will not return", outage)
+	}
+	if s.outageStartTime = 0; now < s.outageEndTime {
+		return newWait(wire.WaitWideOutage, "a wide outage has just ended, and the remaining hosts have %v to return",
+			roundDuration(s.outageEndTime-now))
+	}
+	return spareWait{}
+}
+
+// checkCluster returns what prevents every replacement.
+func (s *spare) checkCluster(result *survey, hosts []silentHost) spareWait {
+	outage := s.checkWideOutage(result, hosts)
+	if address, isFound := result.findRefusal(wire.StatusNotServing); isFound {
+		return newWait(wire.WaitRebuild, "%s is sealed by a run of group recover", address)
+	}
+	if address, isFound := result.findRefusal(wire.StatusRefused); isFound {
+		return newWait(wire.WaitEarlierRelease, "%s runs release 0.4.0 or earlier; upgrade it, or use replace", address)
+	}
+	switch suspension := s.getSuspension(s.connection.Directory()); {
+	case suspension.IsSuspended && suspension.EndTime.IsZero():
+		return newWait(wire.WaitSuspended, "replacement is suspended")
+	case suspension.IsSuspended:
+		return newWait(wire.WaitSuspended, "replacement is suspended until %s", suspension.EndTime.Format(time.RFC3339))
+	case outage.reason == "" && s.config.Runtime.Now() < s.backoffEndTime:
+		return newWait(wire.WaitFailure, "%v", s.failure)
+	}
+	return outage
+}
+
+// planReplacement returns the plan for the host with the longest silence that the spare can replace.
+func (s *spare) planReplacement(result *survey, nodes spareNodes) (plan sparePlan) {
+	joining := nodes.listJoining()
+	hosts := result.listSilentHosts(joining)
+	wait := s.checkCluster(result, hosts)
+	for index, host := range hosts {
+		next := sparePlan{host: host.name, silentCount: len(host.members), wait: wait}
+		if wait.reason == "" {
+			s.planHost(&next, result, host, nodes)
+		}
+		if index == 0 || len(next.joins) > 0 {
+			plan = next
+		}
+		if len(next.joins) > 0 {
+			break
+		}
+	}
+	switch {
+	case plan.isDue && plan.wait.reason == "":
+		plan.state = wire.SpareCopying
+	case len(joining) > 0:
+		plan.state = wire.SpareJoining
+		plan.host, plan.silentCount = joining[0].node.ReplacedHost, len(joining)
+	case len(hosts) > 0:
+		plan.state = wire.SpareWaiting
+	default:
+		plan.state = wire.SpareIdle
+	}
+	for _, own := range joining { // Once the directory has its incarnation, that delays the next replacement.
+		if _, isMember := findMember(result.directory, own.address); !isMember {
+			plan.addClaim(s, own.node.Group, &own.node, priorityJoined)
+		}
+	}
+	return plan
+}
+
+func (p *sparePlan) addClaim(s *spare, group directory.GroupID, node *wire.NodeStatus, priority uint32) {
+	if p.claims == nil {
+		p.claims = make(map[directory.GroupID]wire.Claim)
+	}
+	p.claims[group] = wire.Claim{
+		Address: node.Address, StartID: node.StartID, Priority: priority, Spare: s.options.Addresses[0],
+	}
+}
+
+// planHost completes plan for host. A spare with one node takes any one member, and a larger one all or none, so that
+// the groups of the host stay on the same five hosts.
+func (s *spare) planHost(plan *sparePlan, result *survey, host silentHost, nodes spareNodes) {
+	var members []silentMember
+	for _, member := range host.members {
+		if wait := s.checkGroup(result, member, nodes); wait.reason != "" {
+			plan.wait = cmp.Or(plan.wait, wait)
+		} else {
+			members = append(members, member)
+		}
+	}
+	// A member that has stopped long after the others does not delay them.
+	longest := silentHost{members: members}.getSilence()
+	members = slices.DeleteFunc(members, func(member silentMember) bool { return member.silence < longest-maxSilenceSkew })
+	empty := nodes.listEmpty(result.directory)
+	switch {
+	case len(members) == 0:
+	case len(empty) == 0 || (len(nodes) > 1 && len(empty) < len(host.members)):
+		plan.wait = newWait(wire.WaitCapacity, "the host %q has %d silent members, and the spare %d empty nodes",
+			host.name, len(host.members), len(empty))
+	case len(nodes) > 1:
+		s.planMembers(plan, result, members, nodes)
+	default:
+		if index := slices.IndexFunc(members, func(member silentMember) bool {
+			return member.Target == empty[0].node.Copy.Target
+		}); index > 0 {
+			members[0], members[index] = members[index], members[0]
+		}
+		for index := 0; index < len(members) && len(plan.joins) == 0; index++ {
+			s.planMembers(plan, result, members[index:index+1], nodes)
+		}
+	}
+}
+
+// checkGroup returns what prevents every spare from replacing member.
+func (s *spare) checkGroup(result *survey, member silentMember, nodes spareNodes) spareWait {
+	if servingCount := len(result.listServing(member.Group)); servingCount < quorum.Size {
+		return newWait(wire.WaitNoQuorum, "%d serving members of group %v answer the spare, and it needs %d",
+			servingCount, member.Group, quorum.Size)
+	}
+	group, now := result.directory.GetGroup(member.Group), platform.ReadUnixMicroseconds(s.config.Runtime)
+	for memberIndex, incarnation := range group.View {
+		joinTime := directory.GetSpareJoinTime(incarnation)
+		// The clock of that spare may have been ahead.
+		age := time.Duration(min(max(now, joinTime)-min(now, joinTime), maxAgeMicroseconds)) * time.Microsecond
+		// The members of one host are one replacement, even if a restart of the spare has divided it.
+		isSameReplacement := age < member.silence && slices.ContainsFunc(nodes, func(own *probe) bool {
+			return own.address == group.Members[memberIndex].Address && own.node.ReplacedHost == member.Host
+		})
+		if joinTime != 0 && age < s.options.ReplaceInterval && !isSameReplacement {
+			return newWait(wire.WaitInterval, "the spare %s joined group %v %v ago, and --replace-interval is %v",
+				group.Members[memberIndex].Address, member.Group, roundDuration(age), s.options.ReplaceInterval)
+		}
+	}
+	return spareWait{}
+}
+
+// maxAgeMicroseconds is the longest time.Duration.
+const maxAgeMicroseconds = uint64(platform.NoTimeout / time.Microsecond)
+
+// planMembers makes plan replace members, or else sets its reason and leaves it without joins.
+func (s *spare) planMembers(plan *sparePlan, result *survey, members []silentMember, nodes spareNodes) {
+	entries, shortest := make([]memberEntry, len(members)), members[0].silence
+	for index, member := range members {
+		entries[index], shortest = member.memberEntry, min(shortest, member.silence)
+	}
+	empty := nodes.listEmpty(result.directory)
+	joins, _ := pairMembers(result.directory, entries, empty) // The caller has counted the nodes.
+	if plan.wait = s.checkNodes(result, joins); plan.wait.reason != "" {
+		return
+	}
+	isDue := shortest >= s.options.ReplaceAfter
+	priority := prioritySameZone - 1 - uint32(len(empty))
+	for _, part := range []struct {
+		bit   uint32
+		isSet bool
+	}{
+		{prioritySameZone, joins[0].node.Zone == members[0].Zone},
+		{priorityWholeHost, len(empty) >= plan.silentCount},
+		{priorityDue, isDue},
+		{priorityCopying, isDue && joins[0].node.Copy.Target == joins[0].member},
+		{priorityJoined, isDue && slices.ContainsFunc(nodes, func(own *probe) bool {
+			return isInitialized(own.node) && own.node.ReplacedHost == members[0].Host
+		})},
+	} {
+		if part.isSet {
+			priority |= part.bit
+		}
+	}
+	other, hasOther := s.findOtherClaim(result, joins)
+	if hasOther {
+		plan.wait = newWait(wire.WaitOtherCandidate, "%s is about to join one of the same groups", other.Address)
+		if other.Outranks(wire.Claim{Priority: priority, Spare: s.options.Addresses[0]}) {
+			return
+		}
+	}
+	plan.joins, plan.isDue = joins, isDue
+	for _, join := range joins {
+		plan.addClaim(s, join.Group, join.node, priority)
+	}
+	if !isDue {
+		plan.remainingDuration = s.options.ReplaceAfter - shortest
+		plan.wait = newWait(wire.WaitNotDue, "its peers have had no answer for %v, and --replace-after is %v",
+			roundDuration(shortest), s.options.ReplaceAfter)
+	}
+}
+
+// checkNodes applies the checks of the replace command to joins.
+func (s *spare) checkNodes(result *survey, joins []MemberReplacement) spareWait {
+	candidates := getCandidates(result.directory, joins)
+	for _, join := range joins {
+		err := result.checkCandidates(result.directory.GetGroup(join.Group), candidates[join.Group], nil)
+		if err != nil && !s.options.AllowColocation {
+			return spareWait{wire.WaitColocation, err.Error()}
+		}
+		var peers []wire.NodeStatus
+		for _, peer := range result.listServing(join.Group) {
+			peers = append(peers, peer.Status)
+		}
+		if err := checkCapacity(*join.node, peers); err != nil {
+			return spareWait{wire.WaitCapacity, err.Error()}
+		}
+	}
+	return spareWait{}
+}
+
+// findOtherClaim returns the highest claim of another spare or of a command on a group of joins.
+func (s *spare) findOtherClaim(result *survey, joins []MemberReplacement) (highest wire.Claim, isFound bool) {
+	for _, join := range joins {
+		for _, claim := range result.listClaims(join.Group) {
+			if !slices.Contains(s.options.Addresses, claim.Address) && (!isFound || claim.Outranks(highest)) {
+				highest, isFound = claim, true
+			}
+		}
+	}
+	return highest, isFound
+}
+
+func roundDuration(duration time.Duration) time.Duration {
+	if duration < 10*time.Second {
+		return duration.Round(100 * time.Millisecond)
+	}
+	return duration.Round(time.Second)
+}
