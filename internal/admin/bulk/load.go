@@ -24,6 +24,9 @@ type LoadOptions struct {
 	// That includes the name of a tombstone of the source that holds a value, and a name below its timestamp.
 	// It excludes the name of a value whose deadline has passed.
 	OnConflict func(name string)
+
+	// deletesNames qualifies Overwrite.
+	deletesNames bool
 }
 
 // LoadResult counts the records that Load has finished, apart from tombstones.
@@ -52,6 +55,14 @@ func Load(
 		return l.result, fmt.Errorf("stopped after %d records: %w", l.result.StoredCount+l.result.ConflictCount, err)
 	}
 	return l.result, nil
+}
+
+// Delete deletes the names of source at the pace of Load, and returns their number.
+func Delete(
+	ctx context.Context, cluster *coordinator.Coordinator, source Source, onProgress func(float64),
+) (nameCount int64, err error) {
+	result, err := Load(ctx, cluster, source, LoadOptions{Overwrite: true, deletesNames: true}, onProgress)
+	return result.StoredCount, err
 }
 
 // loadBatch is one call with the memory of its values.
@@ -111,6 +122,8 @@ func (l *loader) addRecord(ctx context.Context, record Record) error {
 	operation := l.newRestore(string(name), slices.Clip(batch.values[len(batch.values)-len(value):]),
 		abd.ExpireAt(record.Deadline))
 	switch {
+	case l.deletesNames:
+		operation.Kind = coordinator.KindDelete
 	case l.Overwrite:
 		operation.Kind = coordinator.KindPut
 	case record.IsTombstone || record.Timestamp != 0:
@@ -227,7 +240,7 @@ func (l *loader) countResults(operations []coordinator.Operation) error {
 			l.OnConflict(operation.Name)
 		}
 		switch {
-		case !operation.Kind.HasInputValue(): // The record is a tombstone.
+		case !operation.Kind.HasInputValue() && !l.deletesNames: // The record is a tombstone.
 		case isConflict:
 			l.result.ConflictCount++
 		default:

@@ -28,14 +28,21 @@ type Page struct {
 
 // ReadPages iterates over the names that begin with prefix, each read linearizably (R5). An error ends the iteration.
 func ReadPages(ctx context.Context, source *coordinator.Coordinator, prefix string) iter.Seq2[Page, error] {
+	return ReadListing(ctx, source, wire.TransferRequest{Prefix: []byte(prefix)})
+}
+
+// ReadListing is ReadPages for the Prefix of listing, which may also have OmitValues.
+func ReadListing(
+	ctx context.Context, source *coordinator.Coordinator, listing wire.TransferRequest,
+) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		tasks, ctx := errgroup.WithContext(ctx)
 		pages := make(chan Page)
-		matching := source.Hasher().GetPrefixRange([]byte(prefix))
+		matching := source.Hasher().GetPrefixRange(listing.Prefix)
 		hashesPerRange := (matching.Last-matching.First)/rangeCount + 1
 		for index := range uint64(rangeCount) {
-			request := wire.TransferRequest{Prefix: []byte(prefix)}
+			request := listing
 			firstHash := matching.First + index*hashesPerRange
 			request.Hashes = register.HashRange{First: firstHash, Last: firstHash + hashesPerRange - 1}
 			tasks.Go(func() error { return readRange(ctx, source, request, pages) })
