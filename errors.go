@@ -13,8 +13,11 @@ var (
 	// ErrOverloaded reports that the Client's queue was full. That queue shrinks while the calls for a congested group
 	// time out. A write was not applied.
 	ErrOverloaded = register.ErrOverloaded
-	// ErrNoSpace reports that the write would add data to a group at its memory or disk limit. It was not applied.
+	// ErrNoSpace reports that the write would add a name, or a much larger value, to a group at its memory or disk
+	// limit. It was not applied.
 	ErrNoSpace = register.ErrNoSpace
+	// ErrQuotaExceeded reports the same for a prefix that has reached its quota. Such an error also matches ErrNoSpace.
+	ErrQuotaExceeded = register.ErrQuotaExceeded
 	// ErrInvalidArgument reports a name, value, request or Config outside the limits.
 	ErrInvalidArgument = register.ErrInvalidArgument
 	// ErrSuperseded reports that a PutAt or DeleteAt changed nothing, because the name holds a later version.

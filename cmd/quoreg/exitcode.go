@@ -17,6 +17,7 @@ const (
 	exitUnknownOutcome = 5
 	exitSuperseded     = 6
 	exitExpired        = 7
+	exitQuotaExceeded  = 8
 )
 
 // usageError is a mistake in the flags or arguments.
@@ -43,6 +44,8 @@ func getExitCode(err error) int {
 		return exitSuperseded
 	case errors.Is(err, register.ErrExpired):
 		return exitExpired
+	case errors.Is(err, register.ErrQuotaExceeded):
+		return exitQuotaExceeded
 	}
 	return exitFailure
 }

@@ -110,6 +110,8 @@ func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []
 		code = "OVERLOADED "
 	case errors.Is(err, register.ErrExpired):
 		code = "EXPIRED "
+	case errors.Is(err, register.ErrQuotaExceeded):
+		code = "QUOTA "
 	}
 	return resp.AppendError(buffer, code+err.Error()+suffix)
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // LayoutVersion changes with the layout, because a supervisor can restart a node from another executable.
-const LayoutVersion = 3
+const LayoutVersion = 4
 
 // Address is what a Reader needs to find a mirror.
 type Address struct {
@@ -51,6 +51,8 @@ type header struct {
 	counts  [sessionCount]answerCounts
 	shards  [directory.MaxShardCount]shardState
 	samples [maxSampleCount]sample
+	// quotaPrefixes has settings.quotaCount elements in use.
+	quotaPrefixes [directory.MaxQuotaCount]quotaPrefix
 }
 
 // settings is what a Reader needs to answer a query.
@@ -59,6 +61,7 @@ type settings struct {
 	stampHash                        uint64
 	bankOffset, bankBytes, slotCount uint64
 	shardCount                       uint32
+	quotaCount                       uint16
 	usesHashTags                     bool
 }
 

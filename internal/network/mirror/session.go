@@ -120,10 +120,17 @@ func (s *Session) parseRequest(requestIndex int) {
 		return
 	}
 	hasher := register.Hasher{UsesHashTags: published.usesHashTags}
+	quotaCount := published.quotaCount
+	if current.writeBytes == 0 {
+		quotaCount = 0
+	}
 	lookups, maxLength := s.lookups, min(len(s.lookups)+wire.MaxBatchEntries, maxQueryCount)
 	for offset := 0; offset < len(current.body); {
 		query, _, isValid := wire.CutQuery(current.body[offset:])
 		if !isValid || len(lookups) == maxLength {
+			return
+		}
+		if quotaCount > 0 && !query.NeedsValue() && shared.hasReachedQuota(query.Name(), quotaCount) {
 			return
 		}
 		hash := hasher.HashName(query.Name())

@@ -31,6 +31,11 @@ func (o *Operation) HandleQueryResult(result *QueryResult, isFinal bool) Action 
 			return o.requestClocks(isFinal)
 		}
 	}
+	if result.round.hasCeilings != 0 {
+		if err := o.checkQuota(result); err != nil {
+			return o.Fail(err)
+		}
+	}
 	if o.Expiry.IsTTL() {
 		if action, isResolved := o.resolveTTL(result.round, isFinal); !isResolved {
 			return action

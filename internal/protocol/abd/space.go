@@ -2,6 +2,7 @@ package abd
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -11,6 +12,16 @@ import (
 var errGroupFull = fmt.Errorf("%w: 3 replicas of the name's group are at their memory or disk limit, and refuse new "+
 	"names and much larger values; free space with \"quoreg usage\" and \"quoreg delete --prefix\", raise the limits "+
 	"or add a group", register.ErrNoSpace)
+
+// quotaError matches register.ErrQuotaExceeded. It also matches register.ErrNoSpace, which has the same outcome.
+type quotaError struct{ prefix string }
+
+func (e quotaError) Error() string {
+	return fmt.Sprintf("%v: prefix %q has reached its quota, and refuses new names and much larger values; delete "+
+		"names, or raise it with \"quoreg quota set\"", register.ErrQuotaExceeded, e.prefix)
+}
+
+func (quotaError) Unwrap() []error { return []error{register.ErrQuotaExceeded, register.ErrNoSpace} }
 
 // spaceReport is what the replies to a query say about the space for a write that adds data (R36).
 type spaceReport struct {
@@ -77,6 +88,27 @@ func (o *Operation) isSpaceDecided(result *QueryResult, isExhaustive bool) bool 
 // isGrowthRefused reports whether the group of result has no space for the operation's own version.
 func (o *Operation) isGrowthRefused(result *QueryResult) bool {
 	return result.round.nearLimit != 0 && o.addsData(result.answer) && o.getSpaceReport(result).refusesGrowth(o.Kind)
+}
+
+// checkQuota refuses a write that adds data if two members of the owner report that a prefix of its name has reached its
+// quota. One member alone may have missed deletions, and one may still be counting after a restart.
+func (o *Operation) checkQuota(result *QueryResult) error {
+	exists := result.answer.Has(wire.AnswerExists)
+	if o.groupIndex > 0 || o.Kind.IsDelete() || !o.overwrites(result.Tag, exists) || (exists && !o.addsData(result.answer)) {
+		return nil
+	}
+	hasRefusal := false
+	for memberIndex := range (result.round.hasCeilings & result.round.Counted()).All() {
+		ceiling := result.getCeiling(memberIndex)
+		if ceiling.QuotaPrefixLength == 0 || o.isWithinCeiling(result.answer, ceiling.QuotaBytes) {
+			continue
+		}
+		if hasRefusal {
+			return quotaError{prefix: strings.Clone(o.Name[:min(int(ceiling.QuotaPrefixLength), len(o.Name))])}
+		}
+		hasRefusal = true
+	}
+	return nil
 }
 
 // addsData reports whether the operation's own version would enlarge a replica that holds answer.

@@ -88,13 +88,13 @@ func (m Member) omitAncestry() Member {
 
 // Covers reports whether a member of group may bring earlier, the directory of a predecessor, into the cluster of d
 // (R19). Any other register could be a sweep or an owner that depends on the records of lost disks. The members of the
-// intact group itself, the restarts of other members and the registers of expiry and suspension depend on none.
+// intact group itself, the restarts of other members and the registers of expiry, suspension and quotas depend on none.
 func (d *Directory) Covers(earlier *Directory, group GroupID) bool {
 	return !slices.ContainsFunc(earlier.Registers(), func(entry Register) bool {
 		if entry.Key.Kind == KindMember {
 			entry.Tag.WriterID = 0
 		}
-		return !d.Supersedes(entry) && !entry.EnablesExpiry() && entry.Key != suspensionKey &&
+		return !d.Supersedes(entry) && !entry.EnablesExpiry() && entry.Key != suspensionKey && !entry.IsQuota() &&
 			(entry.Key.Kind != KindMember || entry.Key.Group != group)
 	})
 }

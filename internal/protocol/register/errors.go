@@ -9,6 +9,7 @@ var (
 	ErrUnknownOutcome  = errors.New("unknown outcome")
 	ErrOverloaded      = errors.New("overloaded")
 	ErrNoSpace         = errors.New("no space")
+	ErrQuotaExceeded   = errors.New("quota exceeded")
 	ErrInvalidArgument = errors.New("invalid argument")
 	ErrSuperseded      = errors.New("superseded by a later version")
 	ErrExpired         = errors.New("expired")

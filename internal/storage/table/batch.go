@@ -167,7 +167,11 @@ func (t *Table) tryOverwrite(target *lookup, record register.Record, generation 
 	if record.IsExpiring() && (record.Deadline() < stored.Deadline() || t.isVoid(stored, hash)) {
 		t.lowerDeadline(hash, record.Deadline())
 	}
-	t.stats.RecordBytes += int64(len(record) - len(register.FirstRecord(stored)))
+	growthBytes := int64(len(record) - len(register.FirstRecord(stored)))
+	t.stats.RecordBytes += growthBytes
+	if len(t.prefixCounters) > 0 && !record.IsSystem() {
+		t.countPrefixBytes(hash, record.Name(), growthBytes)
+	}
 	t.addDigest(target.owner, computeDigest(hash, record)-computeDigest(hash, stored))
 	t.generations.setGeneration(target.found, len(stored), generation)
 	copy(stored, record)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/protocol/prefix"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -68,8 +69,9 @@ type Table struct {
 	highestSweep uint64
 
 	// observer is nil until SetObserver.
-	observer    Observer
-	observation observation
+	observer       Observer
+	observation    observation
+	prefixCounters []*PrefixCounter
 	// droppedBytes is the result of CountDroppedBytes.
 	droppedBytes int64
 	// deadlines is nil until the first expiring value. VisitOverdue changes it under RLock.
@@ -262,6 +264,9 @@ func (t *Table) countRecord(owner *partition, hash uint64, record register.Recor
 		t.stats.TombstoneCount += sign
 	default:
 		t.stats.RecordCount += sign
+		if len(t.prefixCounters) > 0 {
+			t.countPrefixBytes(hash, record.Name(), sign*prefix.CountBytes(record))
+		}
 		if record.IsExpiring() {
 			t.stats.ExpiringCount += sign
 		}
