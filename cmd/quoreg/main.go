@@ -34,7 +34,7 @@ type commandLine struct {
 	Put    putCommand    `cmd:"" group:"Data" help:"Set the value of a name."`
 	Get    getCommand    `cmd:"" group:"Data" help:"Print the value of a name."`
 	Create createCommand `cmd:"" group:"Data" help:"Give a name an empty value if it is absent."`
-	Delete deleteCommand `cmd:"" group:"Data" help:"Delete a name."`
+	Delete deleteCommand `cmd:"" group:"Data" help:"Delete a name, or all names that begin with a prefix."`
 	Scan   scanCommand   `cmd:"" group:"Data" help:"List names and values."`
 	Watch  watchCommand  `cmd:"" group:"Data" help:"Print the values of names or of a prefix, and then each change."`
 	Lookup lookupCommand `cmd:"" group:"Data" help:"Print the shard, group and replicas of a name."`
@@ -45,6 +45,8 @@ type commandLine struct {
 	Status    statusCommand    `cmd:"" group:"Administration" help:"Show the state of every node and group, and unfinished moves."`
 	Inspect   inspectCommand   `cmd:"" group:"Administration" help:"Print each replica's tag for a name, or for the directory registers."`
 	Hotkeys   hotkeysCommand   `cmd:"" group:"Administration" help:"List the most requested names of the last 10 to 20 seconds, sampled."`
+	Usage     usageCommand     `cmd:"" group:"Administration" help:"Show the number of names and their bytes by prefix."`
+	Quota     quotaCommand     `cmd:"" group:"Administration" help:"Set, list or remove the byte quotas of prefixes."`
 	CheckStop checkStopCommand `cmd:"" group:"Administration" help:"Exit 0 if stopping these nodes leaves every quorum available, and 3 otherwise."`
 	Replace   replaceCommand   `cmd:"" group:"Administration" help:"Give the member at a stopped node to an empty node."`
 	Group     groupCommand     `cmd:"" group:"Administration" help:"Add, remove or recover a group of 5 nodes."`

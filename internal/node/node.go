@@ -10,6 +10,7 @@ import (
 	"github.com/korimo/quoreg/internal/network/mirror"
 	"github.com/korimo/quoreg/internal/network/relay"
 	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/node/quota"
 	"github.com/korimo/quoreg/internal/node/recovery"
 	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/node/subscription"
@@ -77,8 +78,7 @@ type Node struct {
 	expiry      clientTask
 	clocks      clockSampler
 	hotNames    hotNameSampler
-	// ceilings is for the time in which the store is near a limit.
-	ceilings ceilingTable
+	quotas      quota.Enforcer
 	// finishedStores holds the stores of the current commit. It belongs to the commit task.
 	finishedStores []*pendingStore
 
@@ -128,6 +128,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.subscriptions.SetReplica(n.replica)
+	n.quotas.Start(n.replica, n.pool)
 	if stored := n.replica.Directory(); stored != nil {
 		n.discovery.startDigest = stored.Digest()
 	}
@@ -150,10 +151,8 @@ func (n *Node) handleStateChange() {
 
 // finishCommit follows the callbacks of each commit.
 func (n *Node) finishCommit() {
+	n.quotas.Check()
 	n.flushStoreReplies()
-	if !n.replica.Store.IsNearLimit() {
-		n.ceilings.reset()
-	}
 	n.subscriptions.CheckSnapshot()
 }
 
@@ -181,6 +180,7 @@ func (n *Node) Close() error {
 	n.pool.Close()
 	n.reclamation.stop()
 	n.expiry.stop()
+	n.quotas.Close()
 	n.link.Close()
 	n.lifecycleEnded.Wait(platform.NoTimeout)
 	return n.replica.Store.Close()

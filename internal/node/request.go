@@ -22,6 +22,8 @@ type request struct {
 	lacksSpace bool
 	// hasCeilings makes a reply with StatusOK carry FlagHasCeilings.
 	hasCeilings bool
+	// hasReachedQuota reports a quota as a space limit, to a sender that knows no ceilings.
+	hasReachedQuota bool
 }
 
 // HandleFrame implements platform.Handler. It returns an error only for a malformed frame.
@@ -101,6 +103,12 @@ func (n *Node) handleRequest(r request, body []byte) error {
 		return handleControl(r, body, wire.Forward, n.handleForward)
 	case wire.Move.Kind:
 		return handleControl(r, body, wire.Move, n.handleMove)
+	case wire.MeasurePrefixes.Kind:
+		return handleControl(r, body, wire.MeasurePrefixes, n.handleMeasurePrefixes)
+	case wire.ReportQuotas.Kind:
+		return handleControl(r, body, wire.ReportQuotas, n.handleReportQuotas)
+	case wire.RefreshQuotas.Kind:
+		return handleControl(r, body, wire.RefreshQuotas, n.handleRefreshQuotas)
 	case wire.GetHotNames.Kind:
 		return handleControl(r, body, wire.GetHotNames, n.handleGetHotNames)
 	}
@@ -136,7 +144,7 @@ func (r request) reply(snapshot *replica.Snapshot, status wire.Status, body []by
 	}
 	if r.lacksSpace {
 		header.Flags |= wire.FlagNearLimit
-	} else if r.node.replica.Store.IsNearLimit() {
+	} else if r.hasReachedQuota || r.node.replica.Store.IsNearLimit() {
 		header.Flags |= wire.FlagNearLimit | wire.FlagHasCapacity
 	}
 	if r.hasCeilings && status == wire.StatusOK {

@@ -66,6 +66,7 @@ func TestClientCannotForgeDirectoryRegisters(t *testing.T) {
 		directory.NewTargetRegister(0, assignment),
 		directory.NewMemberRegister(group, 1, assignment.Tag, directory.Member{Address: node.Address}),
 		directory.NewGroupRegister(group, directory.GroupRemoved),
+		original.NewQuotaRegister(directory.Quota{Prefix: "driver/"}, 1),
 	} {
 		expectForbidden(t, client, wire.ExchangeDirectory, wire.Empty{}, encodeExchange(forged, nil))
 		expectForbidden(t, client, wire.ExchangeDirectory, wire.Empty{}, encodeExchange(forged, []byte("another secret")))
@@ -109,6 +110,7 @@ func TestClientCannotChangeMembership(t *testing.T) {
 	expectForbidden(t, member, wire.Rebuild, seal, nil)
 	expectForbidden(t, openEndpoint(t, cluster.Nodes[0], nodeTLS), wire.Rebuild, seal, nil)
 	expectForbidden(t, member, wire.Move, wire.MoveRequest{}, nil)
+	expectForbidden(t, member, wire.ReportQuotas, wire.QuotaReport{}, nil)
 	expectForbidden(t, member, wire.Probe, wire.ProbeRequest{}, nil)
 	expectForbidden(t, member, wire.Transfer, wire.TransferRequest{IsReplication: true}, nil)
 
@@ -116,6 +118,7 @@ func TestClientCannotChangeMembership(t *testing.T) {
 	replaceArguments := []string{"replace", cluster.Nodes[4].Address, spares[0].Address}
 	for _, arguments := range [][]string{
 		replaceArguments,
+		{"quota", "set", "driver/", "0"},
 		{"group", "recover", group.ID().String(), "--accept-data-loss"},
 		{"salvage", filepath.Join(t.TempDir(), "backup")},
 		append([]string{"init"}, localcluster.GetAddresses(spares)...),

@@ -17,7 +17,7 @@ const maxMessageBytes = 128 << 10
 type Message interface {
 	Empty | NodeStatus | ExchangeReply | JoinRequest | ProbeRequest | ProbeReply |
 		TransferRequest | TransferReply | MoveRequest | HotNames | Announcements | ForwardRequest | ForwardReply |
-		RebuildRequest | SpareAnnouncement | SpareReply
+		MeasureRequest | MeasureReply | QuotaReport | RebuildRequest | SpareAnnouncement | SpareReply
 }
 
 // Method describes one control request. Its body and the body of its reply are:

@@ -38,12 +38,13 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	r := newRun(seed, trace)
 	defer r.Close()
+	quotas := quotaCheck{run: r, isEnabled: seed%quotaSeedInterval == 3}
 	for _, runPhase := range []func(){
-		r.formCluster, r.runWithFaults, r.healFaults, r.restoreGroups, r.checkWatchersAreComplete,
-		r.checkNoWriteIsLost,
+		r.formCluster, quotas.setFirstQuota, r.runWithFaults, r.healFaults, r.restoreGroups, quotas.raiseQuota,
+		r.checkWatchersAreComplete, r.checkNoWriteIsLost,
 		r.checkLimitsRefuseOnlyGrowth, r.finishCommands, r.checkClockStepsHaveNoLastingEffect,
 		r.checkEveryOperationFinishes, r.checkValuesExpireWithoutReads,
-		r.checkWatchersAreComplete, r.checkReplicasConverge,
+		r.checkWatchersAreComplete, r.checkReplicasConverge, quotas.checkQuotaIsExact,
 	} {
 		if r.Err() == nil && !r.isOver {
 			runPhase()

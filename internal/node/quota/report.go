@@ -1,0 +1,175 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/korimo/quoreg/internal/network/rpc"
+	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
+)
+
+// Aggregator sums the latest reports of the groups. Any node can act as one, because all reports are repeated.
+type Aggregator struct {
+	mutex   sync.Mutex
+	byGroup map[directory.GroupID]receivedReport
+}
+
+type receivedReport struct {
+	wire.QuotaReport
+	time time.Duration
+}
+
+// Exchange keeps report, and returns the sum of the recent reports of the other groups for the same prefixes.
+func (a *Aggregator) Exchange(report wire.QuotaReport, now time.Duration) (others wire.QuotaReport) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.byGroup == nil {
+		a.byGroup = make(map[directory.GroupID]receivedReport)
+	}
+	a.byGroup[report.Group], others.Bytes = receivedReport{report, now}, make([]int64, len(report.Bytes))
+	lifetime := reportLifetimeFactor * computeReportInterval(len(a.byGroup))
+	for group, other := range a.byGroup {
+		switch {
+		case now-other.time > lifetime:
+			delete(a.byGroup, group)
+		case group != report.Group && other.Digest == report.Digest && len(other.Bytes) == len(report.Bytes):
+			others.ShardCount += other.ShardCount
+			for index, byteCount := range other.Bytes {
+				others.Bytes[index] += byteCount
+			}
+		}
+	}
+	return others
+}
+
+// Refresh calls done once the quotas in the directory are counted, and a report that began after this call has ended.
+// It does not call done if it returns an error.
+func (e *Enforcer) Refresh(done func(error)) error {
+	e.mutex.Lock()
+	e.check()
+	isRunning, isFull := e.isRunning, len(e.refreshCallbacks) >= maxRefreshCount
+	if isRunning && !isFull {
+		e.refreshCallbacks = append(e.refreshCallbacks, done)
+		e.wake.Notify()
+	}
+	e.mutex.Unlock()
+	if isFull {
+		return wire.StatusOverloaded.Refuse("it is counting the usage of its quotas")
+	} else if !isRunning {
+		done(nil)
+	}
+	return nil
+}
+
+// reporter is the state of the task that counts and reports.
+type reporter struct {
+	*Enforcer
+	// aggregatorIndex counts the failed aggregators since fallbackTime.
+	aggregatorIndex int
+	fallbackTime    time.Duration
+	// inexactTime is the start of the totals that omit or repeat shards, or 0.
+	inexactTime time.Duration
+}
+
+func (e *Enforcer) runReports() {
+	r := reporter{Enforcer: e}
+	for {
+		e.mutex.Lock()
+		callbacks, groupCount := e.refreshCallbacks, e.groupCount
+		e.refreshCallbacks = nil
+		e.isRunning = !e.isClosed && len(e.quotas)+len(e.accounts)+len(callbacks) > 0
+		isRunning := e.isRunning
+		e.mutex.Unlock()
+		if !isRunning {
+			return
+		}
+		e.recount()
+		err := r.sendReport()
+		for _, done := range callbacks {
+			done(err)
+		}
+		interval := computeReportInterval(groupCount)
+		if err != nil || (r.inexactTime != 0 && e.runtime.Now()-r.inexactTime < inexactDuration) {
+			interval = interval * retryInterval / reportInterval
+		}
+		platform.Sleep(e.runtime, time.Duration(groupCount)*pausePerGroup)
+		e.wake.Wait(platform.AddJitter(e.runtime, interval))
+	}
+}
+
+// sendReport exchanges the usage with the aggregator, and applies the total.
+func (r *reporter) sendReport() error {
+	r.mutex.Lock()
+	r.check()
+	current, report := r.snapshot, wire.QuotaReport{Digest: r.digest, Bytes: slices.Clone(r.ownBytes[:len(r.accounts)])}
+	for index := range r.accounts {
+		r.accounts[index].reportedBytes = report.Bytes[index]
+	}
+	r.mutex.Unlock()
+	if len(report.Bytes) == 0 || current.State != wire.StateServing {
+		return nil
+	}
+	report.Group, report.ShardCount = current.Target.Group, len(current.Directory.ListOwnedShards(current.Target.Group))
+	others := wire.QuotaReport{Bytes: make([]int64, len(report.Bytes))}
+	if groups := current.Directory.ListLiveGroups(); len(groups) > 1 {
+		var err error
+		if others, err = r.callAggregator(current.Directory, groups, report); err != nil {
+			return err
+		}
+	}
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.snapshot.Directory.SharesPlacements(current.Directory, report.Group) {
+		r.applyTotal(others.Bytes, report.ShardCount+others.ShardCount-current.Directory.Manifest.ShardCount)
+	}
+	r.check()
+	return nil
+}
+
+// callAggregator calls the first node that answers, in an order that all nodes share and that alternates the groups.
+func (r *reporter) callAggregator(
+	current *directory.Directory, groups []directory.GroupID, report wire.QuotaReport,
+) (wire.QuotaReport, error) {
+	if now := r.runtime.Now(); r.aggregatorIndex == 0 || now-r.fallbackTime >= fallbackDuration {
+		r.aggregatorIndex, r.fallbackTime = 0, now
+	}
+	groupIndex, lap := r.aggregatorIndex%len(groups), r.aggregatorIndex/len(groups)
+	endpoint := r.pool.GetMemberEndpoint(current, groups[groupIndex], (groupIndex+lap)%quorum.MemberCount)
+	endpoint.Timeout = reportTimeout
+	reply, err := rpc.Call(endpoint, wire.ReportQuotas, report, nil)
+	if err == nil && len(reply.Message.Bytes) != len(report.Bytes) {
+		err = fmt.Errorf("%w: total of %d quotas, expected %d", wire.ErrMalformed, len(reply.Message.Bytes), len(report.Bytes))
+	}
+	if err != nil {
+		r.aggregatorIndex++
+		return reply.Message, wire.StatusOverloaded.Refuse("it cannot report the usage of its quotas: " + err.Error())
+	}
+	return reply.Message, nil
+}
+
+// applyTotal sets the usage of the other groups. With the own report, it covers excessShardCount more shards than exist:
+// fewer after a change of the aggregator, and fewer or more after a move. The caller holds the mutex.
+func (r *reporter) applyTotal(otherBytes []int64, excessShardCount int) {
+	now := r.runtime.Now()
+	if excessShardCount == 0 {
+		r.inexactTime = 0
+	} else if r.inexactTime == 0 {
+		r.inexactTime = now
+	}
+	for index, byteCount := range otherBytes {
+		switch previousBytes := r.accounts[index].otherBytes; {
+		case excessShardCount == 0 || now-r.inexactTime >= inexactDuration:
+		case excessShardCount < 0:
+			byteCount = max(byteCount, previousBytes)
+		default:
+			byteCount = min(byteCount, previousBytes)
+		}
+		r.accounts[index].otherBytes = byteCount
+	}
+}
