@@ -101,11 +101,11 @@ func (t *timestamp) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// timeToLive is a positive duration that may begin with a whole number of days, such as 30s, 7d or 1d12h.
-type timeToLive time.Duration
+// positiveDuration is a positive duration that may begin with a whole number of days, such as 30s, 7d or 1d12h.
+type positiveDuration time.Duration
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (t *timeToLive) UnmarshalText(text []byte) error {
+func (t *positiveDuration) UnmarshalText(text []byte) error {
 	remainder, days := strings.ToLower(strings.TrimSpace(string(text))), uint64(0)
 	var daysErr error
 	if daysText, rest, hasDays := strings.Cut(remainder, "d"); hasDays {
@@ -113,9 +113,9 @@ func (t *timeToLive) UnmarshalText(text []byte) error {
 		remainder = cmp.Or(rest, "0")
 	}
 	duration, err := time.ParseDuration(remainder)
-	*t = timeToLive(time.Duration(days)*24*time.Hour + duration) // An overflow is negative.
+	*t = positiveDuration(time.Duration(days)*24*time.Hour + duration) // An overflow is negative.
 	if daysErr != nil || err != nil || duration < 0 || *t <= 0 {
-		return fmt.Errorf("invalid TTL %q: expected a positive duration with a unit, such as 500ms, 30s, 1h or 7d", text)
+		return fmt.Errorf("invalid duration %q: expected a positive one with a unit, such as 500ms, 30s, 1h or 7d", text)
 	}
 	return nil
 }

@@ -42,13 +42,14 @@ type commandLine struct {
 	Gateway gatewayCommand `cmd:"" group:"Servers" help:"Run a stateless gateway for Redis clients."`
 
 	Init      initCommand      `cmd:"" group:"Administration" help:"Form a cluster from a multiple of 5 empty nodes."`
-	Status    statusCommand    `cmd:"" group:"Administration" help:"Show the state of every node and group, and unfinished moves."`
+	Status    statusCommand    `cmd:"" group:"Administration" help:"Show the state of every node, group and spare, and unfinished moves."`
 	Inspect   inspectCommand   `cmd:"" group:"Administration" help:"Print each replica's tag for a name, or for the directory registers."`
 	Hotkeys   hotkeysCommand   `cmd:"" group:"Administration" help:"List the most requested names of the last 10 to 20 seconds, sampled."`
 	Usage     usageCommand     `cmd:"" group:"Administration" help:"Show the number of names and their bytes by prefix."`
 	Quota     quotaCommand     `cmd:"" group:"Administration" help:"Set, list or remove the byte quotas of prefixes."`
 	CheckStop checkStopCommand `cmd:"" group:"Administration" help:"Exit 0 if stopping these nodes leaves every quorum available, and 3 otherwise."`
 	Replace   replaceCommand   `cmd:"" group:"Administration" help:"Give the member at a stopped node to an empty node."`
+	Spares    sparesCommand    `cmd:"" group:"Administration" help:"Suspend or resume the automatic replacement of members."`
 	Group     groupCommand     `cmd:"" group:"Administration" help:"Add, remove or recover a group of 5 nodes."`
 	Rebalance rebalanceCommand `cmd:"" group:"Administration" help:"Finish every move and even out the bytes or the load of the groups."`
 	Reclaim   reclaimCommand   `cmd:"" group:"Administration" help:"Free the tombstones of deleted names now. Nodes also do so by themselves."`

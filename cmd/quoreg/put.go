@@ -14,9 +14,9 @@ import (
 
 type putCommand struct {
 	nameArgument
-	Value rawArgument `arg:"" help:"Value of at most 1 MiB, or - to read it from stdin. Precede one that begins with a hyphen by --."`
-	At    *timestamp  `placeholder:"TIME" help:"Version of the value, in RFC 3339 or Unix microseconds. Exits with 6 if the name holds a later one."`
-	TTL   timeToLive  `name:"ttl" env:"-" placeholder:"DURATION" help:"Let the value expire this long after the write, or after the time of --at. Examples: 30s, 7d."`
+	Value rawArgument      `arg:"" help:"Value of at most 1 MiB, or - to read it from stdin. Precede one that begins with a hyphen by --."`
+	At    *timestamp       `placeholder:"TIME" help:"Version of the value, in RFC 3339 or Unix microseconds. Exits with 6 if the name holds a later one."`
+	TTL   positiveDuration `name:"ttl" env:"-" placeholder:"DURATION" help:"Let the value expire this long after the write, or after the time of --at. Examples: 30s, 7d."`
 	clientFlags
 }
 

@@ -46,6 +46,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			fmt.Fprintln(output)
 			printHostSummary(output, status)
 		}
+		printSpareStatus(output, status, isSummary)
 		printMixedVersions(output, status.Nodes)
 		if len(status.Groups) > 0 {
 			printHashTagStatus(output, status)

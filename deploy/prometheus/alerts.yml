@@ -32,10 +32,31 @@ groups:
         annotations: {summary: "A write or sync failed on {{ $labels.instance }}."}
 
       - alert: QuoregNodeNotServing
-        expr: quoreg_node_state{state=~"recovering|uninitialized"} == 1
+        expr: quoreg_node_state{state=~"recovering|uninitialized"} == 1 unless ignoring (state) quoreg_node_spare == 1
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is {{ $labels.state }}."}
+
+      # A spare takes all members of a host or none. Delete this rule if you replace hosts manually.
+      - alert: QuoregNoSpare
+        expr: >-
+          max by (job) (quoreg_largest_spare_nodes) == 0
+          or max by (job) (quoreg_largest_spare_nodes) < max by (job) (quoreg_host_nodes{state="serving"})
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "No spare could replace the largest host."}
+
+      - alert: QuoregReplacementBlocked
+        expr: max by (job, reason) (quoreg_spares{state="waiting", reason!~"not_due|suspended"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A spare cannot replace a silent member: {{ $labels.reason }}."}
+
+      - alert: QuoregReplacementSuspended
+        expr: max by (job) (quoreg_replacement_suspended) == 1
+        for: 12h
+        labels: {severity: warning}
+        annotations: {summary: "Automatic replacement has been suspended for 12 hours."}
 
       - alert: QuoregNoSpace
         expr: quoreg_node_near_limit == 1

@@ -51,6 +51,9 @@ tests:
     input_series:
       - {series: 'quoreg_node_state{instance="a", state="recovering"}', values: '1+0x30'}
       - {series: 'quoreg_node_state{instance="b", state="recovering"}', values: '0+0x27 1+0x2'}
+      - {series: 'quoreg_node_spare{instance="a"}', values: '0+0x30'}
+      - {series: 'quoreg_node_state{instance="c", state="uninitialized"}', values: '1+0x30'}
+      - {series: 'quoreg_node_spare{instance="c"}', values: '1+0x30'}
     alert_rule_test:
       - alertname: QuoregNodeNotServing
         eval_time: 15m
@@ -211,3 +214,38 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "A process of a keeps failing to start."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'quoreg_largest_spare_nodes{job="none", instance="a"}', values: '0+0x30'}
+      - {series: 'quoreg_largest_spare_nodes{job="small", instance="a"}', values: '19+0x30'}
+      - {series: 'quoreg_host_nodes{job="small", instance="h", state="serving"}', values: '20+0x30'}
+      - {series: 'quoreg_largest_spare_nodes{job="enough", instance="a"}', values: '0+0x30'}
+      - {series: 'quoreg_largest_spare_nodes{job="enough", instance="b"}', values: '20+0x30'}
+      - {series: 'quoreg_host_nodes{job="enough", instance="h", state="serving"}', values: '20+0x30'}
+      - {series: 'quoreg_spares{job="small", state="waiting", reason="capacity"}', values: '1+0x30'}
+      - {series: 'quoreg_spares{job="enough", state="waiting", reason="not_due"}', values: '1+0x30'}
+    alert_rule_test:
+      - alertname: QuoregNoSpare
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: none}
+            exp_annotations: {summary: "No spare could replace the largest host."}
+          - exp_labels: {severity: warning, job: small}
+            exp_annotations: {summary: "No spare could replace the largest host."}
+      - alertname: QuoregReplacementBlocked
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: small, reason: capacity}
+            exp_annotations: {summary: "A spare cannot replace a silent member: capacity."}
+
+  - interval: 2m
+    input_series:
+      - {series: 'quoreg_replacement_suspended{job="a"}', values: '1+0x400'}
+      - {series: 'quoreg_replacement_suspended{job="b"}', values: '0+0x100 1+0x300'}
+    alert_rule_test:
+      - alertname: QuoregReplacementSuspended
+        eval_time: 13h
+        exp_alerts:
+          - exp_labels: {severity: warning, job: a}
+            exp_annotations: {summary: "Automatic replacement has been suspended for 12 hours."}

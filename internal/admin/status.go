@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,9 +19,13 @@ type Status struct {
 	ShardCount   int                 `json:"shard_count"`
 	UsesHashTags bool                `json:"hash_tags"`
 	HashTagRanking
-	// Nodes lists the members by group and member index, and then the seeds that answered and are not members.
+	// Nodes lists the members by group and member index, and then the seeds that answered and are neither members
+	// nor part of Spares.
 	Nodes  []NodeReport  `json:"nodes"`
 	Groups []GroupReport `json:"groups"`
+	// Spares lists those that have announced themselves to a member, the idle ones last.
+	Spares      []wire.SpareReport `json:"spares"`
+	Replacement Suspension         `json:"replacement"`
 	// UnfinishedMoves are running or were abandoned. Rebalance finishes them.
 	UnfinishedMoves []directory.Move `json:"unfinished_moves"`
 	// FutureThreshold is the highest threshold of reclamation (R25), if it is in the future.
@@ -108,7 +113,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	status := Status{Groups: []GroupReport{}, UnfinishedMoves: []directory.Move{}}
+	status := Status{Groups: []GroupReport{}, Spares: s.listSpares(), UnfinishedMoves: []directory.Move{}}
 	if s.connection != nil {
 		current := s.connection.Directory()
 		status.Cluster, status.ShardCount = current.Manifest.ClusterID, current.Manifest.ShardCount
@@ -119,6 +124,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		}
 		status.UnfinishedMoves = append(status.UnfinishedMoves, current.ListUnfinishedMoves()...)
 		status.FutureThreshold = c.findFutureThreshold(current)
+		status.Replacement = c.getSuspension(current)
 		shardCounts := current.CountShards()
 		for _, id := range current.ListLiveGroups() {
 			group, members := s.describeGroup(id)
@@ -127,8 +133,27 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 			status.Groups, status.Nodes = append(status.Groups, group), append(status.Nodes, members[:]...)
 		}
 	}
-	status.Nodes = s.appendOtherNodes(status.Nodes)
+	status.Nodes = slices.DeleteFunc(s.appendOtherNodes(status.Nodes), func(node NodeReport) bool {
+		return node.Group == "" && s.byAddress[node.Address].node.IsSpare &&
+			slices.ContainsFunc(status.Spares, func(spare wire.SpareReport) bool { return spare.Host == node.Host })
+	})
 	return status, nil
+}
+
+// listSpares returns the latest report of each spare.
+func (s *probeRound) listSpares() []wire.SpareReport {
+	spares := []wire.SpareReport{}
+	for _, answer := range s.probes {
+		spares = append(spares, answer.node.Spares...)
+	}
+	slices.SortFunc(spares, func(a, b wire.SpareReport) int {
+		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.Age, b.Age))
+	})
+	spares = slices.CompactFunc(spares, func(a, b wire.SpareReport) bool { return a.Address == b.Address })
+	slices.SortStableFunc(spares, func(a, b wire.SpareReport) int {
+		return cmp.Compare(b.SilentMemberCount, a.SilentMemberCount)
+	})
+	return spares
 }
 
 func (s *probeRound) describeGroup(id directory.GroupID) (report GroupReport, members [quorum.MemberCount]NodeReport) {

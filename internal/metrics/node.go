@@ -33,6 +33,7 @@ func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() hi
 				prometheus.Labels{"group": status.Group.String()},
 				float64(status.ServingMemberCount-status.UnusableMemberCount-quorum.Size))
 		}
+		s.addSpareMetrics(&status)
 		s.addGauge("node_records", "Names that exist.", float64(status.RecordCount))
 		s.addGauge("node_expiring_records", "Existing names with a deadline.", float64(status.ExpiringCount))
 		s.addGauge("node_tombstones", "Deleted names.", float64(status.TombstoneCount))
@@ -68,4 +69,29 @@ func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() hi
 		s.addCounter("node_reclaimed_tombstones_total", "Tombstones removed from this node.",
 			float64(status.ReclaimedTombstoneCount))
 	}
+}
+
+// addSpareMetrics reports the spares that have announced themselves to the node, so that one which is down or cannot
+// reach the cluster does not count.
+func (s scrape) addSpareMetrics(status *wire.NodeStatus) {
+	s.addGauge("node_spare", "1 while the node belongs to a spare and has never served.", convertBool(status.IsSpare))
+	if status.State != wire.StateServing {
+		return
+	}
+	type spareClass struct {
+		state  wire.SpareState
+		reason wire.WaitReason
+	}
+	counts, largestNodeCount := map[spareClass]int{{state: wire.SpareIdle}: 0}, 0
+	for _, spare := range status.Spares {
+		counts[spareClass{spare.State, spare.Reason}]++
+		largestNodeCount = max(largestNodeCount, spare.NodeCount)
+	}
+	for class, count := range counts {
+		s.addLabeledGauge("spares", "Spares that this member knows, by their state and their reason to wait.",
+			prometheus.Labels{"state": string(class.state), "reason": string(class.reason)}, float64(count))
+	}
+	s.addGauge("largest_spare_nodes", "Empty nodes of the largest of those spares.", float64(largestNodeCount))
+	s.addGauge("replacement_suspended", "1 while automatic replacement is suspended.",
+		convertBool(status.IsReplacementSuspended))
 }
