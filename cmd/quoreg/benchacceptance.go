@@ -28,8 +28,8 @@ type benchAcceptanceCommand struct {
 	Clients       int           `placeholder:"N" help:"Use this many Go clients per worker machine instead of gateways."`
 	DivideWrites  bool          `help:"Divide the writes among all gateways, or among a machine's clients, by name hash."`
 	TLS           bool          `name:"tls" default:"true" negatable:"" help:"Use mutual TLS on every connection."`
-	Faults        []keyword     `default:"pause,kill" placeholder:"NAME" help:"Faults after the steady phase: all, none, or some of pause, kill, empty, cut, disk, wipe, hot, stadium, roll, double, halve and grow (default: ${default})."`
-	FaultDuration time.Duration `default:"10s" help:"Length of each fault. A rolling restart gets three times as long, and growth twice."`
+	Faults        []keyword     `default:"pause,kill" placeholder:"NAME" help:"Faults after the steady phase: all, none, or some of pause, kill, empty, cut, disk, wipe, hot, stadium, roll, double, halve, lose and grow (default: ${default})."`
+	FaultDuration time.Duration `default:"10s" help:"Length of each fault. A rolling restart gets three times as long, growth twice, and the loss of a host 15s."`
 	FaultGap      time.Duration `placeholder:"DURATION" help:"Additional time between the 5 s after a fault and the next fault."`
 	DataDir       string        `placeholder:"DIR" help:"Where to create the temporary directory of the nodes (default: the system's temporary directory)."`
 	OutputDir     string        `placeholder:"DIR" help:"Keep the servers' logs, and the files of --profile, here."`
@@ -41,7 +41,7 @@ type benchAcceptanceCommand struct {
 	NodeHosts   []keyword `group:"Fleet" placeholder:"HOST" help:"Machines of the nodes: a multiple of five, which take the zones in turn."`
 	WorkerHosts []keyword `group:"Fleet" placeholder:"HOST" help:"Machines of the gateways and generators, which divide --records, --rate, --readers and --writers."`
 	Host        keyword   `group:"Fleet" help:"This machine's entry in those lists (default: the host name)."`
-	FirstPort   int       `group:"Fleet" default:"7400" help:"First port that each machine uses. It needs about three per node."`
+	FirstPort   int       `group:"Fleet" default:"7400" help:"First port that each machine uses. It needs about three per node, or five with the fault lose."`
 	Certs       string    `group:"Fleet" placeholder:"DIR" help:"A copy of the directory that quoreg certs wrote."`
 
 	datasetFlags
@@ -87,7 +87,7 @@ func (c *benchAcceptanceCommand) buildConfig() (acceptance.Config, error) {
 	}
 	switch strings.Join(config.FaultNames, ",") {
 	case "all":
-		config.FaultNames = acceptance.ListApplicableFaultNames(config.Dataset)
+		config.FaultNames = config.ListApplicableFaultNames()
 	case "none":
 		config.FaultNames = nil
 	}

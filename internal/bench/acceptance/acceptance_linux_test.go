@@ -104,6 +104,17 @@ func TestOneMachineAppliesEachFaultInItsPhase(t *testing.T) {
 	}
 }
 
+func TestSpareReplacesOnlyTheHostThatIsLost(t *testing.T) {
+	t.Parallel()
+	// The cut-off host is silent for longer than replaceAfter.
+	result, _ := runToReport(t, newCommand(t, smallTest+"--nodes=10 --faults=cut,lose --fault-duration=9s"))
+	if len(result.Faults) != 2 || result.Faults[1].ReadySeconds < replaceAfter.Seconds()/2 ||
+		result.Judgements[len(result.Judgements)-1].Criterion != "Replacement" {
+		t.Errorf("faults = %+v, judgements = %+v, expected a judged replacement that has awaited --replace-after",
+			result.Faults, result.Judgements)
+	}
+}
+
 func TestStadiumRaisesTheReadsOfOneRegionOfTheAffectedGroup(t *testing.T) {
 	t.Parallel()
 	result, _ := runToReport(t, newCommand(t, smallTest+"--gateways=2 --regions=8 --group-size=4 --faults=stadium"))
@@ -119,7 +130,7 @@ func TestStadiumRaisesTheReadsOfOneRegionOfTheAffectedGroup(t *testing.T) {
 	}
 }
 
-func TestFleetRestartsZonesInTurnAndMergesItsReports(t *testing.T) {
+func TestFleetRestartsZonesInTurnReplacesAHostAndMergesItsReports(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	testkit.RequireNoError(t, newCommand(t, "certs --output-dir="+directory).Run())
@@ -127,7 +138,7 @@ func TestFleetRestartsZonesInTurnAndMergesItsReports(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer ports.Release()
 	hosts := []string{"127.0.0.11", "127.0.0.12", "127.0.0.13", "127.0.0.14", "127.0.0.15", "127.0.0.16"}
-	flags := fmt.Sprintf("--faults=roll --fault-duration=8s --node-hosts=%s --worker-hosts=%s --certs=%s "+
+	flags := fmt.Sprintf("--faults=roll,lose --fault-duration=8s --node-hosts=%s --worker-hosts=%s --certs=%s "+
 		"--first-port=%s --start-at=%d --host=", strings.Join(hosts[:5], ","), strings.Join(hosts[4:], ","), directory,
 		strings.TrimPrefix(ports.Address, "127.0.0.1:"), time.Now().Unix()+15)
 	var machines sync.WaitGroup
@@ -148,7 +159,7 @@ func TestFleetRestartsZonesInTurnAndMergesItsReports(t *testing.T) {
 		checkBreakdown(t, &merged.Phases[0])
 	}
 	if t.Failed() || merged.Verdict.ReadBackCount != 1000 || merged.Faults[0].ReadySeconds == 0 ||
-		merged.Total.RoundTrips.Count == merged.Total.RoundTrips.ErrorCount {
+		merged.Faults[1].ReadySeconds == 0 || merged.Total.RoundTrips.Count == merged.Total.RoundTrips.ErrorCount {
 		t.Errorf("verdict = %v, faults = %+v, %d round trips, expected 1000 records, a duration and some round trips",
 			merged.Verdict, merged.Faults, merged.Total.RoundTrips.Count)
 	}

@@ -194,13 +194,13 @@ func (m *machine) removeHalfOfCores(ctx context.Context, endTime time.Time) (tim
 	return 0, runOnHalfOfCores(pids, func() error { return sleepUntil(ctx, endTime) })
 }
 
-func (m *machine) addSpareNodes(ctx context.Context, _ time.Time) (time.Duration, error) {
+func (m *machine) addGroups(ctx context.Context, _ time.Time) (time.Duration, error) {
 	if !m.hosts[0].isLocal {
 		return 0, nil
 	}
 	arguments, startTime := []string{"group", "add"}, time.Now()
 	for _, host := range m.hosts {
-		arguments = append(arguments, host.spares.listAddresses()...)
+		arguments = append(arguments, host.added.listAddresses()...)
 	}
 	_, err := m.runCommand(ctx, arguments...)
 	return time.Since(startTime), err

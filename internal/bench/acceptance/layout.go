@@ -42,8 +42,8 @@ type nodeHost struct {
 	name    string
 	zone    int
 	isLocal bool
-	// The fault "grow" adds spares to the cluster that members form.
-	members, spares serverRange
+	// The fault "grow" extends the cluster of members by added, and the fault "lose" replaces members by spares.
+	members, added, spares serverRange
 	// statusAddress is where serveStatus listens.
 	statusAddress string
 	// supervisor runs members if isLocal is set.
@@ -54,9 +54,10 @@ type nodeHost struct {
 
 func (c *Config) newNodeHost(index int, host string, firstPort int) *nodeHost {
 	members := serverRange{host, firstPort + 1, c.NodeCount / c.countNodeHosts()}
+	added := serverRange{host, members.firstPort + members.countPorts(), (members.count + 1) / 2}
 	return &nodeHost{
 		name: fmt.Sprintf("host-%d", index), zone: index % zoneCount, statusAddress: hostport.Format(host, firstPort),
-		members: members, spares: serverRange{host, members.firstPort + members.countPorts(), (members.count + 1) / 2},
+		members: members, added: added, spares: serverRange{host, added.firstPort + added.countPorts(), members.count},
 		isLocal: !c.Fleet.isEnabled() || host == c.Fleet.Host,
 	}
 }
@@ -64,6 +65,9 @@ func (c *Config) newNodeHost(index int, host string, firstPort int) *nodeHost {
 // countHostPorts returns the number of ports of a nodeHost.
 func (c *Config) countHostPorts() int {
 	spares := c.newNodeHost(0, "", 0).spares
+	if !slices.Contains(c.FaultNames, faultHostLoss) {
+		return spares.firstPort
+	}
 	return spares.firstPort + spares.countPorts()
 }
 

@@ -36,9 +36,11 @@ type machine struct {
 	credentials *security.Credentials
 	group       *process.Group
 	supervisors []*supervisor
-	gateways    []*localcluster.Server
-	throttle    *diskThrottle
-	cleanups    []func()
+	// spare is the element of supervisors that replaces getLostHost, if that is local.
+	spare    *supervisor
+	gateways []*localcluster.Server
+	throttle *diskThrottle
+	cleanups []func()
 
 	// startTime is the start of the measurement.
 	startTime time.Time
@@ -157,6 +159,7 @@ func (m *machine) runSchedule(ctx context.Context) []report.Window {
 	if period, exists := m.schedule.findPhase(m.config.ProfilePhase); exists {
 		m.startTask("save profiles", func() error { return m.saveProfiles(ctx, period) })
 	}
+	m.startTask("suspend replacement", func() error { return m.suspendReplacement(ctx) })
 	m.faults = slices.Clone(m.schedule.faults)
 	for index, kind := range m.schedule.kinds {
 		m.startTask("check before fault "+kind.name, func() error { return m.checkOtherZones(ctx, kind) })
@@ -214,7 +217,7 @@ func (m *machine) runFault(ctx context.Context, kind faultKind, fault *report.Fa
 	readyDuration, err := kind.inject(m, ctx, endTime)
 	fault.ReadySeconds = readyDuration.Seconds()
 	switch {
-	case err != nil:
+	case err != nil, fault.ReplaceAfterSeconds > 0: // The report judges the duration of a replacement.
 	case fault.IsProcedure && time.Now().After(endTime):
 		err = fmt.Errorf("it took %.1f s, but its phase has %d s; raise --fault-duration", fault.ReadySeconds,
 			fault.DurationSeconds)

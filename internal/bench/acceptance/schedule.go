@@ -15,6 +15,7 @@ const (
 	faultSlowDisk   = "disk"
 	faultHotRecord  = "hot"
 	faultDoubleRate = "double"
+	faultHostLoss   = "lose"
 	faultGrowth     = "grow"
 )
 
@@ -33,7 +34,8 @@ type faultKind struct {
 	failedZones []int
 }
 
-// faultKinds ends with the growth, so that every other fault applies to all groups.
+// faultKinds ends with the growth, so that every other fault applies to all groups. The loss of a host precedes
+// it, because the other faults need the original hosts.
 var faultKinds = []faultKind{
 	{name: "pause", inject: (*machine).pauseZones, failedZones: pausedZones},
 	{name: "kill", inject: (*machine).killZones, restartsZones: true},
@@ -46,7 +48,8 @@ var faultKinds = []faultKind{
 	{name: "roll", inject: (*machine).restartZonesInTurn, procedureFactor: 3},
 	{name: faultDoubleRate, isOverload: true},
 	{name: "halve", inject: (*machine).removeHalfOfCores, isOverload: true},
-	{name: faultGrowth, inject: (*machine).addSpareNodes, procedureFactor: 2},
+	{name: faultHostLoss, inject: (*machine).loseHost, procedureFactor: 1},
+	{name: faultGrowth, inject: (*machine).addGroups, procedureFactor: 2},
 }
 
 // ListFaultNames returns the names of all faults, in the order in which they run.
@@ -57,10 +60,11 @@ func ListFaultNames() (names []string) {
 	return names
 }
 
-// ListApplicableFaultNames returns the names of the faults that can run with dataset.
-func ListApplicableFaultNames(dataset loadgen.Dataset) []string {
+// ListApplicableFaultNames returns the names of the faults that can run with the dataset of c. Another binary
+// may lack spares.
+func (c *Config) ListApplicableFaultNames() []string {
 	return slices.DeleteFunc(ListFaultNames(), func(name string) bool {
-		return name == report.FaultStadium && dataset.RegionCount == 0
+		return (name == report.FaultStadium && c.Dataset.RegionCount == 0) || (name == faultHostLoss && c.IsOtherBinary)
 	})
 }
 
@@ -83,6 +87,10 @@ func planSchedule(config *Config) schedule {
 			Name: kind.name, StartSeconds: planned.totalSeconds,
 			DurationSeconds: int(config.FaultDuration/time.Second) * max(kind.procedureFactor, 1),
 			IsOverload:      kind.isOverload, IsProcedure: kind.procedureFactor > 0,
+		}
+		if kind.name == faultHostLoss {
+			fault.ReplaceAfterSeconds = int(replaceAfter / time.Second)
+			fault.DurationSeconds = fault.ReplaceAfterSeconds + report.MaxReplacementSeconds
 		}
 		planned.faults = append(planned.faults, fault)
 		planned.kinds = append(planned.kinds, kind)

@@ -106,7 +106,10 @@ func (m *machine) startHost(ctx context.Context, host *nodeHost) error {
 	m.cleanups = append(m.cleanups, func() { listener.Close() })
 	host.supervisor, err = m.startSupervisor(ctx, host.name, host, host.members)
 	if err == nil && m.hasFault(faultGrowth) {
-		_, err = m.startSupervisor(ctx, host.name+"-spares", host, host.spares)
+		_, err = m.startSupervisor(ctx, host.name+"-added", host, host.added)
+	}
+	if err == nil && m.hasFault(faultHostLoss) && host == m.getLostHost() {
+		err = m.startSpare(ctx, host)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -22,7 +23,7 @@ type supervisor struct {
 }
 
 func (m *machine) startSupervisor(
-	ctx context.Context, name string, host *nodeHost, nodes serverRange,
+	ctx context.Context, name string, host *nodeHost, nodes serverRange, flags ...string,
 ) (*supervisor, error) {
 	directory := filepath.Join(m.directory, name)
 	arguments := []string{
@@ -38,7 +39,7 @@ func (m *machine) startSupervisor(
 		arguments = append(arguments, fmt.Sprintf("--relay-port=%d", nodes.firstPort+nodes.count),
 			"--relay-http="+nodes.getHTTPAddress(nodes.count))
 	}
-	server, err := m.startServer(name, "node", nodes, 0, append(arguments, m.config.NodeFlags...))
+	server, err := m.startServer(name, "node", nodes, 0, slices.Concat(arguments, m.config.NodeFlags, flags))
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// AfterFaultSeconds is the length of the window after each fault that is reported and judged with it.
 	AfterFaultSeconds = 5
+	// MaxReplacementSeconds is the time after --replace-after within which a spare must replace a dead host.
+	MaxReplacementSeconds = 10
 	// overloadRecoverySeconds is the time after an overload within which the limits must hold again.
 	overloadRecoverySeconds = 1
 	// maxFaultRatio is the limit on the p99 in and after a fault, divided by the steady p99.
@@ -26,6 +28,8 @@ type Fault struct {
 	IsOverload bool `json:"is_overload,omitempty"`
 	// IsProcedure means that the fault ends when its work is done, so that DurationSeconds is an upper bound.
 	IsProcedure bool `json:"is_procedure,omitempty"`
+	// ReplaceAfterSeconds is the --replace-after of the spare, if the fault kills a host for good.
+	ReplaceAfterSeconds int `json:"replace_after_seconds,omitempty"`
 	// ReadySeconds is the duration of a procedure, or the time from a restart until the last restarted member served.
 	ReadySeconds float64 `json:"ready_seconds,omitempty"`
 	// TransferRatio is the highest ratio of the bytes that a restarted member received to those of its records.
@@ -112,6 +116,15 @@ func (r *Report) judgeFaultImpact() Judgement {
 	detail := fmt.Sprintf("%.2f times the steady p99 in phase %q; the limit is %v", worstRatio, worstName,
 		maxFaultRatio)
 	return Judgement{"Fault impact", getStatus(worstRatio <= maxFaultRatio), detail}
+}
+
+func (f Fault) judgeReplacement() Judgement {
+	seconds := f.ReadySeconds - float64(f.ReplaceAfterSeconds)
+	if f.ReadySeconds == 0 {
+		return Judgement{"Replacement", StatusNotChecked, "the machine of the lost host measures it"}
+	}
+	return Judgement{"Replacement", getStatus(seconds <= MaxReplacementSeconds), fmt.Sprintf(
+		"the wait for the spare ended %.1f s after --replace-after; the limit is %d s", seconds, MaxReplacementSeconds)}
 }
 
 // judgePhase returns the verdict on all limits for one phase, or "-" for an overload.

@@ -39,6 +39,11 @@ func (r *Report) Judge(maxP99 Milliseconds) {
 	if len(r.Faults) > 0 {
 		r.Judgements = append(r.Judgements, r.judgeFaultImpact())
 	}
+	for _, fault := range r.Faults {
+		if fault.ReplaceAfterSeconds > 0 {
+			r.Judgements = append(r.Judgements, fault.judgeReplacement())
+		}
+	}
 	if r.Total.Events != nil {
 		r.Judgements = append(r.Judgements, r.judgeWatchLag())
 	}

@@ -79,3 +79,13 @@ func TestLimitsApplyFromOneSecondAfterAnOverload(t *testing.T) {
 	expectStatuses(t, mergeFaultRun(t, fault, 5, time.Second), 20, StatusPass, StatusPass, StatusPass, StatusPass)
 	expectStatuses(t, mergeFaultRun(t, fault, 6, time.Second), 20, StatusPass, StatusPass, StatusFail, StatusFail)
 }
+
+func TestReplacementMustEndWithinItsLimitAfterReplaceAfter(t *testing.T) {
+	for readySeconds, expected := range map[float64]Status{0: StatusNotChecked, 14.9: StatusPass, 15.1: StatusFail} {
+		result := mergeFaultRun(t, Fault{
+			Name: "lose", StartSeconds: 2, DurationSeconds: 15, IsProcedure: true, ReplaceAfterSeconds: 5,
+			ReadySeconds: readySeconds,
+		}, 0, 4*time.Millisecond)
+		expectStatuses(t, result, 20, StatusPass, StatusPass, StatusPass, StatusPass, expected)
+	}
+}
