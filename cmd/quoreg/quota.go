@@ -10,7 +10,7 @@ import (
 )
 
 type quotaCommand struct {
-	Set    quotaSetCommand    `cmd:"" help:"Limit the bytes of the names that begin with a prefix, and of their values."`
+	Set    quotaSetCommand    `cmd:"" help:"Limit the bytes of the names that begin with a prefix, as usage counts them."`
 	List   quotaListCommand   `cmd:"" help:"List the quotas with their usage."`
 	Remove quotaRemoveCommand `cmd:"" help:"Remove the quota of a prefix."`
 }

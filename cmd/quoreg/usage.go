@@ -20,7 +20,7 @@ type usageCommand struct {
 func (*usageCommand) Help() string {
 	return "Prints the prefixes that are one segment longer than PREFIX, from the largest on. A segment ends with / or : " +
 		"outside braces, and otherwise with another punctuation mark or before a number. Bytes are those of names and " +
-		"values, without replication and without about 70 bytes of overhead per name."
+		"values plus 64 per name, which is about their memory on each of the 5 replicas."
 }
 
 type usageRow struct {

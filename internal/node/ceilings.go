@@ -1,10 +1,7 @@
 package node
 
 import (
-	"fmt"
-
 	"github.com/korimo/quoreg/internal/node/quota"
-	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/prefix"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -61,9 +58,6 @@ func writesToPrefix(body []byte, prefixes *prefix.Set) bool {
 }
 
 func (n *Node) handleReportQuotas(call controlCall[wire.QuotaReport, wire.QuotaReport]) error {
-	if group := call.message.Group; call.snapshot.Directory.GetGroupState(group) == directory.GroupRemoved {
-		return fmt.Errorf("group %v has been removed", group)
-	}
 	return call.respond(n.quotas.Exchange(call.message, n.config.Runtime.Now()), nil)
 }
 

@@ -46,21 +46,21 @@ func TestUsageDividesNamesByPrefix(t *testing.T) {
 		testkit.RequireNoError(t, errors.Join(client.PutMany(t.Context(), batch)...))
 	}
 	testkit.RequireNoError(t, client.Delete(t.Context(), "deleted"))
-	s.expectExit(0, "", "quota", "set", "id/000", "2KB")
+	s.expectExit(0, "", "quota", "set", "id/000", "14.8KB")
 	testkit.RequireNoError(t, cluster.Nodes[0].Kill())
 
-	s.expectJSON(`{"prefix":"","name_count":40012,"bytes":420117,"tombstone_count":1,"prefixes":[`+
-		`{"prefix":"id/","name_count":40010,"bytes":420100},`+
-		`{"prefix":"id/000","name_count":100,"bytes":1000,"quota_bytes":2000},`+
-		`{"prefix":"log:","name_count":1,"bytes":13},{"prefix_base64":"/wAv","name_count":1,"bytes":4}],`+
+	s.expectJSON(`{"prefix":"","name_count":40012,"bytes":2980885,"tombstone_count":1,"prefixes":[`+
+		`{"prefix":"id/","name_count":40010,"bytes":2980740},`+
+		`{"prefix":"id/000","name_count":100,"bytes":7400,"quota_bytes":14800},`+
+		`{"prefix":"log:","name_count":1,"bytes":77},{"prefix_base64":"/wAv","name_count":1,"bytes":68}],`+
 		`"omitted_count":0,"is_partial":false}`, "usage")
-	s.expectJSON(`{"prefix":"log:","name_count":1,"bytes":13,"tombstone_count":0,"prefixes":[`+
-		`{"prefix":"log:{a:b}:","name_count":1,"bytes":13}],"omitted_count":0,"is_partial":false}`, "usage", "log:")
-	s.expectOutput("NAMES  BYTES   QUOTA               PREFIX\n10     20 KiB  -                   id/{hot}/\n"+
-		"100    1000 B  2.0 KiB (50% used)  id/000\n\nTotal: 40010 names with 410 KiB, and 0 tombstones.\n"+
+	s.expectJSON(`{"prefix":"log:","name_count":1,"bytes":77,"tombstone_count":0,"prefixes":[`+
+		`{"prefix":"log:{a:b}:","name_count":1,"bytes":77}],"omitted_count":0,"is_partial":false}`, "usage", "log:")
+	s.expectOutput("NAMES  BYTES    QUOTA              PREFIX\n10     20 KiB   -                  id/{hot}/\n"+
+		"100    7.2 KiB  14 KiB (50% used)  id/000\n\nTotal: 40010 names with 2.8 MiB, and 0 tombstones.\n"+
 		"There are too many small prefixes to rank them all.\n", "usage", "id/", "--limit=1")
-	s.expectOutput("NAMES  BYTES  QUOTA  PREFIX\n1      4 B    -      \"\\xff\\x00/a\"\n\n"+
-		"Total: 1 name with 4 B, and 0 tombstones.\n", "usage", "--quoted", `"\xff\x00/"`)
+	s.expectOutput("NAMES  BYTES  QUOTA  PREFIX\n1      68 B   -      \"\\xff\\x00/a\"\n\n"+
+		"Total: 1 name with 68 B, and 0 tombstones.\n", "usage", "--quoted", `"\xff\x00/"`)
 }
 
 func TestDeletePrefixFreesAFullCluster(t *testing.T) {
@@ -106,7 +106,7 @@ func TestQuotaRefusesWritesThroughEachInterface(t *testing.T) {
 	})
 	s.expectOutput("", "put", "a/old", "12345")
 	s.expectOutput("Names that begin with \"a/\" have a quota of 0 B.\n", "quota", "set", "a/", "0")
-	s.expectJSON(`{"quotas":[{"prefix":"a/","name_count":1,"bytes":10,"quota_bytes":0}]}`, "quota", "list")
+	s.expectJSON(`{"quotas":[{"prefix":"a/","name_count":1,"bytes":74,"quota_bytes":0}]}`, "quota", "list")
 	testkit.WaitUntil(t, "all members enforce the quota", func() bool {
 		return !slices.ContainsFunc(cluster.Nodes, func(node *localcluster.Server) bool {
 			return !strings.Contains(node.ReadLogTail(), "has reached its quota")

@@ -19,9 +19,8 @@ const (
 	// per second. Periodic reports are idlePauseFactor times as rare, which stretches reportInterval from 200 groups on.
 	pausePerGroup   = 500 * time.Microsecond
 	idlePauseFactor = 10
-	// After reportTimeout a node uses the next aggregator, and after fallbackDuration it tries the first one again.
-	reportTimeout    = 300 * time.Millisecond
-	fallbackDuration = 5 * time.Second
+	// After reportTimeout a node uses the next aggregator.
+	reportTimeout = 300 * time.Millisecond
 	// A report counts for reportLifetimeFactor periodic intervals.
 	reportLifetimeFactor = 3
 	// inexactDuration is the time for which a node corrects a total that omits or repeats shards. After that, a group is

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
@@ -69,9 +70,10 @@ func (e *Enforcer) Refresh(done func(error)) error {
 // reporter is the state of the task that counts and reports.
 type reporter struct {
 	*Enforcer
-	// aggregatorIndex counts the failed aggregators since fallbackTime.
-	aggregatorIndex int
-	fallbackTime    time.Duration
+	// aggregatorIndex is the argument of callAggregator. From retryTime on, a task tries the lower ones.
+	aggregatorIndex atomic.Int64
+	retryTime       time.Duration
+	isRetrying      atomic.Bool
 	// inexactTime is the start of the totals that omit or repeat shards, or 0.
 	inexactTime time.Duration
 }
@@ -111,14 +113,14 @@ func (r *reporter) sendReport() error {
 		r.accounts[index].reportedBytes = report.Bytes[index]
 	}
 	r.mutex.Unlock()
-	if len(report.Bytes) == 0 || current.State != wire.StateServing {
+	if len(report.Bytes) == 0 || current.State != wire.StateServing || current.Group.State == directory.GroupRemoved {
 		return nil
 	}
 	report.Group, report.ShardCount = current.Target.Group, len(current.Directory.ListOwnedShards(current.Target.Group))
 	others := wire.QuotaReport{Bytes: make([]int64, len(report.Bytes))}
-	if groups := current.Directory.ListLiveGroups(); len(groups) > 1 {
+	if len(current.Directory.ListLiveGroups()) > 1 {
 		var err error
-		if others, err = r.callAggregator(current.Directory, groups, report); err != nil {
+		if others, err = r.exchangeReport(current.Directory, report); err != nil {
 			return err
 		}
 	}
@@ -132,25 +134,43 @@ func (r *reporter) sendReport() error {
 	return nil
 }
 
-// callAggregator calls the first node that answers, in an order that all nodes share and that alternates the groups.
-func (r *reporter) callAggregator(
-	current *directory.Directory, groups []directory.GroupID, report wire.QuotaReport,
-) (wire.QuotaReport, error) {
-	if now := r.runtime.Now(); r.aggregatorIndex == 0 || now-r.fallbackTime >= fallbackDuration {
-		r.aggregatorIndex, r.fallbackTime = 0, now
+// exchangeReport calls the current aggregator, and chooses the next one after a failure. It tries the earlier ones again
+// in the background, because a report that waits for a paused node widens the margin of the quotas.
+func (r *reporter) exchangeReport(current *directory.Directory, report wire.QuotaReport) (wire.QuotaReport, error) {
+	index := r.aggregatorIndex.Load()
+	if now := r.runtime.Now(); index > 0 && now >= r.retryTime && !r.isRetrying.Swap(true) {
+		r.retryTime = now + reportInterval
+		r.runtime.Go(func() {
+			defer r.isRetrying.Store(false)
+			for earlierIndex := range index {
+				if _, err := r.callAggregator(current, earlierIndex, report); err == nil {
+					r.aggregatorIndex.Store(earlierIndex)
+					return
+				}
+			}
+		})
 	}
-	groupIndex, lap := r.aggregatorIndex%len(groups), r.aggregatorIndex/len(groups)
-	endpoint := r.pool.GetMemberEndpoint(current, groups[groupIndex], (groupIndex+lap)%quorum.MemberCount)
+	others, err := r.callAggregator(current, index, report)
+	if err != nil {
+		r.aggregatorIndex.CompareAndSwap(index, (index+1)%int64(quorum.MemberCount*len(current.ListLiveGroups())))
+		return others, wire.StatusOverloaded.Refuse("it cannot report the usage of its quotas: " + err.Error())
+	}
+	return others, nil
+}
+
+// callAggregator calls the node at index of an order that all nodes share, and that alternates groups and hosts.
+func (e *Enforcer) callAggregator(
+	current *directory.Directory, index int64, report wire.QuotaReport,
+) (wire.QuotaReport, error) {
+	groups := current.ListLiveGroups()
+	groupIndex, lap := int(index)%len(groups), int(index)/len(groups)
+	endpoint := e.pool.GetMemberEndpoint(current, groups[groupIndex], (groupIndex+lap)%quorum.MemberCount)
 	endpoint.Timeout = reportTimeout
 	reply, err := rpc.Call(endpoint, wire.ReportQuotas, report, nil)
-	if err == nil && len(reply.Message.Bytes) != len(report.Bytes) {
-		err = fmt.Errorf("%w: total of %d quotas, expected %d", wire.ErrMalformed, len(reply.Message.Bytes), len(report.Bytes))
+	if count := len(reply.Message.Bytes); err == nil && count != len(report.Bytes) {
+		err = fmt.Errorf("%w: total of %d quotas, expected %d", wire.ErrMalformed, count, len(report.Bytes))
 	}
-	if err != nil {
-		r.aggregatorIndex++
-		return reply.Message, wire.StatusOverloaded.Refuse("it cannot report the usage of its quotas: " + err.Error())
-	}
-	return reply.Message, nil
+	return reply.Message, err
 }
 
 // applyTotal sets the usage of the other groups. With the own report, it covers excessShardCount more shards than exist:

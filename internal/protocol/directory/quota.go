@@ -20,7 +20,7 @@ const (
 // a group that does not exist, so release 0.4.0 stores and forwards it. No member has such an empty address.
 const quotaMarker = "\x00quota\x00"
 
-// Quota limits the bytes of the names that begin with Prefix, and of their values (R36).
+// Quota limits the prefix.CountBytes of the names that begin with Prefix (R36).
 type Quota struct {
 	Prefix     string
 	LimitBytes int64

@@ -30,12 +30,16 @@ func (u *Usage) Add(other Usage) {
 	u.Bytes += other.Bytes
 }
 
-// CountBytes returns the length of the name and the value of record, and 0 for a tombstone.
+// OverheadBytes is about what a member's table spends on a name besides it and its value. Without it, small values
+// would take four times their quota.
+const OverheadBytes = 64
+
+// CountBytes returns OverheadBytes plus the length of the name and the value of record, and 0 for a tombstone.
 func CountBytes(record register.Record) int64 {
 	if record.IsTombstone() {
 		return 0
 	}
-	return int64(len(record.Name()) + len(record.Value()))
+	return int64(OverheadBytes + len(record.Name()) + len(record.Value()))
 }
 
 // Row is the Usage of one prefix.

@@ -49,7 +49,7 @@ func TestPrefixCounterFollowsChangesDuringAndAfterItsPass(t *testing.T) {
 		records.VisitRange(shard, math.MaxInt, func(record register.Record) {
 			for index, text := range prefixes {
 				if bytes.HasPrefix(record.Name(), []byte(text)) && !record.IsTombstone() {
-					expected[index] += int64(len(record.Name()) + len(record.Value()))
+					expected[index] += int64(prefix.OverheadBytes + len(record.Name()) + len(record.Value()))
 				}
 			}
 		})
@@ -57,5 +57,31 @@ func TestPrefixCounterFollowsChangesDuringAndAfterItsPass(t *testing.T) {
 		if previous = counted.AppendBytes(nil); !slices.Equal(previous, expected) || slices.Contains(expected, 0) {
 			t.Errorf("bytes in shard %d = %v, expected %v and no 0", selectedShard, previous, expected)
 		}
+	}
+}
+
+// BenchmarkMergeWithQuotas is BenchmarkMerge for values of varying sizes, all of which count toward one of the quotas.
+func BenchmarkMergeWithQuotas(b *testing.B) {
+	for _, quotaCount := range []int{0, 10, 256} {
+		b.Run(fmt.Sprintf("quotas=%d", quotaCount), func(b *testing.B) {
+			prefixes := []string{"driver/"}
+			for index := 1; index < quotaCount; index++ {
+				prefixes = append(prefixes, fmt.Sprintf("team-%03d/", index))
+			}
+			var records []byte
+			var name [benchmarkNameBytes]byte
+			counter := uint64(1)
+			runBatchBenchmark(b, func(workload *benchmarkWorkload, batchSize int) {
+				if quotaCount > 0 && len(workload.table.prefixCounters) == 0 {
+					workload.table.StartPrefixCounter(prefix.NewSet(prefixes), 4096, func() {})
+				}
+				records, counter = records[:0], counter+1
+				for range batchSize {
+					records = register.AppendRecord(records, appendDriverName(name[:0], workload.random.IntN(workload.recordCount)),
+						register.Tag{Counter: counter}, 0, workload.value[workload.random.IntN(8):])
+				}
+				workload.table.Merge(records, 1)
+			})
+		})
 	}
 }

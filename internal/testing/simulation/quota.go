@@ -12,6 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/prefix"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -32,9 +33,9 @@ var quotaAction = fault{"quota set", func(r *run, count func()) {
 	}
 }}
 
-func newQuotaSet(prefix string, limitBytes int64) procedure {
-	return procedure{fmt.Sprintf("quota set %s %d", prefix, limitBytes), func(client *admin.Client) error {
-		return client.SetQuota(context.Background(), directory.Quota{Prefix: prefix, LimitBytes: limitBytes})
+func newQuotaSet(namePrefix string, limitBytes int64) procedure {
+	return procedure{fmt.Sprintf("quota set %s %d", namePrefix, limitBytes), func(client *admin.Client) error {
+		return client.SetQuota(context.Background(), directory.Quota{Prefix: namePrefix, LimitBytes: limitBytes})
 	}}
 }
 
@@ -92,7 +93,7 @@ func (q quotaCheck) checkQuotaIsExact() {
 			value = put.encodeValue()
 		}
 		if read.isFound {
-			usedBytes += int64(len(read.name) + len(value))
+			usedBytes += int64(prefix.OverheadBytes + len(read.name) + len(value))
 		}
 	}
 	q.checkReplicasConverge()

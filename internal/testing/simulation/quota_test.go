@@ -8,6 +8,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/admin"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/protocol/prefix"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -28,7 +29,8 @@ func (s *schedule) fillQuota(writer *client, format string, limitBytes int) (nam
 			s.expectResult(register.ErrQuotaExceeded, put)
 			continue
 		}
-		names, refusalCount, usedBytes = append(names, put.name), 0, usedBytes+len(put.name)+len(put.encodeValue())
+		names, refusalCount = append(names, put.name), 0
+		usedBytes += prefix.OverheadBytes + len(put.name) + len(put.encodeValue())
 	}
 	// Each group can take one more value.
 	if maxBytes := limitBytes*104/100 + 3*fillValueBytes; usedBytes < limitBytes || usedBytes > maxBytes {
@@ -138,7 +140,7 @@ func TestR36MovingShardCountsOnce(t *testing.T) {
 	config.usesHashTags, config.shardCount = true, 16
 	runQuotaSchedule(t, config, 2, func(s *schedule, writer *client) {
 		const tagged = testQuotaPrefix + "{eu}/"
-		s.putNames(writer, tagged, 150, fillValueBytes)
+		s.putNames(writer, tagged, 120, fillValueBytes)
 		shard, destination := s.getShard(tagged), getGroupID(s.groups[0])
 		if s.versions.merged.GetPlacement(shard).Owner.Group == destination {
 			destination = getGroupID(s.groups[1])
@@ -152,6 +154,22 @@ func TestR36MovingShardCountsOnce(t *testing.T) {
 			}
 		}
 		s.finishCommand(move)
+	})
+}
+
+func TestR36PausedAggregatorKeepsTheMargin(t *testing.T) {
+	runQuotaSchedule(t, newTestConfig(), 3, func(s *schedule, writer *client) {
+		aggregator := s.listMembers(s.versions.merged, s.versions.merged.ListLiveGroups()[0])[0]
+		aggregator.host.Pause()
+		s.RunFor(quotaSettleDuration)
+		for round := range 8 {
+			if round == 6 { // The nodes return to it one by one, during the writes.
+				aggregator.host.Resume()
+			}
+			names := s.fillQuota(writer, testQuotaPrefix+"%d", testQuotaBytes)
+			s.requireSuccess(writer, newOperations(coordinator.KindDelete, names))
+			s.RunFor(quotaSettleDuration)
+		}
 	})
 }
 
