@@ -94,8 +94,8 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 	f.delayPhase(abd.PhaseStore, f.policy.StoreInterval(f.usesRelays()))
 	if len(f.outbox.unflushed) > 0 {
 		// The bypasses of a short stall would multiply the wait for its queue, long after they have ended.
-		connectionCount := max(len(f.outbox.unflushed)-f.outbox.bypassCount, 1)
-		flush := pacing.Flush{StartTime: startTime, ConnectionCount: connectionCount}
+		f.fanOut = max(len(f.outbox.unflushed)-f.outbox.bypassCount, 1)
+		flush := pacing.Flush{StartTime: startTime, ConnectionCount: f.fanOut}
 		flush.OperationCount = int(f.stats.BatchedOperationCount - previousOperationCount)
 		// The other loops send as many sections to the same relays.
 		flush.SectionCount = (f.sender.frames.sectionCount - previousSectionCount) * int(f.loopCount.Load())

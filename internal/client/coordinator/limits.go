@@ -76,6 +76,9 @@ const (
 	// maxRedundantEntryCount is the size of a query above which only three members get it. The lookups of a larger one
 	// cost a member more than its wakeup does.
 	maxRedundantEntryCount = 256
+	// maxRedundantFanOut is the number of connections per flush above which only three members get a query, as with one
+	// node per host. The packets for the other two would delay it by more than their replies gain (journal/fleet-packets.md).
+	maxRedundantFanOut = 64
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
 	maxRelayedBytes = 32 << 10
 )

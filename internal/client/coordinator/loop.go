@@ -62,6 +62,8 @@ type loopContext struct {
 	routes *routingTable
 	// replyAddress is the address of the member whose reply is being applied. It is empty after the last reply.
 	replyAddress string
+	// fanOut is the number of connections that the last flush wrote to, without those that bypassed a relay.
+	fanOut int
 	// lastSequence is the last result of takeSequence.
 	lastSequence uint64
 	// timerTime is at most the earliest timer of any group or batch.

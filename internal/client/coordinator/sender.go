@@ -44,7 +44,8 @@ func (s *section) selectReceivers(narrow *narrowQuery) (receivers quorum.Set) {
 	switch s.phase {
 	case abd.PhaseQuery:
 		if receivers, s.valueSources = narrow.selectMembers(s); receivers == 0 || !s.isRelayable() {
-			receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount)
+			receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount &&
+				members.fanOut <= maxRedundantFanOut)
 		}
 		if receivers != quorum.AllMembers && s.group.overload.permitsExtraQueries() {
 			probed := members.getUnmeasured(quorum.AllMembers &^ receivers)

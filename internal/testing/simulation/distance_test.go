@@ -120,3 +120,21 @@ func TestValuesCrossZonesOnlyWithoutALocalMember(t *testing.T) {
 		}
 	})
 }
+
+func TestFlushToManyHostsQueriesThreeMembersPerGroup(t *testing.T) {
+	t.Parallel()
+	const groupCount = 24
+	config := newTestConfig()
+	config.shardCount = groupCount
+	runSeed(t, 0, config, func(s *schedule) {
+		s.formCluster(groupCount)
+		caller, names := s.connectClient(), s.listNamePerShard()
+		s.repeatOperations(caller, coordinator.KindGet, names, time.Second)
+		previous := caller.coordinator.Stats()
+		callCount, _ := s.repeatOperations(caller, coordinator.KindGet, names, 6*time.Second)
+		frameCount := caller.coordinator.Stats().FrameCount - previous.FrameCount
+		if actual := float64(frameCount) / float64(callCount*len(names)); actual > 3.2 {
+			s.t.Errorf("a Get takes %.2f frames, expected 3 and an occasional probe", actual)
+		}
+	})
+}
