@@ -21,6 +21,9 @@ type Client struct {
 	Pool *rpc.Pool
 	// OnChange, if set before the Client is shared, is called after each change of the directory, one call at a time.
 	OnChange func(*directory.Directory)
+	// ConnectDuration is the time that the first seed to return the directory took for that, up to rpc.DefaultTimeout.
+	ConnectDuration time.Duration
+	SeedRelays      SeedRelays
 
 	seeds         []string
 	isTryingSeeds atomic.Bool

@@ -81,6 +81,7 @@ func connectToSeed(pool *rpc.Pool, seeds []string, address string, timeout time.
 }
 
 func readDirectory(pool *rpc.Pool, seeds []string, endpoint rpc.Endpoint) connectResult {
+	startTime := pool.Runtime.Now()
 	reply, err := rpc.Call(endpoint, wire.GetManifest, wire.Empty{}, nil)
 	if err != nil {
 		return connectResult{err: err}
@@ -92,6 +93,7 @@ func readDirectory(pool *rpc.Pool, seeds []string, endpoint rpc.Endpoint) connec
 	client := NewClient(pool, seeds, directory.New(manifest))
 	endpoint.Target.Cluster = manifest.ClusterID
 	exchange, err := rpc.SyncDirectory(endpoint, client)
+	client.ConnectDuration = min(pool.Runtime.Now()-startTime, rpc.DefaultTimeout)
 	return connectResult{client: client, isSealed: exchange.Message.State == wire.StateSealed, err: err}
 }
 
@@ -150,8 +152,7 @@ func (c *Client) checkSeeds(
 				endpoint.Peer = rpc.NewPeer(runtime, c.Pool.Network, address, nil)
 				defer endpoint.Peer.Close()
 			}
-			reply, _ := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil) // A seed may be stopped.
-			results.Put(seedStatus{address, reply.Message})
+			c.SeedRelays.fetchStatus(endpoint, address, isMember[address], results.Put)
 		})
 	}
 	for ballot := current.Manifest.Ancestry.Ballot; pendingCount > 0 && ctx.Err() == nil; {

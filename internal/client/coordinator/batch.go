@@ -52,6 +52,8 @@ type delivery struct {
 	// overdue members were outstanding at the first retry, and have not been penalized yet.
 	overdue             quorum.Set
 	isHedged, hasQuorum bool
+	// hasBypass reports that the section has stopped waiting for a relay.
+	hasBypass bool
 	// isOverloaded reports that a member has refused the request with wire.StatusOverloaded.
 	isOverloaded bool
 	entryCount   int
@@ -61,7 +63,7 @@ type delivery struct {
 	// minTimeout is the shortest timeout of the calls of the tasks.
 	minTimeout                      time.Duration
 	sendTime, retryTime, retryDelay time.Duration
-	// bypassTime, unless it is 0, is the time until which a bypassBudget has postponed a direct request.
+	// bypassTime, unless it is 0, is the time until which a direct request has been postponed.
 	bypassTime time.Duration
 	// lastSequences holds loopContext.lastSequence at the last transmission to each member.
 	lastSequences [quorum.MemberCount]uint64

@@ -136,6 +136,22 @@ const (
 	expirySpacingPerCall = 200 * time.Nanosecond
 )
 
+// Limits on the connections that late replies cause (dialBudget).
+const (
+	// sectionsPerDial small requests cost about as much as a TLS handshake, which takes 1 ms at its two ends together.
+	sectionsPerDial  = 8
+	dialBudgetWindow = time.Second
+	// A silence justifies a dial once it exceeds peakRoundTripFactor times the longest recent round trip, and without a
+	// credit a further minDialDelay, which covers the stalls of a busy machine.
+	peakRoundTripFactor = 3
+	minDialDelay        = 50 * time.Millisecond
+	// A relay that has not answered within blockedRelayTimeout of its discovery is probably behind a firewall.
+	blockedRelayTimeout = 500 * time.Millisecond
+	// directIdleTimeout closes the unused connection to a member whose relay answers.
+	directIdleTimeout = 5 * time.Second
+	sweepInterval     = time.Second
+)
+
 // The number of loops. Each one sends its own frames, so a second one starts only when the first is nearly saturated.
 const (
 	maxLoopCount = 8

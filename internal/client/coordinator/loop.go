@@ -54,6 +54,7 @@ type loopContext struct {
 	client *cluster.Client
 	inbox  *inbox
 	outbox outbox
+	dials  dialBudget
 
 	// now is the start of the current iteration, and wallClock is the same time in Unix microseconds.
 	now       time.Duration
@@ -98,9 +99,10 @@ func newLoop(c *Coordinator, index int) *loop {
 	l.context = loopContext{
 		config: &c.config, client: c.client, inbox: &l.inbox, routes: c.routes.Load(), timerTime: never,
 	}
+	l.context.dials = newDialBudget(c.client.ConnectDuration, c.config.Runtime.Now())
 	context, groups := &l.context, &l.groups
 	l.calls = callList{loopContext: context}
-	l.relays = relayTable{loopContext: context, knownRoutes: &c.knownRoutes}
+	l.relays = relayTable{loopContext: context, knownRoutes: &c.knownRoutes, discoveries: map[string]hostDiscovery{}}
 	l.groups = groupTable{loopContext: context, calls: &l.calls, relays: &l.relays}
 	l.admitter = admitter{loopContext: context, calls: &l.calls, groups: groups, expiryTime: never}
 	l.sender = sender{loopContext: context, groups: groups, frames: hostFrameWriter{loopContext: context}}
@@ -181,11 +183,13 @@ func (l *loop) runIteration() (wakeTime time.Duration) {
 	}
 	if now >= l.slowMembers.diagnosisTime {
 		l.slowMembers.diagnoseMembers()
-		l.relays.closeUnusedRelays(l.groups.listMembers)
+	}
+	if now >= l.relays.sweepTime {
+		l.relays.closeUnusedConnections(l.groups.listMembers)
 	}
 	flushTime := l.flusher.flushQueues(len(l.calls.pending), len(l.calls.completions))
 	l.isFull.Store(l.groups.isFull())
-	return min(flushTime, l.context.timerTime, l.admitter.getExpiryCheckTime())
+	return min(flushTime, l.context.timerTime, l.relays.getSweepWakeTime(), l.admitter.getExpiryCheckTime())
 }
 
 // processInput applies the replies, admits the new calls and runs the events. It reads the clock after it has taken

@@ -67,14 +67,18 @@ func (r *receiver) handleReply(set *hostSet, id requestID, relay *relayConnectio
 	header, g := &r.header, set.groups[id.sectionIndex]
 	replier, isOK := set.hosts[id.hostIndex].members[id.sectionIndex], header.Status == wire.StatusOK
 	if relay != nil && (header.Status == wire.StatusNoRoute || header.Status == wire.StatusWrongTarget) {
+		replier.recordNoRoute(relay)
 		r.sender.handleLostRequests(replier, true)
 		return
 	}
+	replier.route.recordRelayedReply(relay) // A directory sync that this reply starts takes the same route.
 	roundTrip := r.recordReply(g, replier, id)
 	if relay != nil {
-		replier.route.recordRelayedReply(relay)
+		r.dials.recordRelayedReply(roundTrip, r.now)
 	} else if replier.hasRelayFailed() && !replier.route.relay.bypasses.hasDirectReply {
-		r.endBypassBudget(&replier.route.relay.bypasses, roundTrip)
+		budget := &replier.route.relay.bypasses
+		budget.recordDirectReply(roundTrip, r.now)
+		r.groups.advancePostponedRetries(budget.nextTime)
 	}
 	if id.isBarrier {
 		if isOK {
@@ -119,21 +123,6 @@ func (r *receiver) recordReply(g *group, replier *member, id requestID) (roundTr
 	return roundTrip
 }
 
-// endBypassBudget passes a direct reply that took roundTrip to the budget of a silent relay, and advances the retries
-// that wait for it.
-func (r *receiver) endBypassBudget(budget *bypassBudget, roundTrip time.Duration) {
-	budget.recordDirectReply(roundTrip, r.now)
-	for _, set := range r.groups.sets {
-		for _, b := range set.batches {
-			for sectionIndex := range b.undecided.All() {
-				if s := b.getSection(sectionIndex); s.bypassTime != 0 {
-					b.scheduleRetry(s, min(s.retryTime, budget.nextTime))
-				}
-			}
-		}
-	}
-}
-
 // handleRefusedHostFrame repeats the undecided sections of the frame with id as ordinary frames.
 func (r *receiver) handleRefusedHostFrame(set *hostSet, id requestID, relay *relayConnection) {
 	relay.refusesHostFrames = true
@@ -163,6 +152,7 @@ func (r *receiver) handleCombinedReply(set *hostSet, id requestID, relay *relayC
 	}
 	kind, repliers, b := r.header.Kind.GetSectionKind(), &set.hosts[id.hostIndex], set.findBatch(id.sequence)
 	roundTrip := repliers.backlogs.get(kind).recordReply(id.sequence, covered, r.now)
+	r.dials.recordRelayedReply(roundTrip, r.now)
 	var needed wire.SectionSet
 	if b != nil {
 		needed = covered & b.undecided
@@ -226,6 +216,9 @@ func (r *receiver) advanceSections(
 // recordQuorum updates the averages of the phase when s first has a quorum, by a reply that took roundTrip.
 func (r *receiver) recordQuorum(s *section, roundTrip time.Duration) {
 	s.hasQuorum = true
+	if !s.hasBypass { // The round trip would include the wait for the relay.
+		r.dials.recordRoundTrip(roundTrip)
+	}
 	s.group.overload.recordQuorum(s.kind, s.sendTime, roundTrip)
 	switch members, duration := &s.group.members, min(r.now-s.sendTime, maxRetryDelay); s.phase {
 	case abd.PhaseStore:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/network/hostport"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/protocol/directory"
 )
 
 // relayConnection carries the frames of all the members on one host.
@@ -16,7 +17,9 @@ type relayConnection struct {
 	connection
 	// refusesHostFrames reports that the current connection leads to a relay of release 0.4.0.
 	refusesHostFrames bool
-	lastReplyTime     time.Duration
+	// isConnected reports a reply since the last disconnection.
+	isConnected                 bool
+	creationTime, lastReplyTime time.Duration
 	// silenceStartTime is the time of the first request since lastReplyTime or the last disconnection, or 0.
 	silenceStartTime time.Duration
 	bypasses         bypassBudget
@@ -33,17 +36,36 @@ func (r *relayConnection) recordRequest() {
 }
 
 func (r *relayConnection) recordReply() {
-	r.lastReplyTime, r.silenceStartTime, r.bypasses = r.now, 0, bypassBudget{}
+	r.isConnected, r.lastReplyTime, r.silenceStartTime, r.bypasses = true, r.now, 0, bypassBudget{}
 }
 
 func (r *relayConnection) recordDisconnect() {
-	r.refusesHostFrames, r.silenceStartTime, r.bypasses = false, 0, bypassBudget{}
+	r.isConnected, r.refusesHostFrames, r.silenceStartTime, r.bypasses = false, false, 0, bypassBudget{}
+}
+
+// isInHandshake reports whether the relay's host has accepted a new connection, on which the relay has yet to answer.
+// Unless it is paused, it is busy with the handshakes of other clients.
+func (r *relayConnection) isInHandshake() bool {
+	return !r.isConnected && r.peer.Err() == nil && r.peer.IsAcknowledged()
+}
+
+// isBlocked reports whether the relay has never answered, although it has had the time, as behind a firewall.
+func (r *relayConnection) isBlocked() bool {
+	return r.lastReplyTime == 0 && r.now >= max(r.creationTime+blockedRelayTimeout, r.dials.startupEndTime)
 }
 
 // permitProbe reports whether a member that is silent or disconnected may get a direct request that no quorum needs.
 // The members of a host get them one at a time. Its outage would otherwise cost each coordinator more packets than the
-// load does, and its return a handshake with every node.
+// load does, and its return a handshake with every node. Without a credit, only the failure of the relay's
+// connection justifies a dial, so that one node can report its new port.
 func (r *relayConnection) permitProbe(candidate *member) bool {
+	if r.isBlocked() && r.dials.hasCredit() {
+		return true
+	}
+	if !candidate.direct.peer.IsOpen() && !r.dials.hasCredit() && !candidate.route.isUnknownToRelay &&
+		(r.peer.Err() == nil || r.hasRecentProbeConnection()) {
+		return false
+	}
 	if previous := r.probed; previous != nil {
 		isAwaited := previous.direct.peer.IsOpen() && previous.isSilent()
 		switch needsDial := !candidate.direct.peer.IsOpen(); {
@@ -55,6 +77,10 @@ func (r *relayConnection) permitProbe(candidate *member) bool {
 	}
 	r.probed, r.probeTime = candidate, r.now
 	return true
+}
+
+func (r *relayConnection) hasRecentProbeConnection() bool {
+	return r.probed != nil && r.probed.direct.peer.IsOpen() && r.now-r.probeTime < directIdleTimeout
 }
 
 // isHostRunning reports whether the relay answers or refuses connections, so that a silent node has failed by itself.
@@ -99,6 +125,17 @@ type relayTable struct {
 	connections []*relayConnection
 	// knownRoutes is shared by the loops.
 	knownRoutes *atomic.Pointer[knownRoutes]
+	// discoveries is indexed by host. An element is zero once any node of the host has been asked for its relay.
+	discoveries map[string]hostDiscovery
+	// sweepTime is the next call of closeUnusedConnections. An idle loop wakes for it only if hasClosableConnections.
+	sweepTime              time.Duration
+	hasClosableConnections bool
+}
+
+// hostDiscovery is the first request for the relay of a host. Until endTime, only the members of group are dialed there.
+type hostDiscovery struct {
+	group   directory.GroupID
+	endTime time.Duration
 }
 
 // knownRoutes is an immutable copy of the routes of one loop, by the address of the member.
@@ -130,8 +167,18 @@ func (t *relayTable) guessRoute(memberAddress string) relayRoute {
 			return relayRoute{relay: relay, isUsable: known.isUsable}
 		}
 	}
-	relay := t.findRelayOfHost(memberAddress)
-	return relayRoute{relay: relay, isUsable: relay != nil}
+	host := getHost(memberAddress)
+	if pending, isKnown := t.discoveries[host]; !isKnown || pending.endTime != 0 {
+		ports, _ := t.client.SeedRelays.GetPorts(host)
+		for _, port := range ports {
+			t.discoveries[host] = hostDiscovery{}
+			if port != 0 {
+				t.getRelay(hostport.Format(host, port))
+			}
+		}
+	}
+	relay := t.findRelayOfHost(host)
+	return relayRoute{relay: relay, isUsable: relay != nil && !relay.isBlocked()}
 }
 
 func (t *relayTable) getRelay(address string) *relayConnection {
@@ -139,19 +186,19 @@ func (t *relayTable) getRelay(address string) *relayConnection {
 	if index >= 0 {
 		return t.connections[index]
 	}
-	added := &relayConnection{address: address}
+	added := &relayConnection{address: address, creationTime: t.now}
 	added.connection = newConnection(t.loopContext, address, replySource{relay: added})
 	t.connections = append(t.connections, added)
 	return added
 }
 
-// findRelayOfHost returns the relay on the host of memberAddress if there is exactly one, and it has answered.
-func (t *relayTable) findRelayOfHost(memberAddress string) (found *relayConnection) {
+// findRelayOfHost returns the relay on host if there is exactly one.
+func (t *relayTable) findRelayOfHost(host string) (found *relayConnection) {
 	for _, relay := range t.connections {
-		if getHost(relay.address) != getHost(memberAddress) {
+		if getHost(relay.address) != host {
 			continue
 		}
-		if found != nil || relay.lastReplyTime == 0 {
+		if found != nil {
 			return nil
 		}
 		found = relay
@@ -164,11 +211,18 @@ func getHost(address string) string {
 	return host
 }
 
-// closeUnusedRelays forgets the relays that none of members uses, as after the restart of a host with another port.
-func (t *relayTable) closeUnusedRelays(members iter.Seq[*member]) {
+// closeUnusedConnections closes the idle connections to those of members whose relays answer. It forgets the relays
+// that none of them uses, as after the restart of a host with another port.
+func (t *relayTable) closeUnusedConnections(members iter.Seq[*member]) {
+	t.sweepTime, t.hasClosableConnections = t.now+sweepInterval, false
+	idleTime := t.now - directIdleTimeout
 	isUsed := make(map[*relayConnection]bool, len(t.connections))
 	for user := range members {
 		isUsed[user.route.relay] = true
+		if relay := user.route.relay; relay != nil && relay.isConnected &&
+			(relay.silenceStartTime == 0 || relay.silenceStartTime > idleTime) && user.direct.peer.CloseIfIdle(idleTime) {
+			t.hasClosableConnections = true
+		}
 	}
 	t.connections = slices.DeleteFunc(t.connections, func(relay *relayConnection) bool {
 		if !isUsed[relay] {
@@ -176,6 +230,13 @@ func (t *relayTable) closeUnusedRelays(members iter.Seq[*member]) {
 		}
 		return !isUsed[relay]
 	})
+}
+
+func (t *relayTable) getSweepWakeTime() time.Duration {
+	if t.hasClosableConnections {
+		return t.sweepTime
+	}
+	return never
 }
 
 func (t *relayTable) closeConnections() {

@@ -106,18 +106,31 @@ func (s *section) bypassFailedRelays() (hasBypass bool) {
 			(receiver.hasRelayFailed() && !s.postponeBypass(receiver)) {
 			receiver.route.isUsable = false
 			s.outstanding &^= quorum.SetOf(memberIndex)
-			hasBypass = true
+			hasBypass, s.hasBypass = true, true
 		}
 	}
 	return hasBypass
 }
 
+// advancePostponedRetries makes the sections that have postponed a direct request due no later than retryTime.
+func (t *groupTable) advancePostponedRetries(retryTime time.Duration) {
+	for _, set := range t.sets {
+		for _, b := range set.batches {
+			for sectionIndex := range b.undecided.All() {
+				if s := b.getSection(sectionIndex); s.bypassTime != 0 {
+					b.scheduleRetry(s, min(s.retryTime, retryTime))
+				}
+			}
+		}
+	}
+}
+
 // refreshIfDue asks other nodes for the directory if s is old. An outage outlasts the sections of calls with short
-// deadlines.
+// deadlines. Each refresh opens connections, so a delay that the recent load explains causes none.
 func (r *retrier) refreshIfDue(s *section) {
 	members := &s.group.members
-	if r.now-r.refreshTime < cluster.RefreshInterval ||
-		(r.now-s.sendTime < cluster.RefreshInterval && !members.hasOutage()) {
+	if r.now-r.refreshTime < max(cluster.RefreshInterval, r.dials.getTolerance()) ||
+		(r.now-s.sendTime < cluster.RefreshInterval && !members.hasOutage()) || r.now < s.computeDialTime(r.dials.hasCredit()) {
 		return
 	}
 	r.refreshTime = r.now

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
@@ -17,6 +18,7 @@ type sender struct {
 // startBatch sends b, which is a new batch of set.
 func (x *sender) startBatch(set *hostSet, b *batch) {
 	set.batches = append(set.batches, b)
+	x.dials.recordSections(b.present.Count(), x.now)
 	narrow := set.planNarrowQuery(b)
 	for sectionIndex := range b.present.All() {
 		s := b.getSection(sectionIndex)
@@ -98,6 +100,9 @@ func (x *sender) transmit(s *section, members quorum.Set) (isQueued bool) {
 // sendFallback queues the relayable request of s for the receiver's own address, if that is permitted. isNeeded reports
 // that a quorum depends on it.
 func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNeeded bool) (isQueued bool) {
+	if s.postponeUntil(min(receiver.getDiscoveryEndTime(), s.sendTime+s.minTimeout/2)) {
+		return false
+	}
 	if isNeeded && s.postponeBypass(receiver) {
 		return false
 	}
@@ -105,6 +110,7 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 		receiver.health.RecordFailure()
 		return false
 	}
+	needsDial := !receiver.direct.peer.IsOpen()
 	isFirstBypass := !receiver.direct.isUnflushed && receiver.hasRelayFailed()
 	if !receiver.send(sent, false) {
 		return false
@@ -112,18 +118,35 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 	if isFirstBypass {
 		x.outbox.bypassCount++
 	}
-	receiver.startRelayDiscovery(s.description, x.groups.listMembers)
+	if needsDial {
+		receiver.route.discoveryTime = 0 // The member may have restarted with another relay port.
+		receiver.relays.hasClosableConnections = true
+		if relay := receiver.route.relay; relay != nil && relay.isConnected {
+			x.dials.recordDial()
+		}
+	}
+	receiver.startRelayDiscovery(s.description, x.groups)
 	return true
 }
 
-// postponeBypass reports whether s, which a quorum needs, must not yet go to the receiver's own address. If so, it
-// lowers bypassTime. A group with an outage is exempt, because those without any quorum could use every permit.
+// postponeBypass reports whether s, which a quorum needs, must not yet go to the receiver's own address. A group with an
+// outage is exempt from the bypassBudget, because those without any quorum could use every permit.
 func (s *section) postponeBypass(receiver *member) bool {
-	if !receiver.hasRelayFailed() || s.group.members.hasOutage() ||
-		receiver.route.relay.bypasses.permitBypass(receiver, receiver.now) {
+	relay := receiver.route.relay
+	if relay != nil && !receiver.direct.peer.IsOpen() &&
+		s.postponeUntil(s.computeDialTime(receiver.dials.hasCredit())) {
+		return true
+	}
+	return receiver.hasRelayFailed() && !s.group.members.hasOutage() &&
+		!relay.bypasses.permitBypass(receiver, receiver.now) && s.postponeUntil(relay.bypasses.nextTime)
+}
+
+// postponeUntil reports whether permitTime is in the future. If so, it lowers bypassTime.
+func (s *section) postponeUntil(permitTime time.Duration) bool {
+	if permitTime <= s.group.members.now {
 		return false
 	}
-	s.bypassTime = min(cmp.Or(s.bypassTime, never), receiver.route.relay.bypasses.nextTime)
+	s.bypassTime = min(cmp.Or(s.bypassTime, never), permitTime)
 	return true
 }
 

@@ -56,6 +56,7 @@ type Peer struct {
 	mutex            sync.Mutex
 	address          string
 	conn             platform.Conn
+	idleConn         platform.Conn // The last connection that CloseIfIdle closed, until its HandleClose.
 	isClosed         bool
 	confirmationTime time.Duration // The time of the dial, or of the last query or store that a node served.
 	needsRedial      bool          // The next request replaces conn, unless a call is using it.
@@ -195,6 +196,17 @@ func (p *Peer) Close() {
 	p.disconnect(register.ErrClosed)
 }
 
+// CloseIfIdle closes the connection, without telling the Listener, if it has carried no request since idleTime.
+func (p *Peer) CloseIfIdle(idleTime time.Duration) (isOpen bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.conn != nil && len(p.calls) == 0 && p.lastSendTime <= idleTime {
+		p.idleConn = p.conn
+		p.disconnect(nil)
+	}
+	return p.conn != nil
+}
+
 // disconnect closes the connection and fails its calls. The caller holds p.mutex.
 func (p *Peer) disconnect(cause error) {
 	if p.conn != nil {
@@ -262,8 +274,12 @@ func (p *Peer) HandleClose(conn platform.Conn, cause error) {
 		p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
 		p.redialTime = p.runtime.Now() + platform.AddJitter(p.runtime, p.redialDelay)
 	}
+	wasIdle := conn == p.idleConn
+	if wasIdle {
+		p.idleConn = nil
+	}
 	p.mutex.Unlock()
-	if p.listener != nil {
+	if p.listener != nil && !wasIdle {
 		p.listener.HandleDisconnect()
 	}
 }

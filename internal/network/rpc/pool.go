@@ -67,12 +67,7 @@ func (p *Pool) closeIdleConnections() {
 		p.mutex.Lock()
 		isSweeping = now-p.lastGetTime < p.IdleTimeout
 		for _, peer := range p.peers {
-			peer.mutex.Lock()
-			if len(peer.calls) == 0 && now-peer.lastSendTime >= p.IdleTimeout {
-				peer.disconnect(nil)
-			}
-			isSweeping = isSweeping || peer.conn != nil
-			peer.mutex.Unlock()
+			isSweeping = peer.CloseIfIdle(now-p.IdleTimeout) || isSweeping
 		}
 		p.isSweeping = isSweeping
 		p.mutex.Unlock()

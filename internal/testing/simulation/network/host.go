@@ -75,6 +75,14 @@ func (h *Host) attach(opened *conn, handler platform.Handler) {
 	h.conns = append(h.conns, opened)
 }
 
+// ListRemoteAddresses returns the other end of each open connection, also of those that are not yet established.
+func (h *Host) ListRemoteAddresses() (addresses []string) {
+	for _, open := range h.conns {
+		addresses = append(addresses, open.remote.address)
+	}
+	return addresses
+}
+
 // Crash terminates the process. The other ends of its connections are reset, unless the address is silent.
 func (h *Host) Crash() {
 	h.Terminate()
