@@ -12,8 +12,10 @@ import (
 type fileReader struct {
 	directory *dataDirectory
 	buffer    []byte
+	// readAhead, unless it is nil, reads the large files.
+	readAhead *readAhead
 
-	file vfs.File
+	file io.ReaderAt
 	// buffer holds the content from startOffset to endOffset. No content follows limitOffset.
 	startOffset, endOffset, limitOffset int
 	readErr                             error
@@ -35,6 +37,11 @@ func (r *fileReader) visitFile(name string, maxBytes int64, visit func(vfs.FileI
 		return err
 	}
 	r.file, r.startOffset, r.endOffset, r.limitOffset, r.readErr = file, 0, 0, int(min(info.Size, maxBytes)), nil
+	if r.readAhead != nil && r.limitOffset >= minReadAheadFileBytes {
+		r.readAhead.start(file)
+		defer r.readAhead.stop()
+		r.file = r.readAhead
+	}
 	if err := visit(info); r.readErr == nil {
 		return err
 	}

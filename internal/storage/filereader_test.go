@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/storage/vfs"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -57,6 +58,24 @@ func TestScanOfAFileEqualsThatOfItsContent(t *testing.T) {
 	}
 }
 
+func TestScanWithReadAheadEqualsThatOfTheContent(t *testing.T) {
+	reader := fileReader{
+		directory: &dataDirectory{fileSystem: vfs.OS{}, path: t.TempDir()},
+		readAhead: &readAhead{runtime: platform.System{}},
+	}
+	content := buildRandomSegment(rand.New(rand.NewPCG(1, 1)), 100, 3*readSliceBytes)
+	for _, fileBytes := range []int{
+		len(content), minReadAheadFileBytes, minReadAheadFileBytes + readSliceBytes, minReadAheadFileBytes + 1001,
+	} {
+		actual, err := scanFile(t, &reader, content[:fileBytes])
+		testkit.RequireNoError(t, err)
+		expected := slices.Collect(testDescriptor.parseBatches(content[:fileBytes]))
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("fileBytes=%d: the %d batches differ from the %d in memory", fileBytes, len(actual), len(expected))
+		}
+	}
+}
+
 func TestReplayBufferIsIndependentOfTheSegmentSize(t *testing.T) {
 	const batchCount = 1000
 	reader := fileReader{directory: &dataDirectory{fileSystem: vfs.OS{}, path: t.TempDir()}}
@@ -87,9 +106,17 @@ func (f unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func TestReadErrorIsNotTakenForTheEndOfASegment(t *testing.T) {
-	reader := fileReader{directory: &dataDirectory{fileSystem: unreadableFileSystem{}, path: t.TempDir()}}
-	_, err := scanFile(t, &reader, buildRandomSegment(rand.New(rand.NewPCG(1, 1)), 100, 32<<10))
-	if !errors.Is(err, syscall.EIO) {
-		t.Errorf("visitFile() = %v, expected %v", err, syscall.EIO)
+	reader := fileReader{
+		directory: &dataDirectory{fileSystem: unreadableFileSystem{}, path: t.TempDir()},
+		readAhead: &readAhead{runtime: platform.System{}},
+	}
+	for _, batchCount := range []int{100, 1000} { // The second file is read ahead.
+		_, err := scanFile(t, &reader, buildRandomSegment(rand.New(rand.NewPCG(1, 1)), batchCount, 32<<10))
+		if !errors.Is(err, syscall.EIO) {
+			t.Errorf("batchCount=%d: visitFile() = %v, expected %v", batchCount, err, syscall.EIO)
+		}
+	}
+	if reader.readAhead.file == nil {
+		t.Error("no file was read ahead")
 	}
 }

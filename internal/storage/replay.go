@@ -30,6 +30,9 @@ type replayer struct {
 
 func replayDirectory(store *Store) error {
 	r := replayer{fileReader: fileReader{directory: store.directory}, store: store}
+	r.readAhead = &readAhead{runtime: store.runtime}
+	store.table.PopulatePagesWith(store.runtime.Go)
+	defer store.table.PopulatePagesWith(nil)
 	// The previous process may have ended between a rename and its directory sync.
 	if err := r.directory.sync(); err != nil {
 		return err

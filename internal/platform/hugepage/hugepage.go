@@ -19,3 +19,6 @@ func Request[Item any](items []Item) {
 		_ = unix.Madvise(memory[start:][:(len(memory)-start)/Bytes*Bytes], advice)
 	}
 }
+
+// Populate takes the page faults that writes to memory would cause. Before Linux 5.14, it has no effect.
+func Populate(memory []byte) { _ = unix.Madvise(memory, populateAdvice) }

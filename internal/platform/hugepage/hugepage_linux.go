@@ -2,4 +2,7 @@ package hugepage
 
 import "golang.org/x/sys/unix"
 
-const advice = unix.MADV_HUGEPAGE
+const (
+	advice         = unix.MADV_HUGEPAGE
+	populateAdvice = unix.MADV_POPULATE_WRITE
+)

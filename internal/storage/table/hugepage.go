@@ -29,6 +29,10 @@ func (t *Table) DeferHugePages(isDeferred bool) {
 	}
 }
 
+// PopulatePagesWith makes the tasks that startTask starts take the page faults of new pages, unless it is nil. Those
+// are a third of a replay. No other task may use the table yet.
+func (t *Table) PopulatePagesWith(startTask func(func())) { t.arena.startTask = startTask }
+
 // mappedPage is memory outside the Go heap. It is unmapped when the mappedPage becomes unreachable.
 type mappedPage struct {
 	content []byte
@@ -48,17 +52,24 @@ func mapMemory(byteCount int) *mappedPage {
 	return mapped
 }
 
-// mapHugePage returns a resident, aligned page of hugePageBytes.
+// mapHugePage returns an aligned page of hugePageBytes. It is resident, unless a task of startTask is populating it.
 func (s *pageSource) mapHugePage() *mappedPage {
 	// The mapping has twice the size so that it contains an aligned page. The remainder is never resident.
 	mapped := mapMemory(2 * hugePageBytes)
-	if s.deferredPageCount.Add(-1) >= 0 {
+	isDeferred := s.deferredPageCount.Add(-1) >= 0
+	if isDeferred {
 		defer hugepage.Request(mapped.mapping)
 	} else {
 		hugepage.Request(mapped.mapping)
 	}
 	start := -uintptr(unsafe.Pointer(&mapped.mapping[0])) % hugePageBytes
 	mapped.content = mapped.mapping[start:][:hugePageBytes:hugePageBytes]
+	if s.startTask != nil && !isDeferred {
+		s.startTask(func() {
+			hugepage.Populate(mapped.content) // It changes no content, even if the page has been used or unmapped.
+		})
+		return mapped
+	}
 	for offset := 0; offset < hugePageBytes; offset += os.Getpagesize() {
 		mapped.content[offset] = 0
 	}
@@ -87,6 +98,8 @@ type pageSource struct {
 	needsSpare atomic.Bool
 	// deferredPageCount is positive while DeferHugePages applies.
 	deferredPageCount atomic.Int64
+	// startTask is set by PopulatePagesWith.
+	startTask func(func())
 }
 
 func (s *pageSource) takePage() *mappedPage {
