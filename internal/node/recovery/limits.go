@@ -20,8 +20,9 @@ const (
 	// maxChunkInterval bounds the slowdown of a transfer that delays clients' stores. 500,000 records of 144 bytes need
 	// about 410 chunks, and so 1.7 s.
 	maxChunkInterval = 4 * time.Millisecond
-	// From busyStoreRate records per second, maxChunkInterval applies before the latency of the stores rises.
-	busyStoreRate = 25_000
+	// From busyStoreRate records per second, maxChunkInterval applies before the latency of the stores rises. A lower
+	// rate gets its share of that interval (journal/catch-up.md).
+	busyStoreRate = 125_000
 
 	// maxMemberRegisterAge is the time after step 1 of R16 from which an untrusted disk repeats it. A replace command
 	// waits longer for a silent node.

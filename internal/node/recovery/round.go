@@ -138,10 +138,8 @@ func (r *round) scheduleChunk(now time.Duration, chunk wire.TransferReply) (paus
 
 // ComputeChunkInterval returns the time from chunk to the next one, for a group that serves without the receiver.
 func ComputeChunkInterval(chunk wire.TransferReply) time.Duration {
-	if chunk.StoreRate < busyStoreRate {
-		return min(maxChunkInterval, pacing.ComputeBackgroundPause(chunk.StoreDelay))
-	}
-	return maxChunkInterval
+	loadInterval := maxChunkInterval * time.Duration(min(chunk.StoreRate, busyStoreRate)) / busyStoreRate
+	return min(max(loadInterval, pacing.ComputeBackgroundPause(chunk.StoreDelay)), maxChunkInterval)
 }
 
 // prefersServingPeers reports whether serving peers are still sending the values. The disk of a peer that does not

@@ -17,7 +17,9 @@ func TestChunksAreSpacedOnlyWhilePeersAreLoaded(t *testing.T) {
 		{wire.TransferReply{}, 0},
 		{wire.TransferReply{StoreDelay: shortDelay}, pacing.ComputeBackgroundPause(shortDelay)},
 		{wire.TransferReply{StoreDelay: time.Second}, maxChunkInterval},
-		{wire.TransferReply{StoreRate: busyStoreRate - 1}, 0},
+		{wire.TransferReply{StoreRate: busyStoreRate / 4}, maxChunkInterval / 4},
+		{wire.TransferReply{StoreRate: busyStoreRate / 4, StoreDelay: time.Second}, maxChunkInterval},
+		{wire.TransferReply{StoreRate: 2 * busyStoreRate}, maxChunkInterval},
 		{wire.TransferReply{StoreRate: busyStoreRate}, maxChunkInterval},
 	} {
 		r := newTestRound("USSSS")
