@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -106,7 +105,7 @@ func (s *stream) narrowRanges(ranges []peerRange) ([]peerRange, error) {
 		}
 	}
 	parts = slices.AppendSeq(parts, slices.Chunk(queue, 1))
-	slices.SortFunc(parts, func(a, b []peerRange) int { return cmp.Compare(a[0].Hashes.First, b[0].Hashes.First) })
+	slices.SortFunc(parts, func(a, b []peerRange) int { return compareRanges(a[0], b[0]) })
 	return slices.Concat(parts...), nil
 }
 

@@ -77,8 +77,13 @@ func mergeWithShortListings(t *testing.T, local *replica.Replica, peer Peer) {
 	t.Helper()
 	var listingBytes atomic.Int64
 	testkit.RequireNoError(t, NewReceiver(local).MergeTable(countListings(peer, &listingBytes)))
-	if limit := int64(fullListingBytes / 4); listingBytes.Load() > limit {
-		t.Errorf("the listings have %d bytes, expected at most %d", listingBytes.Load(), limit)
+	expectShortListings(t, listingBytes.Load())
+}
+
+func expectShortListings(t *testing.T, listingBytes int64) {
+	t.Helper()
+	if limit := int64(fullListingBytes / 4); listingBytes > limit {
+		t.Errorf("the listings have %d bytes, expected at most %d", listingBytes, limit)
 	}
 }
 
@@ -119,6 +124,28 @@ func TestListingsCoverOnlyChangesThatEitherMemberHasMissed(t *testing.T) {
 	mergeWithShortListings(t, local, connectPeer(sender, new(atomic.Int64)))
 	commitInSmallBatches(t, sender, names[:missedNameCount], version, 0)
 	expectSameTable(t, local, sender)
+}
+
+func TestRefillListsNoRangeThatAnotherPeerHasSent(t *testing.T) {
+	names, version := listNarrowedNames(), newVersion(narrowedCounter+1)
+	local := openSegmentedReplica(t, nil, nil)
+	first, second := openSegmentedReplica(t, nil, names), openSegmentedReplica(t, nil, names)
+	commitInSmallBatches(t, second, names[:missedNameCount], version, 0)
+	receiver, direct := NewReceiver(local), connectPeer(second, new(atomic.Int64))
+	var listingBytes atomic.Int64
+	// The second stream finds an empty table, and the first one fills it during the second one's first chunk.
+	mergeFirst := sync.OnceValue(func() error { return receiver.MergeTable(connectPeer(first, new(atomic.Int64))) })
+	peer := Peer{Call: func(request wire.TransferRequest, payload []byte) (rpc.Reply[wire.TransferReply], error) {
+		if !request.IsSummary {
+			if err := mergeFirst(); err != nil {
+				return rpc.Reply[wire.TransferReply]{}, err
+			}
+		}
+		return direct.Call(request, payload)
+	}}
+	testkit.RequireNoError(t, receiver.MergeTable(countListings(peer, &listingBytes)))
+	expectSameTable(t, local, second)
+	expectShortListings(t, listingBytes.Load())
 }
 
 func TestStoresInFlightCauseNoListingOfTheirRanges(t *testing.T) {

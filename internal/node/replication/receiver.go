@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/korimo/quoreg/internal/node/replica"
@@ -37,20 +38,34 @@ func NewReceiver(local *replica.Replica) *Receiver {
 func (r *Receiver) MergeTable(peer Peer) error {
 	s, err := openStream(r.local, peer)
 	if err == nil {
-		s.pending, err = s.narrowRanges(s.pending)
+		s.defersRanges = true
+		err = r.narrowAndMerge(s, s.pending)
+	}
+	if err == nil && len(s.deferred) > 0 {
+		s.defersRanges = false
+		slices.SortFunc(s.deferred, compareRanges)
+		err = r.narrowAndMerge(s, s.deferred)
 	}
 	if err != nil {
 		return err
 	}
+	if refusal := s.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return nil
+}
+
+// narrowAndMerge makes ranges, which are in ascending order, the pending ones of s, and merges or defers them.
+func (r *Receiver) narrowAndMerge(s *stream, ranges []peerRange) (err error) {
+	s.pending, err = s.narrowRanges(ranges)
+	if err != nil {
+		return err
+	}
 	// With two tasks, one chunk is on the network while the other is being committed.
-	err = platform.Await(r.local.Runtime, func(done func(error)) error {
+	return platform.Await(r.local.Runtime, func(done func(error)) error {
 		r.local.Runtime.Go(func() { done(r.mergePending(s)) })
 		return r.mergePending(s)
 	})
-	if refusal := s.refusal.Load(); err == nil && refusal != nil {
-		return *refusal
-	}
-	return err
 }
 
 // mergePending merges the pending ranges of s until none remains or a chunk fails.
@@ -91,6 +106,8 @@ func (r *Receiver) reserveRanges(s *stream) (ranges []peerRange, isComplete bool
 		visitedCount++
 		switch {
 		case candidate.Digest == r.local.Store.Table().SummarizeRange(candidate.Hashes).Digest:
+		case state == rangeFetched && s.defersRanges && candidate.Hashes.First != candidate.Hashes.Last:
+			s.deferred = append(s.deferred, candidate)
 		case state == rangeReserved && s.waitDuration < reservationTimeout:
 			skipped = append(skipped, candidate)
 		default:

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -37,6 +38,10 @@ type stream struct {
 	// Receiver.mutex guards the remaining fields. pending holds the ranges that no chunk has covered.
 	pending      []peerRange
 	waitDuration time.Duration
+	// While defersRanges is set, the ranges that another stream has fetched go to deferred. They differ only in recent
+	// records, so a second narrowing can spare their listings.
+	defersRanges bool
+	deferred     []peerRange
 }
 
 // peerRange is one entry of the summary of a peer.
@@ -45,6 +50,8 @@ type peerRange struct {
 	// expectedBytes estimates the size of its records. It is positive.
 	expectedBytes int64
 }
+
+func compareRanges(a, b peerRange) int { return cmp.Compare(a.Hashes.First, b.Hashes.First) }
 
 // openStream reads the summary of peer.
 func openStream(local *replica.Replica, peer Peer) (*stream, error) {
