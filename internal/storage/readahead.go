@@ -48,9 +48,9 @@ func (r *readAhead) startWindow(offset int64) {
 	r.runtime.Go(func() {
 		window := readWindow{content: r.next.content[:0]}
 		for len(window.content) < readAheadBytes && window.err == nil {
-			length, byteCount := len(window.content), 0
-			byteCount, window.err = r.file.ReadAt(window.content[length:length+readSliceBytes], offset+int64(length))
-			window.content = window.content[:length+byteCount]
+			length := len(window.content)
+			byteCount, err := r.file.ReadAt(window.content[length:length+readSliceBytes], offset+int64(length))
+			window = readWindow{content: window.content[:length+byteCount], err: err}
 		}
 		r.next = window
 		r.finished.Notify()
