@@ -69,8 +69,11 @@ type spare struct {
 	failure                          error
 	failureStartTime, backoffEndTime time.Duration
 	// unreachableCount counts the iterations in which no node of the spare has answered.
-	unreachableCount                  int
-	hasSeedFailure, isRepeatingSurvey bool
+	unreachableCount int
+	// hasSeedFailure reports that the latest attempt to connect has failed, and has been logged.
+	hasSeedFailure bool
+	// isRepeatingSurvey reports that the next survey repeats one with outdated incarnations.
+	isRepeatingSurvey bool
 }
 
 // RunSpare makes the empty nodes at options.Addresses replace silent members (R35), until ctx ends or the Client is
@@ -110,7 +113,7 @@ func (s *spare) runIteration(ctx context.Context) (delay time.Duration) {
 		}
 	}
 	s.describeNodes(nodes)
-	result := s.surveyMembers()
+	startTime, result := s.config.Runtime.Now(), s.surveyMembers()
 	if !result.hasAnswer() {
 		s.connectToSeeds(ctx, nodes)
 	}
@@ -131,8 +134,11 @@ func (s *spare) runIteration(ctx context.Context) (delay time.Duration) {
 		return copyPollInterval
 	case plan.state == wire.SpareJoining || plan.isDue:
 		return min(interval, surveyTimeout/2)
+	case plan.remainingDuration == 0:
+		return interval
 	}
-	return min(interval, cmp.Or(plan.remainingDuration, interval))
+	// The silences are those at the start of the survey, which has then waited for the silent members.
+	return min(interval, max(startTime+plan.remainingDuration-s.config.Runtime.Now(), copyPollInterval))
 }
 
 // spareNodes holds a probe of each node of a spare, in the order of SpareOptions.Addresses.

@@ -103,9 +103,7 @@ func (n *Node) runLifecycle() {
 	if err := n.replica.FinishAdoption(); err != nil {
 		n.config.Logger.Error("adoption of the successor failed", "error", err)
 	}
-	if n.Snapshot().Metadata.IsCopying {
-		n.discardCopy("the node has restarted")
-	}
+	n.discardIfStale()
 	config, isRetirementLogged := n.newRecoveryConfig(), false
 	for timeout := time.Duration(0); !n.isClosed.Load(); {
 		changes := n.changes.Take(timeout)

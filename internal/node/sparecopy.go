@@ -150,6 +150,15 @@ func (n *Node) handleDiscardCopy(call controlCall[wire.Empty, wire.Empty]) error
 	})
 }
 
+// discardIfStale makes a spare empty again that has restarted before it took an incarnation. Its copy and the survey
+// behind its authorization may be of any age.
+func (n *Node) discardIfStale() {
+	current := n.Snapshot()
+	if current.Metadata.IsSpare && current.Metadata.Incarnation.IsZero() && current.State != wire.StateSealed {
+		n.discardCopy("the node has restarted")
+	}
+}
+
 // discardIfVoid makes a spare empty again whose replacement has been canceled or outranked before it served.
 func (n *Node) discardIfVoid() {
 	current := n.Snapshot()

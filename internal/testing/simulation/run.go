@@ -80,7 +80,7 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r.watches.isEnabled = seed%watchSeedInterval < 2
 	r.drawNames("driver/")
 	r.drawFaults()
-	r.hasSpares = seed%spareSeedInterval == spareSeedInterval-1
+	r.hasSpares = seed%spareSeedInterval >= spareSeedInterval-2
 	if r.hasSpares {
 		r.faults = slices.Concat(r.faults, slices.Repeat(spareFaults, 1+len(r.faults)/10))
 	}

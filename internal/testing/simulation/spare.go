@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// spareSeedInterval gives spares to every seventh seed.
-	spareSeedInterval = 7
+	// spareSeedInterval gives spares to two seeds in nine. It is coprime to the intervals of the other features.
+	spareSeedInterval = 9
 	maxSpareCount     = 4
 	// maxSpareDelay covers the heartbeats of idle members, the longest --replace-after of a run and two surveys.
 	maxSpareDelay = 8 * time.Second

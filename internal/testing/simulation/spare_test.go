@@ -256,7 +256,67 @@ func TestSpareBecomesEmptyIfMemberReturnsAfterAuthorization(t *testing.T) {
 	})
 }
 
-func TestSparesThatMembersDoNotReachYieldToAnother(t *testing.T) {
+func TestSpareThatRestartsAfterAuthorizationStartsOver(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		replacement := s.startSpareNode()
+		probes := s.holdPackets(isFrom(replacement.address), hasKind(wire.Probe.Kind))
+		s.groups[0][0].decommission()
+		s.waitForPacket(probes)
+		replacement.losePower()
+		probes.Discard()
+		s.runCommand(newSuspension(0))
+		replacement.start()
+		if s.RunFor(replacementDuration); !replacement.isEmpty() {
+			s.t.Errorf("the spare is %s during a suspension, expected it to be empty", replacement.getState())
+		}
+	})
+}
+
+func TestSpareWaitsWhileNodeRunsEarlierRelease(t *testing.T) {
+	runSchedule(t, 2, func(s *schedule) {
+		const unknownKind = 63
+		s.network.OnArrival = func(packet *network.Packet) {
+			header, body, err := wire.ParseRequest(packet.Frame)
+			if err == nil && !packet.IsReply && isTo(s.groups[1][0])(packet) && header.Kind == wire.AnnounceSpare.Kind {
+				header.Kind = unknownKind
+				packet.Frame = append(header.Append(nil), body...)
+			}
+		}
+		replacement := s.startSpareNode()
+		s.groups[0][0].decommission()
+		s.expectNoCopy(replacementDuration, replacement)
+		s.expectReport(s.groups[0][1], replacement, wire.SpareWaiting, wire.WaitEarlierRelease)
+		s.network.OnArrival = nil
+		s.expectReplacement(replacement)
+	})
+}
+
+func TestSpareWaitsWhileNodeIsSealed(t *testing.T) {
+	runSchedule(t, 2, func(s *schedule) {
+		request := wire.RebuildRequest{Step: wire.StepSeal, Ballot: 1 << 20}
+		s.Fail(s.callAs(platform.RoleAdmin, s.groups[1][0], func(endpoint rpc.Endpoint) error {
+			return discardResult(rpc.Call(endpoint, wire.Rebuild, request, nil))
+		}))
+		replacement := s.startSpareNode()
+		s.groups[0][0].decommission()
+		s.expectNoCopy(replacementDuration, replacement)
+		s.expectReport(s.groups[0][1], replacement, wire.SpareWaiting, wire.WaitRebuild)
+	})
+}
+
+func TestSpareWithTooLittleMemoryWaits(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		s.writeEveryShard()
+		replacement := s.startSpareNode()
+		replacement.limits.memoryBytes = s.groups[0][1].node.Status().MemoryBytes - 1
+		replacement.restart()
+		s.groups[0][0].decommission()
+		s.expectNoCopy(replacementDuration, replacement)
+		s.expectReport(s.groups[0][1], replacement, wire.SpareWaiting, wire.WaitCapacity)
+	})
+}
+
+func TestSpareThatMembersDoNotReachYieldsToAnother(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		unreachable := s.startSpareNode()
 		s.holdPackets(isFrom(listAddresses(s.groups[0])...), isTo(unreachable), hasFrame, negate(isReply))
@@ -482,7 +542,7 @@ func TestSpareCopiesWhileShardMoves(t *testing.T) {
 	})
 }
 
-func TestSpareWaitsForRebuildAndFollowsIt(t *testing.T) {
+func TestSpareFollowsRebuild(t *testing.T) {
 	runSchedule(t, 2, func(s *schedule) {
 		s.writeEveryShard()
 		replacement := s.startSpareNode()
