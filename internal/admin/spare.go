@@ -97,7 +97,8 @@ func (s *spare) getLifetime() time.Duration { return 3*s.getSurveyInterval() + 2
 func (s *spare) runIteration(ctx context.Context) (delay time.Duration) {
 	nodes, interval := spareNodes(s.probeAddresses(s.options.Addresses)), s.getSurveyInterval()
 	if !slices.ContainsFunc(nodes, func(own *probe) bool { return own.err == nil }) {
-		if s.unreachableCount++; s.unreachableCount == maxStartAttemptCount {
+		s.unreachableCount++
+		if s.unreachableCount == maxStartAttemptCount {
 			s.options.Logger.Warn("spare cannot reach its own nodes; check --advertise", "error", nodes[0].err)
 		}
 		return min(interval, surveyTimeout/2)
@@ -108,7 +109,8 @@ func (s *spare) runIteration(ctx context.Context) (delay time.Duration) {
 		return maxSurveyInterval
 	}
 	if s.connection == nil {
-		if s.connectToSeeds(ctx, nodes); s.connection == nil {
+		s.connectToSeeds(ctx, nodes)
+		if s.connection == nil {
 			return min(interval, surveyTimeout)
 		}
 	}
@@ -225,7 +227,8 @@ func (s *spare) executePlan(ctx context.Context, result *survey, plan sparePlan)
 	default:
 		err = s.startReplacements(ctx, result, plan.joins)
 	}
-	if s.recordFailure(err); err != nil {
+	s.recordFailure(err)
+	if err != nil {
 		return min(s.getSurveyInterval(), surveyTimeout/4)
 	}
 	return copyPollInterval

@@ -73,7 +73,8 @@ func (s *survey) listSilentHosts(joining spareNodes) (hosts []silentHost) {
 		if isTaken {
 			continue
 		}
-		if memberCounts[name]++; !reply.isSilent() {
+		memberCounts[name]++
+		if !reply.isSilent() {
 			continue
 		}
 		if _, isListed := indexByName[name]; !isListed {
@@ -124,7 +125,8 @@ func (s *spare) checkWideOutage(result *survey, hosts []silentHost) spareWait {
 		s.outageEndTime = max(s.outageEndTime, now+min(now-s.outageStartTime, s.options.ReplaceAfter))
 		return newWait(wire.WaitWideOutage, "%s; use replace for a host that will not return", outage)
 	}
-	if s.outageStartTime = 0; now < s.outageEndTime {
+	s.outageStartTime = 0
+	if now < s.outageEndTime {
 		return newWait(wire.WaitWideOutage, "a wide outage has just ended, and the remaining hosts have %v to return",
 			roundDuration(s.outageEndTime-now))
 	}
@@ -210,13 +212,13 @@ func (s *spare) planHost(plan *sparePlan, result *survey, host silentHost, nodes
 	// A member that has stopped long after the others does not delay them.
 	longest := silentHost{members: members}.getSilence()
 	members = slices.DeleteFunc(members, func(member silentMember) bool { return member.silence < longest-maxSilenceSkew })
-	empty := nodes.listEmpty(result.directory)
+	empty, takesAll := nodes.listEmpty(result.directory), len(nodes) > 1
 	switch {
 	case len(members) == 0:
-	case len(empty) == 0 || (len(nodes) > 1 && len(empty) < len(host.members)):
+	case len(empty) == 0 || (takesAll && len(empty) < len(host.members)):
 		plan.wait = newWait(wire.WaitCapacity, "the host %q has %d silent members, and the spare %d empty nodes",
 			host.name, len(host.members), len(empty))
-	case len(nodes) > 1:
+	case takesAll:
 		s.planMembers(plan, result, members, nodes)
 	default:
 		if index := slices.IndexFunc(members, func(member silentMember) bool {
@@ -263,8 +265,13 @@ func (s *spare) planMembers(plan *sparePlan, result *survey, members []silentMem
 		entries[index], shortest = member.memberEntry, min(shortest, member.silence)
 	}
 	empty := nodes.listEmpty(result.directory)
-	joins, _ := pairMembers(result.directory, entries, empty) // The caller has counted the nodes.
-	if plan.wait = s.checkNodes(result, joins); plan.wait.reason != "" {
+	joins, err := pairMembers(result.directory, entries, empty)
+	if err != nil { // Two nodes copy for one member, until discardUnusedCopies frees them.
+		plan.wait = spareWait{wire.WaitCapacity, err.Error()}
+		return
+	}
+	plan.wait = s.checkNodes(result, joins)
+	if plan.wait.reason != "" {
 		return
 	}
 	isDue := shortest >= s.options.ReplaceAfter

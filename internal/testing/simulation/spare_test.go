@@ -266,7 +266,8 @@ func TestSpareThatRestartsAfterAuthorizationStartsOver(t *testing.T) {
 		probes.Discard()
 		s.runCommand(newSuspension(0))
 		replacement.start()
-		if s.RunFor(replacementDuration); !replacement.isEmpty() {
+		s.RunFor(replacementDuration)
+		if !replacement.isEmpty() {
 			s.t.Errorf("the spare is %s during a suspension, expected it to be empty", replacement.getState())
 		}
 	})
@@ -354,12 +355,12 @@ func TestReplacedNodeKeepsItsDiskAndHidesNoSilence(t *testing.T) {
 		s.expectReplacement(second)
 		first.start()
 		s.RunFor(time.Second)
-		second.decommission() // first keeps probing the peers as the same member.
-		s.expectReplacement(s.startUnlimitedSpareNode())
 		if status := first.node.Status(); status.State != wire.StateRetired || status.RecordCount == 0 || status.IsSpare {
 			s.t.Errorf("the replaced spare is %s with %d records, expected it to be retired with its records",
 				status.State, status.RecordCount)
 		}
+		second.decommission() // first keeps probing the peers as the same member.
+		s.expectReplacement(s.startUnlimitedSpareNode())
 	})
 }
 
