@@ -87,6 +87,24 @@ func (c *Client) runConcurrently(count int, task func(index int) error) error {
 	return joinFirstErrors(failures)
 }
 
+// spacing spreads the starts of tasks whose sum would delay clients.
+type spacing struct {
+	// interval separates two starts, unless the last would then be later than maxDelay.
+	interval, maxDelay time.Duration
+}
+
+// runSpaced is runConcurrently with the starts spread by limits.
+func (c *Client) runSpaced(count int, limits spacing, task func(index int) error) error {
+	runtime := c.config.Runtime
+	startTime, interval := runtime.Now(), min(limits.interval, limits.maxDelay/time.Duration(max(count, 1)))
+	return c.runConcurrently(count, func(index int) error {
+		if delay := startTime + time.Duration(index)*interval - runtime.Now(); delay > 0 {
+			platform.Sleep(runtime, delay)
+		}
+		return task(index)
+	})
+}
+
 func joinFirstErrors(failures []error) error {
 	if omittedCount := len(failures) - maxReportedErrors; omittedCount > 0 {
 		failures = append(failures[:maxReportedErrors], fmt.Errorf("%d more errors omitted", omittedCount))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/protocol/directory"
@@ -15,6 +16,10 @@ import (
 // diskPercentOfMemory is the least disk limit, relative to the size of a table, that holds its records. The records
 // are about 75% of the table, and may fill 45% of the disk limit.
 const diskPercentOfMemory = 100 * 75 / 45
+
+// joinSpacing applies to the members of one host. Under the reference load, each join costs the cluster 140 ms of CPU
+// time for handshakes, the transfer, the mirror and the directory (journal/spares.md).
+var joinSpacing = spacing{interval: 75 * time.Millisecond, maxDelay: 3 * time.Second}
 
 // ReplaceOptions are the parameters of Replace.
 type ReplaceOptions struct {
@@ -108,7 +113,7 @@ func (c *Client) executeReplacements(
 	if err != nil {
 		return err
 	}
-	err = c.sendJoins(ctx, s.connection.Directory(), joins, requests)
+	err = c.sendJoins(ctx, s.connection.Directory(), joins, requests, joinSpacing)
 	if err == nil {
 		err = c.runConcurrently(len(plan), func(index int) error {
 			return c.waitForReplacement(ctx, s.connection, plan[index])
@@ -123,9 +128,10 @@ func (c *Client) executeReplacements(
 // sendJoins sends each of requests, with the directory current, to the node of the join with the same index.
 func (c *Client) sendJoins(
 	ctx context.Context, current *directory.Directory, joins []MemberReplacement, requests []wire.JoinRequest,
+	limits spacing,
 ) error {
 	encoded := wire.EncodeDirectory(current)
-	return c.runConcurrently(len(joins), func(index int) error {
+	return c.runSpaced(len(joins), limits, func(index int) error {
 		return c.sendJoin(ctx, joins[index].node.Address, requests[index], encoded)
 	})
 }

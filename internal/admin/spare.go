@@ -28,8 +28,10 @@ const (
 	// one, a spare costs each member fewer calls than one idle peer does.
 	minSurveyInterval = 100 * time.Millisecond
 	maxSurveyInterval = 5 * time.Second
-	// surveyTimeout is the delay that a powered-off host adds to each survey.
-	surveyTimeout = time.Second
+	// A member has surveyTimeout to answer, or silentMemberTimeout while its peers report that it is silent. R20 gives
+	// it more time before it is superseded.
+	surveyTimeout       = time.Second
+	silentMemberTimeout = 200 * time.Millisecond
 	// copyPollInterval bounds the delay in noticing that the nodes have caught up.
 	copyPollInterval = 50 * time.Millisecond
 	// maxStartAttemptCount iterations leave the nodes at least 2 s to start before a warning.
@@ -37,6 +39,14 @@ const (
 	// A spare whose steps have failed for maxFailureDuration leaves its claims to others for failureBackoff.
 	maxFailureDuration = 10 * time.Second
 	failureBackoff     = 30 * time.Second
+)
+
+var (
+	// A copy under the reference load takes 90 ms of CPU time, an announcement 0.5 ms, and the durable merge of a
+	// directory 6 ms.
+	copySpacing         = spacing{interval: 30 * time.Millisecond, maxDelay: 1200 * time.Millisecond}
+	announcementSpacing = spacing{interval: 500 * time.Microsecond, maxDelay: 250 * time.Millisecond}
+	syncSpacing         = spacing{interval: 4 * time.Millisecond, maxDelay: time.Second}
 )
 
 // SpareOptions are the parameters of RunSpare.
@@ -57,6 +67,8 @@ type spare struct {
 	options SpareOptions
 	// connection is nil until a seed has answered.
 	connection *cluster.Client
+	// lastSurvey is nil before the first.
+	lastSurvey *survey
 	// report and claims are what the next survey announces.
 	report wire.SpareReport
 	claims map[directory.GroupID]wire.Claim
@@ -116,6 +128,7 @@ func (s *spare) runIteration(ctx context.Context) (delay time.Duration) {
 	}
 	s.describeNodes(nodes)
 	startTime, result := s.config.Runtime.Now(), s.surveyMembers()
+	s.lastSurvey = result
 	if !result.hasAnswer() {
 		s.connectToSeeds(ctx, nodes)
 	}
@@ -278,7 +291,11 @@ func (s *spare) sendStep(ctx context.Context, result *survey, joins []MemberRepl
 		request.Replace, request.SpareStep, request.StartID = false, step, join.node.StartID
 		requests[index] = request
 	}
-	return s.sendJoins(ctx, result.directory, joins, requests)
+	limits := joinSpacing
+	if step == wire.SpareStepCopy {
+		limits = copySpacing
+	}
+	return s.sendJoins(ctx, result.directory, joins, requests, limits)
 }
 
 func (r MemberReplacement) isCaughtUp() bool {

@@ -36,6 +36,11 @@ func (r *surveyReply) isSilent() bool {
 	return r.err != nil || r.Status.State == wire.StateFailed
 }
 
+// hasDirectory reports whether the member had the same directory as current.
+func (r *surveyReply) hasDirectory(current *directory.Directory) bool {
+	return r.err == nil && r.DirectoryDigest == current.Digest() && r.View == current.GetGroup(r.Status.Group).View
+}
+
 // surveyMembers announces the spare to every member, and exchanges the directory with those whose own differs.
 func (s *spare) surveyMembers() *survey {
 	connection, current := s.connection, s.connection.Directory()
@@ -46,17 +51,31 @@ func (s *spare) surveyMembers() *survey {
 		directory: current, members: listMembers(current), replies: make(map[wire.Target]surveyReply),
 	}
 	replies := make([]surveyReply, len(result.members))
-	_ = s.runConcurrently(len(replies), func(index int) error { // No task returns an error.
+	getEndpoint := func(member memberEntry) rpc.Endpoint {
+		return rpc.Endpoint{Peer: s.pool.GetPeer(member.Address), Target: member.Target, Timeout: surveyTimeout}
+	}
+	_ = s.runSpaced(len(replies), announcementSpacing, func(index int) error { // No task returns an error.
 		member := result.members[index]
-		endpoint := rpc.Endpoint{Peer: s.pool.GetPeer(member.Address), Target: member.Target, Timeout: surveyTimeout}
 		request := wire.SpareAnnouncement{Report: s.report, Lifetime: s.getLifetime(), Claim: s.claims[member.Group]}
-		reply, err := rpc.Call(endpoint, wire.AnnounceSpare, request, nil)
-		known := connection.Directory()
-		isSynced := reply.Message.DirectoryDigest == known.Digest() && reply.Message.View == known.GetGroup(member.Group).View
-		if (err == nil && !isSynced) || errors.Is(err, wire.StatusRebuilt) {
-			isSynced = connection.SyncNode(endpoint) == nil
+		endpoint := getEndpoint(member)
+		if last := s.lastSurvey; last != nil && last.byAddress[member.Address] != nil && last.getSilence(member.Target) > 0 {
+			endpoint.Timeout = silentMemberTimeout
 		}
-		replies[index] = surveyReply{reply.Message, err, isSynced}
+		reply, err := rpc.Call(endpoint, wire.AnnounceSpare, request, nil)
+		replies[index] = surveyReply{SpareReply: reply.Message, err: err}
+		return nil
+	})
+	var differingIndexes []int
+	for index := range replies {
+		reply := &replies[index]
+		reply.isSynced = reply.hasDirectory(current)
+		if (reply.err == nil && !reply.isSynced) || errors.Is(reply.err, wire.StatusRebuilt) {
+			differingIndexes = append(differingIndexes, index)
+		}
+	}
+	_ = s.runSpaced(len(differingIndexes), syncSpacing, func(position int) error { // No task returns an error.
+		reply, member := &replies[differingIndexes[position]], result.members[differingIndexes[position]]
+		reply.isSynced = reply.hasDirectory(connection.Directory()) || connection.SyncNode(getEndpoint(member)) == nil
 		return nil
 	})
 	for index, member := range result.members {

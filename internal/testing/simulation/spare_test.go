@@ -38,17 +38,20 @@ func (s *schedule) startUnlimitedSpareNode() *machine {
 func runOnHosts(t *testing.T, zones []string, nodeCount int, steps func(s *schedule, hosts [][]*machine)) {
 	t.Parallel()
 	for seed := range uint64(scheduleSeedCount) {
-		runSeed(t, seed, newTestConfig(), func(s *schedule) {
-			for index := range len(zones) * nodeCount {
-				added := s.newMachine()
-				added.location = location{zones[index/nodeCount], fmt.Sprintf("host%d", index/nodeCount)}
-				added.start()
-			}
-			s.runCommand(newInit(s.machines, s.config))
-			s.writeEveryShard()
-			steps(s, slices.Collect(slices.Chunk(slices.Clone(s.machines), nodeCount)))
-		})
+		runSeed(t, seed, newTestConfig(), func(s *schedule) { steps(s, s.formHosts(zones, nodeCount)) })
 	}
+}
+
+// formHosts forms a cluster with records in every shard, and returns its machines by host.
+func (s *schedule) formHosts(zones []string, nodeCount int) [][]*machine {
+	for index := range len(zones) * nodeCount {
+		added := s.newMachine()
+		added.location = location{zones[index/nodeCount], fmt.Sprintf("host%d", index/nodeCount)}
+		added.start()
+	}
+	s.runCommand(newInit(s.machines, s.config))
+	s.writeEveryShard()
+	return slices.Collect(slices.Chunk(slices.Clone(s.machines), nodeCount))
 }
 
 var fiveZones = []string{"a", "b", "c", "d", "e"}
@@ -384,6 +387,25 @@ func TestSpareHostTakesAllMembersOfOneHost(t *testing.T) {
 		s.expectNoCopy(replacementDuration, slices.Concat([]*machine{single}, small, large)...)
 		s.expectReplacement(fitting...)
 		s.readAllNames()
+	})
+}
+
+func TestPoweredOffHostOfFortyNodesIsReplacedWithinTenSeconds(t *testing.T) {
+	const nodeCount = 40
+	t.Parallel()
+	config := newTestConfig()
+	config.shardCount = nodeCount
+	runSeed(t, 0, config, func(s *schedule) {
+		hosts := s.formHosts(fiveZones, nodeCount)
+		spares := s.startSpare(nodeCount, location{"a", "spare"}).machines
+		caller := s.connectClient()
+		applyToAll((*machine).losePower, hosts[0]...)
+		for endTime := s.Now() + replacementDuration; !areServing(spares...); s.RunFor(500 * time.Millisecond) {
+			if s.Err() != nil || s.Now() >= endTime {
+				s.t.Fatalf("the spare does not serve after %v; nodes:%s", replacementDuration, s.describeMachines())
+			}
+			s.requireSuccess(caller, newOperations(coordinator.KindPut, s.listNamePerShard()))
+		}
 	})
 }
 
