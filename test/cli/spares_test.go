@@ -115,6 +115,9 @@ func TestSoakOfLostHosts(t *testing.T) {
 	runUnderLoad(t, hosts[0].nodes[0].Address, func() {
 		for round := 0; round < *lostHostCount && !t.Failed(); round++ {
 			zone := round % len(hosts)
+			if *lostHostSeed == 0 { // On a busy machine, a running host can be silent for soakReplaceAfter.
+				soak.requireText(0, "", "spares", "suspend")
+			}
 			spare := startSpareHost(soak.shell, fmt.Sprint("spare-", round), fmt.Sprint("zone-", zone), soakNodeCount,
 				soakReplaceAfter)
 			soak.changeRecords(fmt.Sprint(round, "-before"))
@@ -124,6 +127,8 @@ func TestSoakOfLostHosts(t *testing.T) {
 			soak.changeRecords(fmt.Sprint(round, "-during"))
 			if *lostHostSeed != 0 {
 				soak.disturbReplacement(random, zone)
+			} else {
+				soak.requireText(0, "", "spares", "resume")
 			}
 			soak.waitForFullRedundancy()
 			soak.requireServingCount(spare.name, soakNodeCount)
