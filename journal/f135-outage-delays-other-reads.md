@@ -25,11 +25,13 @@ a write waited 11.5 s for another group's outage. An expired wait was restarted 
 timeouts. A failed probe is now repeated every 50 ms, and after an expired wait a command waits only for one attempt. The tester then
 showed that such a wait also refused a command that arrived seconds later. It now applies only to input that was read before it expired.
 
-**Still open.** Small commands need no probe, which would cost as much as they do. Their 45 names on each of about 1,100 further
-connections therefore still use up the memory of large ones. So do probes, and commands whose group fails just after their probe or
-only stalls its disks. The delays that the heap and the smaller batches cause are unchanged.
+**Small commands.** They need no probe, so 45 names on each of about 1,100 further connections used up the memory of the probed ones. Their last
+quarter is now a separate budget, and they never take the sixth eighth without a probe. If their own quarter is full too, they probe as well.
+
+**Still open.** Probes use that eighth, as do commands whose group fails just after their probe or only stalls its disks. The delays that the heap
+and the smaller batches cause remain. [Leases](gateway-fairness.md) of stalled commands hold their user's bulk lane for the first 100 ms.
 
 **Cost.** From about 240,000 names in progress, a large command takes one more round trip, and its probe counts as `EXISTS` operations in
 the metrics. Pipelined large commands for a failed group then wait for `--timeout` each, as they do when they get memory.
 
-**Tests.** `TestF135…` in `test/gateway` and `internal/gateway`. `TestF135SmallReadsOfFailedGroupDoNotDelayLargeOnes` is expected to fail.
+**Tests.** `TestF135…` in `test/gateway` and `internal/gateway`.

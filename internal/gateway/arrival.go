@@ -53,11 +53,11 @@ type inputTiming struct {
 }
 
 // stampBatch sets the times of opened. Unless the wall clock was set back, invocationTime increases with each batch.
-func (t *inputTiming) stampBatch(opened *batch) {
+func (t *inputTiming) stampBatch(opened *batch, now time.Duration) {
 	t.invocationTime = min(
 		max(t.arrival.latestTime, t.invocationTime+1), t.arrival.latestTime+toMicroseconds(maxWriteDelay))
 	opened.readTime, opened.inputTime = t.readTime, t.inputTime
-	opened.inputDelay = time.Duration(readWallClock()-t.arrival.latestTime) * time.Microsecond
+	opened.inputDelay = time.Duration(readWallClock()-t.arrival.latestTime)*time.Microsecond - (now - t.readTime)
 	opened.invocationTime, opened.origin = t.invocationTime, t.origin
 	opened.arrival = arrivalBound{earliestTime: t.arrival.earliestTime, pauseCount: t.delayed.pauseCount}
 }

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/fairshare"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
@@ -47,13 +48,14 @@ type batch struct {
 	results        []byte // results holds the buffers for small results.
 	readTime       time.Duration
 	inputTime      time.Duration // inputTime precedes readTime if the socketReader has queued the input.
-	inputDelay     time.Duration // inputDelay is the time from the arrival of the input to the opening of the batch.
+	inputDelay     time.Duration // inputDelay is the time from the arrival of the input to readTime.
 	deadline       time.Duration
 	arrival        arrivalBound
 	origin         inputOrigin
 	invocationTime uint64 // invocationTime is the wall clock of R2, in Unix microseconds.
-	reservedBytes  int    // reservedBytes is the usage of the command budget.
+	memory         commandMemory
 	timeoutCount   uint32 // timeoutCount is throttle.timeoutCount when the batch was opened.
+	lease          fairshare.Lease
 	next           *batch
 	sizeClass      sizeClass
 	slowestCall

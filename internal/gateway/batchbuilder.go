@@ -12,46 +12,60 @@ var errShuttingDown = fmt.Errorf("%w: the command was not run, because the gatew
 
 // batchBuilder admits the commands of one connection within the command budget, and collects them into batches.
 type batchBuilder struct {
-	budget    *budget // budget is the command budget.
+	budgets   *budgets
 	clock     *turnClock
 	timing    *inputTiming
 	throttle  *throttle
+	admission *admission
 	batches   *batchQueue
 	scheduler *scheduler
 
 	openBatch *batch
-	// reservedBytes is the reservation in budget that the open batch will own, and spareBytes is its part that no
-	// command uses yet.
-	reservedBytes, spareBytes int
-	waitStartTime             time.Duration // waitStartTime is the state of turnClock.waitForMemory.
-	probe                     *quorumProbe  // probe is that of the command that waits for memory, or nil.
+	// memory is the reservation that the open batch will own, and spareBytes is its part that no command uses yet.
+	memory        commandMemory
+	spareBytes    int
+	waitStartTime time.Duration // waitStartTime is the state of turnClock.waitForMemory.
+	probe         *quorumProbe  // probe is that of the command that waits for memory, or nil.
 }
 
 func (b *batchBuilder) hasCapacity() bool {
 	return b.batches.count < maxQueuedBatchCount && !b.throttle.isWaiting.Load()
 }
 
-// reserveCommand reserves the memory for the next command, which takes the first encodedBytes of unparsedBytes of
-// input. If mustWait is true, the caller repeats the call in a later turn. If err is not nil, the command must not
-// run, and err is its reply. newProbe is called at most once per command.
-func (b *batchBuilder) reserveCommand(
-	argumentCount, encodedBytes, unparsedBytes int, newProbe func() *quorumProbe,
-) (mustWait bool, err error) {
-	commandBytes := encodedBytes + max(argumentCount, 1)*argumentOverheadBytes
+// reserveCommand gets the lease and the memory for the next command. If mustWait is true, the caller repeats the call
+// in a later turn. If err is not nil, the command must not run, and err is its reply. newProbe is called at most once
+// per command.
+func (b *batchBuilder) reserveCommand(size *commandSize, newProbe func() *quorumProbe) (mustWait bool, err error) {
+	commandBytes := size.encodedBytes + max(size.argumentCount, 1)*argumentOverheadBytes
+	if b.clock.isPastStopTime() {
+		b.admission.cancelRequest()
+		return false, errShuttingDown
+	}
+	if b.throttle.isActive && !b.throttle.hasTokens(commandBytes, commandBytes*(size.unparsedBytes/size.encodedBytes)) {
+		return true, nil
+	}
+	if !b.admission.coversCommand(size) {
+		if b.admission.lease.IsValid() {
+			b.submitBatch()
+		}
+		if !b.hasCapacity() {
+			return true, nil
+		}
+		if mustWait, err := b.admission.requestLease(size, b.batches.count > 0); mustWait || err != nil {
+			return mustWait, err
+		}
+	}
 	wasProbeRunning := b.probe != nil && b.probe.isRunning.Load() // The probe may end after the reservation has failed.
 	switch {
-	case b.clock.isPastStopTime():
-		return false, errShuttingDown
-	case b.throttle.isActive && !b.throttle.hasTokens(commandBytes, commandBytes*(unparsedBytes/encodedBytes)):
-		return true, nil
 	case commandBytes <= b.spareBytes || b.extendReservation(commandBytes):
 		b.spareBytes -= commandBytes
+		b.admission.spentCost += size.cost
 		b.throttle.spendTokens(commandBytes)
 		return false, nil
 	case b.batches.count > 0 || b.openBatch != nil || b.waitForMemory(wasProbeRunning, newProbe):
 		return true, nil
 	default:
-		return false, b.budget.newError()
+		return false, b.budgets.commands.newError()
 	}
 }
 
@@ -64,7 +78,7 @@ func (b *batchBuilder) waitForMemory(wasProbeRunning bool, newProbe func() *quor
 		deadline = b.waitStartTime + b.clock.timeout
 	}
 	switch {
-	case wasProbeRunning || !b.budget.hasRoom(priorityNormal):
+	case wasProbeRunning || !b.budgets.commands.hasRoom(priorityNormal):
 	case b.probe == nil:
 		b.probe = newProbe()
 		b.probe.startAttempt(b.clock.now, deadline)
@@ -77,23 +91,22 @@ func (b *batchBuilder) waitForMemory(wasProbeRunning bool, newProbe func() *quor
 
 // extendReservation at least doubles the reservation of the open batch, so that few commands access the shared budget.
 func (b *batchBuilder) extendReservation(minBytes int) bool {
-	addedBytes := max(minBytes, b.reservedBytes)
-	level := priorityLow
-	switch {
-	case b.batches.count > 0:
-	case b.reservedBytes+addedBytes <= smallRequestBytes:
-		level = priorityHigh
-	case b.openBatch == nil:
-		level = priorityNormal
-	}
-	limitBytes := b.budget.getLimit(level)
-	if level == priorityNormal && (b.probe == nil || !b.probe.hasSucceeded.Load()) {
+	addedBytes := max(minBytes, b.memory.totalBytes)
+	commands := &b.budgets.commands
+	isSmall := b.batches.count == 0 && b.memory.totalBytes+addedBytes <= smallRequestBytes
+	limitBytes := commands.getLimit(priorityLow)
+	if b.batches.count == 0 && b.openBatch == nil && b.probe != nil && b.probe.hasSucceeded.Load() {
+		limitBytes = commands.getLimit(priorityNormal)
+	} else if isSmall || (b.batches.count == 0 && b.openBatch == nil) {
 		limitBytes = unprobedCommandBudgetBytes
 	}
-	if !b.budget.tryReserveUpTo(addedBytes, limitBytes) {
-		return false
+	if !commands.tryReserveUpTo(addedBytes, limitBytes) {
+		if !isSmall || !b.budgets.smallCommands.tryReserve(addedBytes, priorityHigh) {
+			return false
+		}
+		b.memory.smallBytes += addedBytes
 	}
-	b.reservedBytes += addedBytes
+	b.memory.totalBytes += addedBytes
 	b.spareBytes += addedBytes
 	b.waitStartTime = 0
 	return true
@@ -112,7 +125,7 @@ func (b *batchBuilder) openNewBatch(class sizeClass) {
 	opened.sizeClass = class
 	opened.prefetchForCommands()
 	opened.deadline, opened.timeoutCount = b.clock.computeDeadline(), b.throttle.timeoutCount
-	b.timing.stampBatch(opened)
+	b.timing.stampBatch(opened, b.clock.now)
 	b.openBatch = opened
 }
 
@@ -134,8 +147,8 @@ func (b *batchBuilder) addCommand(added command) {
 func (b *batchBuilder) addReply(spec *commandSpec, encoded []byte) {
 	isLarge := len(encoded) > maxSmallValueBytes
 	if isLarge {
-		b.budget.addUsage(len(encoded))
-		b.reservedBytes += len(encoded)
+		b.budgets.commands.addUsage(len(encoded))
+		b.memory.totalBytes += len(encoded)
 	}
 	b.addCommand(command{spec: spec, reply: replyEncoded, encodedReply: b.getOpenBatch(0).retainValue(encoded)})
 	if isLarge {
@@ -145,17 +158,18 @@ func (b *batchBuilder) addReply(spec *commandSpec, encoded []byte) {
 
 // submitBatch passes the open batch to the batchQueue and the scheduler.
 func (b *batchBuilder) submitBatch() {
-	submitted := b.openBatch
+	submitted, lease := b.openBatch, b.admission.takeLease()
 	if submitted == nil {
+		b.admission.endLease(&lease)
 		return
 	}
-	submitted.reservedBytes = b.reservedBytes
-	b.openBatch, b.reservedBytes, b.spareBytes = nil, 0, 0
+	submitted.memory, submitted.lease = b.memory, lease
+	b.openBatch, b.memory, b.spareBytes = nil, commandMemory{}, 0
 	b.batches.addBatch(submitted)
 	b.scheduler.scheduleBatch(submitted)
 }
 
 func (b *batchBuilder) releaseMemory() {
-	b.budget.addUsage(-b.reservedBytes)
-	b.openBatch, b.reservedBytes, b.spareBytes = nil, 0, 0
+	b.budgets.releaseCommandMemory(b.memory)
+	b.openBatch, b.memory, b.spareBytes = nil, commandMemory{}, 0
 }

@@ -40,12 +40,3 @@ func (q *batchQueue) removeFirstCommand() (answered *batch) {
 	q.count--
 	return answered
 }
-
-// removeAll empties q, and returns the sum of the reservedBytes of its batches.
-func (q *batchQueue) removeAll() (reservedBytes int) {
-	for current := q.first; current != nil; current = current.next {
-		reservedBytes += current.reservedBytes
-	}
-	*q = batchQueue{}
-	return reservedBytes
-}

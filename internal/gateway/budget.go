@@ -33,6 +33,9 @@ type budget struct {
 // budgets holds the budget of each stage of a command.
 type budgets struct {
 	input, commands, results, output budget
+	// smallCommands is the last quarter of the command budget. It is separate, so that small commands for a group
+	// without a quorum leave the third quarter to the commands that pass a quorumProbe.
+	smallCommands budget
 	// Blocking tasks wait for these in order of arrival. Scans can wait for nodes, so they do not share theirs.
 	scans, listings *semaphore.Weighted
 	// probedScans is for the scans that do not fit into scans, and whose groups have answered.
@@ -45,11 +48,24 @@ func newBudgets(maxOutputBytes int) *budgets {
 		commands: budget{purpose: "commands in progress", limitBytes: commandBudgetBytes},
 		results:  budget{purpose: "large values", limitBytes: resultBudgetBytes},
 		output:   budget{purpose: "unread replies", limitBytes: outputBudgetFactor * int64(maxOutputBytes)},
-		listings: semaphore.NewWeighted(listingBudgetBytes),
 
+		smallCommands: budget{purpose: "small commands", limitBytes: commandBudgetBytes / int64(priorityHigh)},
+
+		listings:    semaphore.NewWeighted(listingBudgetBytes),
 		scans:       semaphore.NewWeighted(listingBudgetBytes / 2),
 		probedScans: semaphore.NewWeighted(listingBudgetBytes / 2),
 	}
+}
+
+// commandMemory is a reservation for commands.
+type commandMemory struct {
+	totalBytes int
+	smallBytes int // smallBytes is the part of totalBytes that is in budgets.smallCommands.
+}
+
+func (b *budgets) releaseCommandMemory(memory commandMemory) {
+	b.commands.addUsage(memory.smallBytes - memory.totalBytes)
+	b.smallCommands.addUsage(-memory.smallBytes)
 }
 
 func (b *budget) getLimit(level priority) int64 {

@@ -28,7 +28,7 @@ func occupyBudget(t *testing.T, exhausted *budget, level priority) (release func
 func waitUntilMemoryIsReleased(t *testing.T, server *Server) {
 	t.Helper()
 	all := server.budgets
-	for _, checked := range []*budget{&all.input, &all.commands, &all.results, &all.output} {
+	for _, checked := range []*budget{&all.input, &all.commands, &all.smallCommands, &all.results, &all.output} {
 		waitUntil(t, "no memory is reserved for "+checked.purpose, func() bool { return checked.usedBytes.Load() == 0 })
 	}
 }

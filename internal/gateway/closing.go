@@ -69,6 +69,7 @@ func (c *connection) close() {
 	}
 	c.phase = phaseClosed
 	c.throttle.deactivate(0)
+	c.admission.cancelRequest()
 	c.session.endSubscriptions()
 	c.server.dispatcher.removeConnection(c)
 	c.socket.close()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/fairshare"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/platform"
 )
@@ -32,6 +33,7 @@ type connection struct {
 	accepted      *net.TCPConn // accepted is open only until the handshake ends.
 	phase         connectionPhase
 	lingerEndTime time.Duration
+	isPostponed   bool // isPostponed is true while the due turn has missed a bulkSlice.
 
 	// A command passes through these parts in order.
 	receiver  receiver
@@ -40,13 +42,14 @@ type connection struct {
 	responder responder
 
 	// Several of those use each of these parts.
-	notifier notifier
-	clock    turnClock
-	socket   clientSocket
-	throttle throttle
-	batches  batchQueue
-	results  resultMeter
-	session  session
+	notifier  notifier
+	clock     turnClock
+	socket    clientSocket
+	throttle  throttle
+	admission admission
+	batches   batchQueue
+	results   resultMeter
+	session   session
 }
 
 // newConnection takes the earliest moment at which the client may have connected.
@@ -71,14 +74,20 @@ func (c *connection) linkParts() {
 	c.notifier.addEvents(eventScheduled)
 	c.clock = turnClock{notifier: &c.notifier, timeout: server.config.Timeout}
 	c.throttle = throttle{bucket: &server.throttledTokens, notifier: &c.notifier}
+	c.admission = admission{
+		clock: &c.clock, timing: &c.receiver.timing, reader: &c.receiver.reader, results: &c.results,
+		session: &c.session, client: fairshare.Client{Limiter: server.dispatcher.limiter, Waker: &c.notifier},
+	}
 	c.results = resultMeter{budget: &budgets.results}
 	c.receiver = receiver{
 		budget: &budgets.input, notifier: &c.notifier, clock: &c.clock, socket: &c.socket, executor: &c.executor,
-		reader: socketReader{budget: &budgets.input, clock: &c.clock, socket: &c.socket},
+		reader: socketReader{
+			budget: &budgets.input, clock: &c.clock, socket: &c.socket, slice: &server.dispatcher.slice,
+		},
 	}
 	c.executor = executor{server: server, notifier: &c.notifier, session: &c.session, builder: batchBuilder{
-		budget: &budgets.commands, clock: &c.clock, timing: &c.receiver.timing, throttle: &c.throttle,
-		batches: &c.batches, scheduler: &c.scheduler,
+		budgets: budgets, clock: &c.clock, timing: &c.receiver.timing, throttle: &c.throttle,
+		admission: &c.admission, batches: &c.batches, scheduler: &c.scheduler,
 	}}
 	c.scheduler = scheduler{
 		clock: &c.clock, throttle: &c.throttle, batches: &c.batches, results: &c.results,
@@ -89,7 +98,8 @@ func (c *connection) linkParts() {
 	}
 	c.responder = responder{
 		server: server, notifier: &c.notifier, clock: &c.clock, socket: &c.socket, session: &c.session,
-		throttle: &c.throttle, batches: &c.batches, results: &c.results, scheduler: &c.scheduler,
+		throttle: &c.throttle, admission: &c.admission, batches: &c.batches, results: &c.results,
+		scheduler: &c.scheduler,
 	}
 }
 
@@ -122,6 +132,7 @@ func (c *connection) runTurn() {
 	}
 	if c.phase != phaseClosed {
 		c.scheduler.startDeferredWrites()
+		c.admission.scheduleExpiry()
 	}
 	if c.session.subscriber != nil {
 		c.serveSubscriptions()

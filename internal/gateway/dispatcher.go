@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/korimo/quoreg/internal/gateway/fairshare"
 	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/platform"
 )
@@ -42,6 +44,8 @@ type dispatcher struct {
 	signal        platform.Signal
 	readCallCount atomic.Int64
 	runner        iterationRunner
+	limiter       *fairshare.Limiter
+	slice         bulkSlice
 	// reactor is Config.Reactor. While ownsReactor is true, each iteration also runs the coordinator.
 	reactor     *reactor.Reactor
 	ownsReactor bool
@@ -49,6 +53,8 @@ type dispatcher struct {
 
 	mutex sync.Mutex
 	queue []*connection
+	// postponed holds the connections that have missed the bulkSlice. They are first in the next iteration.
+	postponed []*connection
 	// connections is keyed by descriptor. An entry of added moves into it between two polls, so that it receives no
 	// event of a closed socket that had the same descriptor.
 	connections map[int]*connection
@@ -76,6 +82,7 @@ func newDispatcher(acceptQueue *acceptQueue, shared *reactor.Reactor) (*dispatch
 		reactor:     shared,
 		signal:      platform.System{}.NewSignal(),
 		runner:      iterationRunner{neededWorkerCount: 1},
+		limiter:     fairshare.NewLimiter(),
 		connections: make(map[int]*connection),
 	}, nil
 }
@@ -99,6 +106,13 @@ func (d *dispatcher) removeConnection(removed *connection) {
 func (d *dispatcher) enqueueConnection(ready *connection) {
 	d.mutex.Lock()
 	d.queue = append(d.queue, ready)
+	d.unlockAndWake()
+}
+
+// postponeConnection moves the turn of ready to the next iteration.
+func (d *dispatcher) postponeConnection(ready *connection) {
+	d.mutex.Lock()
+	d.postponed = append(d.postponed, ready)
 	d.unlockAndWake()
 }
 
@@ -140,6 +154,8 @@ func (d *dispatcher) runIterations() {
 			return
 		}
 		ready = d.takeReadyConnections(d.waitForEvents(state), ready[:0])
+		now := platform.System{}.Now()
+		d.slice.startIteration(now, d.limiter.RecordIteration(now, state != notWaiting))
 		d.runner.serveReadyConnections(ready, d.ownsReactor)
 		clear(ready)
 		if d.ownsReactor {
@@ -174,7 +190,7 @@ func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	switch {
-	case len(d.queue) > 0 || d.isStopped:
+	case len(d.queue) > 0 || len(d.postponed) > 0 || d.isStopped:
 		d.state = notWaiting
 	case d.readCallCount.Load() >= busyCallCount:
 		d.state = waitingForCalls
@@ -188,7 +204,8 @@ func (d *dispatcher) chooseWaitState() (state waitState, isStopped bool) {
 func (d *dispatcher) takeReadyConnections(eventCount int, spare []*connection) []*connection {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	ready := d.queue
+	ready := slices.Insert(d.queue, 0, d.postponed...)
+	d.postponed = slices.Delete(d.postponed, 0, len(d.postponed))
 	d.queue, d.state = spare, notWaiting
 	for index := range eventCount {
 		descriptor, events := d.poller.getEvent(index)

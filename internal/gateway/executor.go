@@ -31,14 +31,15 @@ func (e *executor) getParserLimits() *resp.Limits {
 	return &unauthenticatedLimits
 }
 
-// executeCommand handles a command, or returns false if the command has to wait for memory, tokens or a delivery.
-// unparsedBytes is the size of the input from the start of the command on, and includes encodedBytes.
+// executeCommand handles a command, or returns false if the command has to wait for a lease, memory, tokens or a
+// delivery. unparsedBytes is the size of the input from the start of the command on, and includes encodedBytes.
 func (e *executor) executeCommand(arguments [][]byte, encodedBytes, unparsedBytes int) bool {
 	if len(arguments[0]) >= len(subscribeSuffix) && e.awaitsDelivery(arguments[0]) {
 		return false
 	}
-	mustWait, err := e.builder.reserveCommand(len(arguments)-1, encodedBytes, unparsedBytes,
-		func() *quorumProbe { return e.newProbe(arguments[0], arguments[1:]) })
+	spec := findCommandSpec(arguments[0])
+	size := e.builder.admission.measureCommand(spec, arguments[1:], encodedBytes, unparsedBytes)
+	mustWait, err := e.builder.reserveCommand(&size, func() *quorumProbe { return e.newProbe(spec, arguments[1:]) })
 	if mustWait {
 		return false
 	}
@@ -46,7 +47,7 @@ func (e *executor) executeCommand(arguments [][]byte, encodedBytes, unparsedByte
 	if err != nil {
 		e.rejectCommand(arguments[0], err)
 	} else {
-		e.handleCommand(arguments[0], arguments[1:])
+		e.handleCommand(spec, arguments[0], arguments[1:])
 	}
 	return true
 }
@@ -89,11 +90,10 @@ func (e *executor) releaseMemory() {
 }
 
 // handleCommand adds exactly one command to the open batch.
-func (e *executor) handleCommand(name []byte, arguments [][]byte) {
+func (e *executor) handleCommand(spec *commandSpec, name []byte, arguments [][]byte) {
 	if users := e.server.users.Load(); users != e.session.users {
 		e.session.refreshUser(users)
 	}
-	spec := findCommandSpec(name)
 	if err := e.startCommand(spec, name, arguments); err != nil {
 		if spec != nil {
 			e.server.commandCounters[spec.index].rejectedCount.Add(1)

@@ -53,8 +53,8 @@ const (
 	// commandBudgetBytes is for parsed commands. It admits 400,000 names at argumentOverheadBytes each, which is 200 ms
 	// of 2 million operations per second.
 	commandBudgetBytes = 512 << 20
-	// unprobedCommandBudgetBytes is the usage above which a command of priorityNormal needs a quorumProbe. The
-	// remaining eighth of that priority holds four MGETs of the most names.
+	// unprobedCommandBudgetBytes is the usage above which a command needs a quorumProbe or budgets.smallCommands. The
+	// remaining eighth of priorityNormal holds four MGETs of the most names.
 	unprobedCommandBudgetBytes = commandBudgetBytes / 8 * 5
 	// resultBudgetBytes is for the results above maxSmallValueBytes.
 	resultBudgetBytes = 256 << 20
@@ -127,6 +127,8 @@ const (
 	// maxOwnedIterationTime is the work from which a dispatcher that owns the reactor shares an iteration. Sharing
 	// shorter ones took a sixth more CPU time in the main job, at the same latency.
 	maxOwnedIterationTime = 2 * time.Millisecond
+	// bulkSliceTime is the length of a bulkSlice. A small write needs about five iterations.
+	bulkSliceTime = 500 * time.Microsecond
 	// maxEventCount is the number of sockets that one poll reports.
 	maxEventCount = 1024
 )

@@ -19,6 +19,9 @@ func (n *notifier) notify(events eventSet) {
 	}
 }
 
+// Wake implements fairshare.Waker.
+func (n *notifier) Wake() { n.notify(eventProgress) }
+
 // runDelivery runs a turn on the calling goroutine, unless another turn is due, which then receives the event.
 func (n *notifier) runDelivery() {
 	if n.addEvents(eventDelivery) {

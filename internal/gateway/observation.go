@@ -32,7 +32,7 @@ func (s *slowestCall) recordCall(ended *call) {
 
 // recordBatch is called when the last reply of answered has been encoded. Each command counts with the duration of the
 // whole batch, so that the shared counters change once per batch and commandSpec.
-func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session) {
+func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session) (hasFailure bool) {
 	duration := max(now-answered.readTime, 0)
 	s.commandCount.Add(uint64(len(answered.commands)))
 	var callCounts [commandSpecCount]uint32
@@ -45,6 +45,7 @@ func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session
 		}
 		if hasFailed(current, accesses) {
 			s.commandCounters[current.spec.index].failedCount.Add(1)
+			hasFailure = true
 		}
 	}
 	for index, callCount := range callCounts[:lastSpecIndex+1] {
@@ -63,6 +64,7 @@ func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session
 	if duration >= s.slowLog.threshold {
 		s.slowLog.addBatch(answered, duration, caller)
 	}
+	return hasFailure
 }
 
 // countUnstoredWrite counts a timestamped write whose reply is 0 or err.

@@ -22,10 +22,9 @@ type quorumProbe struct {
 }
 
 // newProbe returns the probe of a command. It has no operation if the command needs no group.
-func (e *executor) newProbe(name []byte, arguments [][]byte) *quorumProbe {
-	probe := &quorumProbe{backend: e.server.config.Backend, budget: e.builder.budget, notifier: e.notifier}
+func (e *executor) newProbe(spec *commandSpec, arguments [][]byte) *quorumProbe {
+	probe := &quorumProbe{backend: e.server.config.Backend, budget: &e.server.budgets.commands, notifier: e.notifier}
 	probe.call.Done = probe.finishAttempt
-	spec := findCommandSpec(name)
 	if spec != nil && spec.handle == nil && e.session.isAuthenticated && len(arguments) > 0 {
 		for _, selected := range probe.backend.SelectNamePerGroup(spec.getNames(arguments)) {
 			operation := coordinator.Operation{Kind: coordinator.KindExists, Name: selected}

@@ -95,3 +95,25 @@ func TestF135ExpiredWaitForMemoryDoesNotApplyToLaterInput(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallCommandsLeaveMemoryForThoseThatPassAProbe(t *testing.T) {
+	backend := newHoldingBackend()
+	server := startServer(t, Config{Backend: probedBackend{backend}, Timeout: time.Hour})
+	server.budgets.commands.addUsage(unprobedCommandBudgetBytes)
+	first, second := connectClient(t, server), connectClient(t, server)
+	first.SendBytes("GET stalled\n")
+	stalled := backend.expectCall(t, "get stalled")
+	if actual := server.budgets.commands.usedBytes.Load(); actual != unprobedCommandBudgetBytes {
+		t.Errorf("usage of the command budget = %d, expected %d", actual, unprobedCommandBudgetBytes)
+	}
+
+	release := occupyBudget(t, &server.budgets.smallCommands, priorityHigh)
+	second.SendBytes("GET healthy\n")
+	backend.executeCall(backend.expectCall(t, "get healthy")) // This is the probe.
+	backend.executeCall(backend.expectCall(t, "get healthy"))
+	second.ExpectReplies("$-1\r\n")
+	backend.executeCall(stalled)
+	release()
+	server.budgets.commands.addUsage(-unprobedCommandBudgetBytes)
+	waitUntilMemoryIsReleased(t, server)
+}

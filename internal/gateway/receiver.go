@@ -58,6 +58,14 @@ func (r *receiver) isInputDelayed() bool {
 
 func (r *receiver) hasPendingInput() bool { return r.reader.hasInput() || r.hasUnparsedCommands }
 
+// countUnparsedBytes returns the size of the input that has left the socket.
+func (r *receiver) countUnparsedBytes() int {
+	if r.input == nil {
+		return r.reader.queuedBytes
+	}
+	return r.reader.queuedBytes + r.input.unparsed.Len()
+}
+
 // isAwaitingLargeCommand reports whether r holds over minInputBytes, and waits only for the client to send more.
 func (r *receiver) isAwaitingLargeCommand() bool {
 	return r.inputBytes > minInputBytes && r.executor.canAcceptCommand() && !r.hasUnparsedCommands
@@ -71,7 +79,8 @@ func (r *receiver) receiveCommands() (isEOF bool) {
 	if r.isAwaitingClose && !r.mayHaveLateClock() {
 		r.isAwaitingClose, r.timing.readTime = false, r.clock.now
 	}
-	if r.hasUnparsedCommands && !r.isAwaitingClose && r.executor.canAcceptCommand() {
+	if r.hasUnparsedCommands && !r.isAwaitingClose && r.executor.canAcceptCommand() &&
+		!r.executor.builder.admission.isWaiting() {
 		r.consumeInput(nil)
 	}
 	if r.canTakeSegment() {

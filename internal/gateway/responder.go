@@ -18,6 +18,7 @@ type responder struct {
 	socket    *clientSocket
 	session   *session // session identifies the client in the slow log.
 	throttle  *throttle
+	admission *admission
 	batches   *batchQueue
 	results   *resultMeter
 	scheduler *scheduler
@@ -128,9 +129,10 @@ func (r *responder) appendReplies(output []byte) []byte {
 }
 
 func (r *responder) finishBatch(answered *batch) {
-	r.server.recordBatch(answered, r.clock.now, r.session)
+	hasFailed := r.server.recordBatch(answered, r.clock.now, r.session)
+	r.admission.finishBatch(answered, hasFailed)
 	r.throttle.recordAnsweredBatch(answered)
-	r.server.budgets.commands.addUsage(-answered.reservedBytes)
+	r.server.budgets.releaseCommandMemory(answered.memory)
 	answered.release()
 }
 
@@ -192,8 +194,10 @@ func (r *responder) prepareIncompleteReply() (shouldEncode bool) {
 	}
 	holdsResults := current.reply == replyValueArray && due.resultBytes > 0 && due.encodedCount < due.doneCount
 	isTooLarge := holdsResults && (due.isStarted || due.resultBytes >= maxResultBytes)
+	postponed := unanswered[due.doneCount:]
 	switch {
-	case !isTooLarge && r.scheduler.resumeReads(unanswered[due.doneCount:]):
+	case !isTooLarge && !r.admission.renewLease(awaited.batch, r.results.estimateLargeResultBytes(len(postponed))):
+	case !isTooLarge && r.scheduler.resumeReads(postponed):
 		r.waitStartTime = 0
 	case holdsResults:
 		r.notifier.notify(eventProgress) // The read is resumed when the earlier results have been released.
@@ -247,7 +251,11 @@ func (p *replyProgress) appendPart(output, data []byte) (_ []byte, isComplete bo
 
 // releaseMemory discards the backlog and the unanswered batches.
 func (r *responder) releaseMemory() {
-	r.server.budgets.commands.addUsage(-r.batches.removeAll())
+	for current := r.batches.first; current != nil; current = current.next {
+		r.admission.endLease(&current.lease)
+		r.server.budgets.releaseCommandMemory(current.memory)
+	}
+	*r.batches = batchQueue{}
 	r.server.budgets.output.addUsage(-r.backlogBytes)
 	r.backlogBytes = 0
 }

@@ -11,6 +11,7 @@ type resultMeter struct {
 	usedBytes        atomic.Int64 // usedBytes is the usage of budget.
 	smallResultBytes int          // smallResultBytes is the size of the largest small result so far.
 	lastResultBytes  int          // lastResultBytes is the size of the last large result, which predicts the next ones.
+	meanResultBytes  int          // meanResultBytes is the mean size of the values of the last read call.
 }
 
 // tryReserveEarly reserves valueBytes for a result whose reply may not be due. Any goroutine may call it.
@@ -36,6 +37,16 @@ func (m *resultMeter) isFull() bool { return m.usedBytes.Load() >= maxResultByte
 // estimateFittingCount returns the number of further results that are likely to fit into maxResultBytes.
 func (m *resultMeter) estimateFittingCount() int {
 	return (maxResultBytes - int(m.usedBytes.Load())) / max(m.lastResultBytes, maxSmallValueBytes)
+}
+
+// estimateResultBytes returns the size of the values that a read of nameCount names is likely to fetch at once.
+func (m *resultMeter) estimateResultBytes(nameCount int) int {
+	return min(nameCount*m.meanResultBytes, maxResultBytes)
+}
+
+// estimateLargeResultBytes is estimateResultBytes for postponed reads.
+func (m *resultMeter) estimateLargeResultBytes(nameCount int) int {
+	return min(nameCount*max(m.lastResultBytes, maxSmallValueBytes), maxResultBytes)
 }
 
 // recordResult counts the result of a Get. owner is the last access that shares it.

@@ -117,10 +117,14 @@ func (s *scheduler) finishCall(ended *call) {
 	if ended.isWrite {
 		ended.recordStoredVersions()
 	}
+	var resultCount, resultBytes int
 	for index, endedRun := range ended.runs {
 		ended.prefetchLaterRun(index)
 		operation := &ended.Operations[index]
 		s.calls.server.dispatcher.ownership.recordValue(operation.Value)
+		if operation.Kind == coordinator.KindGet && operation.Err == nil {
+			resultCount, resultBytes = resultCount+1, resultBytes+len(operation.Value)
+		}
 		switch {
 		case operation.Kind.IsTimestamped():
 			s.finishTimestampedRun(endedRun, operation)
@@ -144,6 +148,9 @@ func (s *scheduler) finishCall(ended *call) {
 		default:
 			s.finishRun(endedRun, operation)
 		}
+	}
+	if resultCount > 0 {
+		s.results.meanResultBytes = resultBytes / resultCount
 	}
 }
 

@@ -90,6 +90,7 @@ type Server struct {
 	startTime       time.Time
 	budgets         *budgets
 	throttledTokens tokenBucket
+	accounts        accountTable
 	dispatcher      *dispatcher
 	hub             *pubsub.Hub
 	pauses          pauseDetector
@@ -138,6 +139,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		startTime:       time.Now(),
 		budgets:         newBudgets(config.MaxOutputBytes),
 		throttledTokens: tokenBucket{period: config.Timeout, tokenCount: maxThrottledBurstBytes},
+		accounts:        accountTable{accounts: make(map[string]*userAccount)},
 		dispatcher:      dispatcher,
 		hub:             pubsub.NewHub(config.Backend),
 		stopHeartbeat:   stopHeartbeat,

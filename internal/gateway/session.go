@@ -35,6 +35,7 @@ type session struct {
 	isSubscribed    bool       // isSubscribed is true while subscriber has a subscription.
 	user            *acl.User  // user is nil unless isAuthenticated is true.
 	users           *acl.Users // users is the set to which user belongs.
+	account         *userAccount
 
 	needsPassword              bool // needsPassword is true if admitUser refuses users without a password.
 	certificateUsername        string

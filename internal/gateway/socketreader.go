@@ -30,6 +30,7 @@ type socketReader struct {
 	budget *budget // budget is the input budget.
 	clock  *turnClock
 	socket *clientSocket
+	slice  *bulkSlice
 
 	isReadable  bool
 	isEOF       bool // isEOF is true once a read has returned the end of the input or an error.
@@ -165,6 +166,7 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	// The kernel reports the arrival of the last byte of a read, which may have been sent after the read began.
 	byteCount, err := r.socket.stream.Read(buffer[:min(len(buffer), minReceiveWindowBytes)])
 	if byteCount == minReceiveWindowBytes {
+		r.slice.isUsed.Store(true)
 		r.recordFullWindow()
 		if err == nil {
 			byteCount, err = r.readRemainder(buffer, byteCount)

@@ -48,7 +48,7 @@ func (t *throttle) recordTimeout() {
 // answered, so that the other connections resume quickly once their group has a quorum again.
 func (t *throttle) recordAnsweredBatch(answered *batch) {
 	if t.isActive && answered.timeoutCount == t.timeoutCount {
-		t.deactivate(answered.reservedBytes)
+		t.deactivate(answered.memory.totalBytes)
 	}
 }
 

@@ -17,11 +17,16 @@ func TestF88OverloadedCommandsDelimitTransaction(t *testing.T) {
 	server := startServer(t, Config{Timeout: 50 * time.Millisecond})
 	client := connectClient(t, server)
 	for _, testCase := range []struct {
-		exhausted *budget
+		exhausted []*budget
 		arguments []string
-	}{{&server.budgets.commands, nil}, {&server.budgets.input, []string{largeValue}}} {
+	}{
+		{[]*budget{&server.budgets.commands, &server.budgets.smallCommands}, nil},
+		{[]*budget{&server.budgets.input}, []string{largeValue}},
+	} {
 		runOverloaded := func(name string) {
-			defer occupyBudget(t, testCase.exhausted, priorityHigh)()
+			for _, exhausted := range testCase.exhausted {
+				defer occupyBudget(t, exhausted, priorityHigh)()
+			}
 			client.SendBytes(resptest.EncodeCommand(slices.Concat([]string{name}, testCase.arguments)...))
 			client.ExpectReplies("-OVERLOADED ")
 		}

@@ -61,6 +61,7 @@ func (s *session) setUser(user *acl.User) {
 	if user != nil {
 		username = user.Name
 	}
+	s.account = s.server.accounts.getAccount(username)
 	s.updateIdentity(func(identity *clientIdentity) { identity.username = username })
 }
 

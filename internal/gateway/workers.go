@@ -35,7 +35,7 @@ func (r *iterationRunner) serveReadyConnections(ready []*connection, ownsReactor
 	} else {
 		for index, current := range ready {
 			prefetchLaterTurns(ready[index+1:])
-			current.runTurn()
+			current.runOrPostponeTurn()
 		}
 	}
 	r.recordIteration(turnCount, startTime, platform.System{}.Now())
@@ -78,6 +78,6 @@ func (q *workQueue) serveConnections() (turnCount int) {
 		if index >= len(q.connections) {
 			return turnCount
 		}
-		q.connections[index].runTurn()
+		q.connections[index].runOrPostponeTurn()
 	}
 }
