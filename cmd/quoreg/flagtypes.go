@@ -101,11 +101,11 @@ func (t *timestamp) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// positiveDuration is a positive duration that may begin with a whole number of days, such as 30s, 7d or 1d12h.
-type positiveDuration time.Duration
+// longDuration is a duration of at least 0 that may begin with a whole number of days, such as 30s, 7d or 1d12h.
+type longDuration time.Duration
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (t *positiveDuration) UnmarshalText(text []byte) error {
+func (t *longDuration) UnmarshalText(text []byte) error {
 	remainder, days := strings.ToLower(strings.TrimSpace(string(text))), uint64(0)
 	var daysErr error
 	if daysText, rest, hasDays := strings.Cut(remainder, "d"); hasDays {
@@ -113,8 +113,19 @@ func (t *positiveDuration) UnmarshalText(text []byte) error {
 		remainder = cmp.Or(rest, "0")
 	}
 	duration, err := time.ParseDuration(remainder)
-	*t = positiveDuration(time.Duration(days)*24*time.Hour + duration) // An overflow is negative.
-	if daysErr != nil || err != nil || duration < 0 || *t <= 0 {
+	*t = longDuration(time.Duration(days)*24*time.Hour + duration) // An overflow is negative.
+	if daysErr != nil || err != nil || duration < 0 || *t < 0 {
+		return fmt.Errorf("invalid duration %q: expected 0 or more, with a unit, such as 30s, 1h or 7d", text)
+	}
+	return nil
+}
+
+// positiveDuration is a longDuration above 0.
+type positiveDuration time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *positiveDuration) UnmarshalText(text []byte) error {
+	if err := (*longDuration)(t).UnmarshalText(text); err != nil || *t == 0 {
 		return fmt.Errorf("invalid duration %q: expected a positive one with a unit, such as 500ms, 30s, 1h or 7d", text)
 	}
 	return nil

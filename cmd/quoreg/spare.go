@@ -17,9 +17,9 @@ const minReplaceAfter = time.Second
 
 // spareFlags is the part of nodeFlags for automatic replacement.
 type spareFlags struct {
-	Spare           bool          `help:"While empty, replace a member that stays silent, in the cluster of --seeds. Afterward, restart as that member."`
-	ReplaceAfter    time.Duration `default:"${default_replace_after}" help:"With --spare, how long 3 serving members must have had no answer from a member."`
-	ReplaceInterval time.Duration `default:"${default_replace_interval}" help:"With --spare, the least time between two automatic replacements in one group."`
+	Spare           bool         `help:"While empty, replace a member that stays silent, in the cluster of --seeds. Afterward, restart as that member."`
+	ReplaceAfter    longDuration `default:"${default_replace_after}" help:"With --spare, how long 3 serving members must have had no answer from a member."`
+	ReplaceInterval longDuration `default:"${default_replace_interval}" help:"With --spare, the least time between two automatic replacements in one group."`
 	colocationFlags
 }
 
@@ -27,10 +27,8 @@ func (f *nodeFlags) validateSpareFlags() error {
 	switch {
 	case f.Spare && len(f.Seeds) == 0:
 		return newUsageError("--spare needs --seeds, the addresses of some members of the cluster")
-	case f.ReplaceAfter < minReplaceAfter:
-		return newUsageError("--replace-after=%v: expected at least %v", f.ReplaceAfter, minReplaceAfter)
-	case f.ReplaceInterval < 0:
-		return newUsageError("--replace-interval=%v: expected at least 0", f.ReplaceInterval)
+	case time.Duration(f.ReplaceAfter) < minReplaceAfter:
+		return newUsageError("--replace-after=%v: expected at least %v", time.Duration(f.ReplaceAfter), minReplaceAfter)
 	}
 	return nil
 }
@@ -39,8 +37,12 @@ func (f *nodeFlags) validateSpareFlags() error {
 func (f *nodeFlags) startSpare(
 	ctx context.Context, addresses []string, credentials *security.Credentials, logger *slog.Logger,
 ) (stop func()) {
+	options := admin.SpareOptions{
+		Addresses: addresses, ReplaceAfter: time.Duration(f.ReplaceAfter), ReplaceInterval: time.Duration(f.ReplaceInterval),
+		AllowColocation: f.AllowColocation, Logger: logger,
+	}
 	if !f.Spare {
-		if f.ReplaceAfter != admin.DefaultReplaceAfter || f.ReplaceInterval != admin.DefaultReplaceInterval {
+		if options.ReplaceAfter != admin.DefaultReplaceAfter || options.ReplaceInterval != admin.DefaultReplaceInterval {
 			logger.Warn("--replace-after and --replace-interval have no effect without --spare")
 		}
 		return func() {}
@@ -49,9 +51,6 @@ func (f *nodeFlags) startSpare(
 		Runtime: platform.System{}, Network: transport.Dialer{TLS: credentials.ClientConfig()}, Seeds: f.Seeds,
 		Timeout: rpc.DefaultTimeout,
 	})
-	go client.RunSpare(ctx, admin.SpareOptions{
-		Addresses: addresses, ReplaceAfter: f.ReplaceAfter, ReplaceInterval: f.ReplaceInterval,
-		AllowColocation: f.AllowColocation, Logger: logger,
-	})
+	go client.RunSpare(ctx, options)
 	return client.Close
 }

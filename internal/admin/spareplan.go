@@ -307,6 +307,9 @@ func (s *spare) planMembers(plan *sparePlan, result *survey, members []silentMem
 		plan.remainingDuration = s.options.ReplaceAfter - shortest
 		plan.wait = newWait(wire.WaitNotDue, "its peers have had no answer for %v, and --replace-after is %v",
 			roundDuration(shortest), s.options.ReplaceAfter)
+		if shortest == 0 {
+			plan.wait.detail = "it does not answer the spare, and fewer than 3 of its peers report that so far"
+		}
 	}
 }
 

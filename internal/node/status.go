@@ -108,12 +108,14 @@ func (n *Node) countMembers(state wire.State, failure string) (servingCount, unu
 // CheckLive returns the storage failure after which only a restart makes the node serve again (R21), or nil.
 func (n *Node) CheckLive() error { return n.replica.Store.Err() }
 
-// CheckReady returns the reason why the node cannot count in a quorum, or nil.
+// CheckReady returns the reason why the node cannot count in a quorum, or nil. An unused spare is ready too.
 func (n *Node) CheckReady() error {
 	state, failure := n.getReportedState(n.Snapshot()), n.getFailure()
 	switch {
 	case state == wire.StateServing && (failure == nil || errors.Is(failure, register.ErrNoSpace)):
 		return nil // A full node serves everything but growth.
+	case state == wire.StateUninitialized && n.config.IsSpare && failure == nil:
+		return nil
 	case failure == nil:
 		return fmt.Errorf("node is %s", state)
 	case state == wire.StateServing:

@@ -37,6 +37,7 @@ func TestSpareHostWithNodeCertificateReplacesHostAndRestartsAsIt(t *testing.T) {
 	s.expectExit(0, "", "put", "lease", "held", "--ttl=1h")
 	spareShell := s.withCertificate("node").withVariable("QUOREG_SPARE=true").withVariable("QUOREG_REPLACE_AFTER=1s")
 	spare := startStorageHost(spareShell, "spare", "zone-0", 2)
+	spare.waitForCheck("/readyz", "")
 
 	lost.kill()
 	s.waitUntilHostServes(spare)
@@ -55,8 +56,8 @@ func TestSpareFlagsAreValidated(t *testing.T) {
 	t.Parallel()
 	s := shell{t: t, directory: t.TempDir()}
 	for _, command := range [][]string{{"node", "--data-dir=data"}, {"nodes", "--data-dir=data", "--count=2"}} {
-		s.expectExit(2, "--spare needs --seeds", append(command, "--spare")...)
+		s.expectExit(2, "--spare needs --seeds", append(command, "--spare", "--replace-after=1d")...)
 		s.expectExit(2, "--replace-after=0s: expected at least 1s", append(command, "--replace-after=0")...)
-		s.expectExit(2, "--replace-interval=-1s", append(command, "--replace-interval=-1s")...)
+		s.expectExit(2, `invalid duration "-1s"`, append(command, "--replace-interval=-1s")...)
 	}
 }

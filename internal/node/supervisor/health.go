@@ -85,7 +85,7 @@ func (s *Supervisor) CheckLive() error {
 }
 
 // CheckReady fails unless the relay runs, and the host has members and all of them count in quorums. Uninitialized and
-// retired nodes are not members.
+// retired nodes are not members. An unused spare is ready without any, so that a rollout can pass it.
 func (s *Supervisor) CheckReady() error {
 	var failures []error
 	for _, child := range s.children {
@@ -93,8 +93,9 @@ func (s *Supervisor) CheckReady() error {
 			failures = append(failures, fmt.Errorf("%s %s is not running", child.Command, child.Address))
 		}
 	}
-	hasMember := false
+	hasMember, hasSpare := false, false
 	for _, status := range s.fetchStatuses() {
+		hasSpare = hasSpare || status.IsSpare
 		if status.State == wire.StateUninitialized || status.State == wire.StateRetired {
 			continue
 		}
@@ -103,7 +104,7 @@ func (s *Supervisor) CheckReady() error {
 			failures = append(failures, newStateError(status))
 		}
 	}
-	if !hasMember {
+	if !hasMember && !hasSpare {
 		failures = append(failures, errors.New("every node is uninitialized or retired"))
 	}
 	return errors.Join(failures...)

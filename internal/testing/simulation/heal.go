@@ -128,8 +128,8 @@ func (r *run) restoreGroups() {
 	}
 }
 
-// requireReplacement replaces old. The command must succeed, unless the node of an interrupted replace was still
-// joining and has become the member first.
+// requireReplacement replaces old. The command must succeed, unless a spare, or the node of an interrupted replace,
+// has become the member first.
 func (r *run) requireReplacement(group directory.GroupID, memberIndex int, old *machine) {
 	replacement, replace := r.newReplace(old)
 	started := r.startCommand(replace)
@@ -137,7 +137,8 @@ func (r *run) requireReplacement(group directory.GroupID, memberIndex int, old *
 		return
 	}
 	member := r.listMembers(r.mergeRunningDirectories(), group)[memberIndex]
-	isEarlierReplacement := member != replacement && !member.isDecommissioned && member.target == old.target
+	isEarlierReplacement := member != replacement && !member.isDecommissioned &&
+		member.target.Group == group && member.target.MemberIndex == memberIndex // old may predate a rebuild.
 	isRefused := errors.Is(started.err, register.ErrNotFound) ||
 		strings.HasSuffix(fmt.Sprint(started.err), "has already been replaced by "+member.address)
 	if !isEarlierReplacement || !isRefused {

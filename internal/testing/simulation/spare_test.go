@@ -331,7 +331,7 @@ func TestSpareThatMembersDoNotReachYieldsToAnother(t *testing.T) {
 	})
 }
 
-func TestGroupGetsOneAutomaticReplacementPerInterval(t *testing.T) {
+func TestGroupGetsOneSparePerInterval(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		const interval = 40 * time.Second
 		options := admin.SpareOptions{ReplaceAfter: testReplaceAfter, ReplaceInterval: interval}
@@ -347,7 +347,7 @@ func TestGroupGetsOneAutomaticReplacementPerInterval(t *testing.T) {
 	})
 }
 
-func TestReplacedNodeKeepsItsDiskAndHidesNoSilence(t *testing.T) {
+func TestReplacedSpareKeepsItsDiskAndHidesNoSilence(t *testing.T) {
 	runSchedule(t, 1, func(s *schedule) {
 		s.writeEveryShard()
 		first := s.startUnlimitedSpareNode()
@@ -390,7 +390,7 @@ func TestSpareHostTakesAllMembersOfOneHost(t *testing.T) {
 	})
 }
 
-func TestPoweredOffHostOfFortyNodesIsReplacedWithinTenSeconds(t *testing.T) {
+func TestSpareReplacesPoweredOffHostOfFortyNodesWithinTenSeconds(t *testing.T) {
 	const nodeCount = 40
 	t.Parallel()
 	config := newTestConfig()
