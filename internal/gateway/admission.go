@@ -94,7 +94,7 @@ func (a *admission) requestLease(size *commandSize, hasBatches bool) (mustWait b
 // tryRequest sets lease, or returns false if the connection has to wait for a later turn.
 func (a *admission) tryRequest(request fairshare.Request, lease *fairshare.Lease) bool {
 	if a.client.RequestLease(&a.session.account.share, request, a.clock.now, lease) {
-		a.waitStartTime = 0
+		a.endWait()
 		return true
 	}
 	if a.waitStartTime == 0 {
@@ -126,8 +126,15 @@ func (a *admission) scheduleExpiry() {
 
 func (a *admission) cancelRequest() {
 	if a.waitStartTime != 0 {
-		a.waitStartTime = 0
+		a.endWait()
 		a.client.CancelRequest(a.clock.now)
+	}
+}
+
+func (a *admission) endWait() {
+	if a.waitStartTime != 0 {
+		a.session.account.waitTime.Add(int64(a.clock.now - a.waitStartTime))
+		a.waitStartTime = 0
 	}
 }
 

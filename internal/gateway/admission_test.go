@@ -135,6 +135,9 @@ func TestCommandsThatWaitedForALeaseAreRefusedAfterTheTimeout(t *testing.T) {
 	client := connectUser(t, server, "greedy")
 	client.SendBytes(request + request)
 	client.ExpectReplies("-OVERLOADED ", "-OVERLOADED ")
+	if actual := server.Stats().Users["greedy"].WaitTime; actual < server.config.Timeout {
+		t.Errorf("WaitTime = %v, expected at least the timeout of %v", actual, server.config.Timeout)
+	}
 	release()
 	client.SendBytes(request)
 	client.ExpectReplies(fmt.Sprintf("*%d\r\n", bulkLength))

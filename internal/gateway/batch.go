@@ -55,6 +55,7 @@ type batch struct {
 	invocationTime uint64 // invocationTime is the wall clock of R2, in Unix microseconds.
 	memory         commandMemory
 	timeoutCount   uint32 // timeoutCount is throttle.timeoutCount when the batch was opened.
+	account        *userAccount
 	lease          fairshare.Lease
 	next           *batch
 	sizeClass      sizeClass

@@ -122,7 +122,7 @@ func (b *batchBuilder) getOpenBatch(accessCount int) *batch {
 
 func (b *batchBuilder) openNewBatch(class sizeClass) {
 	opened := batchPool[class].get()
-	opened.sizeClass = class
+	opened.sizeClass, opened.account = class, b.admission.session.account
 	opened.prefetchForCommands()
 	opened.deadline, opened.timeoutCount = b.clock.computeDeadline(), b.throttle.timeoutCount
 	b.timing.stampBatch(opened, b.clock.now)

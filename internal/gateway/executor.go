@@ -79,7 +79,7 @@ func (e *executor) addResult(spec *commandSpec, reply []byte, err error) {
 		e.builder.scheduler.countFailure(err)
 	}
 	if err != nil {
-		reply = e.server.appendError(nil, err, false)
+		reply = e.server.appendError(nil, e.session.account, err, false)
 	}
 	e.builder.addReply(spec, reply)
 }

@@ -36,10 +36,13 @@ func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session
 	duration := max(now-answered.readTime, 0)
 	s.commandCount.Add(uint64(len(answered.commands)))
 	var callCounts [commandSpecCount]uint32
-	lastSpecIndex := 0
+	lastSpecIndex, writeCount := 0, 0
 	for current, accesses := range answered.iterateExecutedCommands {
 		callCounts[current.spec.index]++
 		lastSpecIndex = max(lastSpecIndex, current.spec.index)
+		if isWriteKind(current.spec.kind) {
+			writeCount += len(accesses)
+		}
 		if current.spec.kind.IsTimestamped() && !accesses[0].isFound {
 			s.countUnstoredWrite(accesses[0].err)
 		}
@@ -48,6 +51,7 @@ func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session
 			hasFailure = true
 		}
 	}
+	answered.account.countOperations(len(answered.accesses)-writeCount, writeCount)
 	for index, callCount := range callCounts[:lastSpecIndex+1] {
 		if callCount > 0 {
 			s.commandCounters[index].callCount.Add(uint64(callCount))

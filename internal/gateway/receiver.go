@@ -150,12 +150,14 @@ func (r *receiver) consumeInput(data []byte) {
 		r.input = inputPool.get()
 	}
 	unparsed := &r.input.unparsed
+	availableBytes := unparsed.Len() + len(data)
 	if unparsed.Len() == 0 {
 		unparsed.Write(data[r.parseCommands(data):])
 	} else {
 		unparsed.Write(data)
 		unparsed.Next(r.parseCommands(unparsed.Bytes()))
 	}
+	r.executor.session.account.receivedBytes.Add(uint64(availableBytes - unparsed.Len()))
 	r.input.parser.ReleaseArguments()
 	parserBytes := r.input.parser.CountBufferBytes()
 	inputBytes := unparsed.Cap() + parserBytes

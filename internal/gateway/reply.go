@@ -91,7 +91,7 @@ func mayHaveWritten(accesses []access) bool {
 }
 
 // appendError encodes and counts an error reply. Every code but UNKNOWNOUTCOME promises that nothing was written.
-func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []byte {
+func (s *Server) appendError(buffer []byte, account *userAccount, err error, isOutcomeUnknown bool) []byte {
 	s.errorReplyCount.Add(1)
 	code, suffix := "ERR ", ""
 	switch _, hasCode := errors.AsType[codedError](err); {
@@ -113,5 +113,7 @@ func (s *Server) appendError(buffer []byte, err error, isOutcomeUnknown bool) []
 	case errors.Is(err, register.ErrQuotaExceeded):
 		code = "QUOTA "
 	}
-	return resp.AppendError(buffer, code+err.Error()+suffix)
+	text := code + err.Error() + suffix
+	account.countRefusal(text, err)
+	return resp.AppendError(buffer, text)
 }

@@ -59,7 +59,7 @@ func (r *responder) sendReplies() error {
 	output := r.appendReplies(chunk[:0])
 	var err error
 	if len(output) > 0 {
-		err = r.finishWrite(r.socket.stream.Write(output))
+		err = r.writeOutput(output)
 	}
 	if r.due.isStarted && r.due.err != nil {
 		return fmt.Errorf("%w: %w", errReplyTruncated, r.due.err)
@@ -80,6 +80,11 @@ func (r *responder) hasBacklog() bool { return r.backlogBytes > 0 }
 
 // getStallTime returns the time for which the client has read none of the backlog.
 func (r *responder) getStallTime() time.Duration { return r.clock.now - r.lastOutputTime }
+
+func (r *responder) writeOutput(output []byte) error {
+	r.session.account.sentBytes.Add(uint64(len(output)))
+	return r.finishWrite(r.socket.stream.Write(output))
+}
 
 // finishWrite follows each write to the stream, and returns err.
 func (r *responder) finishWrite(err error) error {
@@ -147,7 +152,7 @@ func (r *responder) appendReply(output []byte, current *command, accesses []acce
 	case due.err != nil && due.isStarted:
 		return output, false
 	case due.err != nil:
-		return r.server.appendError(output, due.err, mayHaveWritten(accesses)), true
+		return r.server.appendError(output, r.batches.first.account, due.err, mayHaveWritten(accesses)), true
 	case current.reply == replyValueArray && !due.isStarted:
 		output = resp.AppendArrayHeader(output, len(accesses))
 	case current.reply == replyValueArray || current.reply == replyValue:

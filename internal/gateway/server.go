@@ -79,6 +79,7 @@ type Stats struct {
 	OutputLimitCount           uint64 // OutputLimitCount counts the connections closed at Config.MaxOutputBytes.
 	ReadStages, WriteStages    StageLatencies
 	Subscriptions              pubsub.Stats
+	Users                      map[string]UserStats // Users has the empty name for the connections that have not authenticated.
 }
 
 // Server accepts RESP connections.
@@ -193,6 +194,7 @@ func (s *Server) Stats() Stats {
 		ReadStages:                 s.readStages.takeSnapshot(),
 		WriteStages:                s.writeStages.takeSnapshot(),
 		Subscriptions:              s.hub.Stats(),
+		Users:                      s.accounts.takeSnapshot(),
 	}
 }
 

@@ -3,7 +3,9 @@ package gateway
 import (
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,5 +74,43 @@ func TestF124HealthCheckIsNoAuthenticationFailure(t *testing.T) {
 	waitUntilDisconnected(t, server)
 	if actual := server.Stats().AuthenticationFailureCount; actual != 1 {
 		t.Errorf("AuthenticationFailureCount = %d, expected 1, for the client without TLS", actual)
+	}
+}
+
+func TestStatsSeparateTheUsers(t *testing.T) {
+	const keptUser = "user reader on >password ~* +@read\n"
+	server := startServer(t, Config{Users: parseUsers(t, keptUser+"user writer on >password ~* +@all\n")})
+	expected := map[string]UserStats{}
+	for username, step := range map[string]struct {
+		request string
+		stats   UserStats
+	}{
+		"reader": {"MGET a b\nDEL a\nGET overloaded\nGET unavailable\nINCR a\n", UserStats{
+			ReadCount: 4,
+			RefusalCounts: [reasonCount]uint64{
+				reasonPermission: 1, reasonOverloaded: 1, reasonUnavailable: 1, reasonOther: 1,
+			},
+		}},
+		"writer": {fmt.Sprintf("QUOREG.SETAT c %[1]d 1\nQUOREG.SETAT full %[1]d 1\nQUOREG.DELAT unknown %[1]d\n"+
+			"EXISTS c\nPING\n", testTimestamp), UserStats{
+			ReadCount: 1, WriteCount: 3, RefusalCounts: [reasonCount]uint64{reasonNoSpace: 1, reasonUnknownOutcome: 1},
+		}},
+	} {
+		client, request := connectClient(t, server), "AUTH "+username+" password\n"+step.request
+		client.SendBytes(request)
+		step.stats.ReceivedBytes = uint64(len(request))
+		for range strings.Count(request, "\n") {
+			step.stats.SentBytes += uint64(len(client.ReadReply()))
+		}
+		expected[username] = step.stats
+	}
+	expected[""] = UserStats{}
+	if actual := server.Stats().Users; !maps.Equal(actual, expected) {
+		t.Errorf("Users = %+v, expected %+v", actual, expected)
+	}
+	server.SetUsers(parseUsers(t, keptUser))
+	delete(expected, "writer")
+	if actual := server.Stats().Users; !maps.Equal(actual, expected) {
+		t.Errorf("Users after the removal of writer = %+v, expected %+v", actual, expected)
 	}
 }

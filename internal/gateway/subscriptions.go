@@ -173,7 +173,7 @@ func (r *responder) sendMessages() error {
 	if len(output) == 0 {
 		return nil
 	}
-	return r.finishWrite(r.socket.stream.Write(output))
+	return r.writeOutput(output)
 }
 
 // continueMessage writes the next chunk of r.unsentValue.
@@ -189,7 +189,7 @@ func (r *responder) continueMessage() error {
 		output, r.unsentValue = append(output, '\r', '\n'), nil
 	}
 	r.notifier.notify(eventProgress)
-	return r.finishWrite(r.socket.stream.Write(output))
+	return r.writeOutput(output)
 }
 
 // confirmSubscription reports whether the reply to current, which has no access, may begin or continue.

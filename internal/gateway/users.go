@@ -25,6 +25,7 @@ var errUserRemoved = errors.New("the user was removed or turned off")
 func (s *Server) SetUsers(users *acl.Users) {
 	added, changed, removed := users.ListChanges(s.users.Swap(users))
 	s.config.Logger.Info("users changed", "added", added, "changed", changed, "removed", removed)
+	s.accounts.removeAccounts(func(username string) bool { return username != "" && users.Find(username) == nil })
 	for _, client := range s.listClients() {
 		if client.username != "" && users.Find(client.username) == nil {
 			s.logWarning("closing connection", client.session.remoteAddress, errUserRemoved)

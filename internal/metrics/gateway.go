@@ -2,6 +2,8 @@ package metrics
 
 import (
 	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -40,6 +42,32 @@ func (s scrape) addGatewayStats(stats gateway.Stats) {
 		float64(stats.OutputLimitCount))
 	s.addStageLatencies("read", &stats.ReadStages)
 	s.addStageLatencies("write", &stats.WriteStages)
+	for username, user := range stats.Users {
+		s.addUserStats(username, &user)
+	}
+}
+
+func (s scrape) addUserStats(username string, stats *gateway.UserStats) {
+	if !utf8.ValidString(username) || strings.HasPrefix(username, `"`) { // A label must be UTF-8, and stay distinct.
+		username = strconv.Quote(username)
+	}
+	addCounter := func(name, help, label, labelValue string, value uint64) {
+		s.addLabeledCounter(name, help, prometheus.Labels{"user": username, label: labelValue}, float64(value))
+	}
+	for operation, count := range map[string]uint64{"read": stats.ReadCount, "write": stats.WriteCount} {
+		addCounter("gateway_user_operations_total", "Names of a user's answered commands.",
+			"operation", operation, count)
+	}
+	for direction, count := range map[string]uint64{"received": stats.ReceivedBytes, "sent": stats.SentBytes} {
+		addCounter("gateway_user_bytes_total", "Size of a user's commands, replies and messages.",
+			"direction", direction, count)
+	}
+	for index, reason := range gateway.RefusalReasons {
+		addCounter("gateway_user_refusals_total", "A user's commands that were answered with an error.",
+			"reason", reason, stats.RefusalCounts[index])
+	}
+	s.addLabeledCounter("gateway_user_wait_seconds_total", "Time for which a user's connections waited for their share.",
+		prometheus.Labels{"user": username}, stats.WaitTime.Seconds())
 }
 
 func (s scrape) addCoordinatorStats(stats coordinator.Stats) {

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
@@ -51,5 +53,30 @@ func TestMetricsOfARemovedGroupEnd(t *testing.T) {
 	}
 	if actual := findNumber(t, text, "quoreg_coordinator_read_duration_seconds_count"); actual != 2*nameCount {
 		t.Errorf("the histogram of all groups has %d reads, expected %d", actual, 2*nameCount)
+	}
+}
+
+func TestMetricsSeparateUsersAndTheQueryFromTheStore(t *testing.T) {
+	cluster, _ := startWithFile(t, false, "--users-file", "user \"é\\ on >p ~a +@all\nuser other on >p ~* +@all\n")
+	client := connectClient(t, cluster)
+	client.RunCommand("AUTH", `"é\`, "p")
+	client.RunCommand("GET", "b")
+	client.RunCommand("AUTH", "other", "p")
+	client.RunCommand("QUOREG.SETAT", "a", strconv.FormatInt(time.Now().UnixMicro(), 10), "1")
+	client.RunCommand("MGET", "a", "b")
+	text, err := cluster.Gateways[0].FetchHTTP(t.Context(), "/metrics")
+	testkit.RequireNoError(t, err)
+	for series, expected := range map[string]int{
+		`user_operations_total{operation="read",user="other"}`:          2,
+		`user_operations_total{operation="write",user="other"}`:         1,
+		`user_bytes_total{direction="sent",user="other"}`:               len("+OK\r\n:1\r\n*2\r\n$1\r\n1\r\n$-1\r\n"),
+		`user_refusals_total{reason="permission",user="other"}`:         0,
+		`user_refusals_total{reason="permission",user="\"\\\"é\\\\\""}`: 1,
+		`stage_duration_seconds_count{operation="write",stage="query"}`: 1,
+		`stage_duration_seconds_count{operation="write",stage="store"}`: 1,
+	} {
+		if actual := findNumber(t, text, regexp.QuoteMeta("quoreg_gateway_"+series)); actual != expected {
+			t.Errorf("%s = %d, expected %d", series, actual, expected)
+		}
 	}
 }
