@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,19 @@ func (m *machine) loseHost(ctx context.Context, _ time.Time) (time.Duration, err
 	pids := host.supervisor.listChildPIDs()
 	err := errors.Join(host.supervisor.Pause(), sendSignal(pids, syscall.SIGKILL), host.supervisor.Kill())
 	for index := 0; index < host.spares.count && err == nil; index++ {
-		err = m.spare.waitForNode(ctx, index)
+		err = m.spare.waitUntilMember(ctx, index)
 	}
 	return time.Since(startTime), err
+}
+
+// waitUntilMember returns when the node of a spare serves. Its /readyz already succeeds while it is unused.
+func (s *supervisor) waitUntilMember(ctx context.Context, index int) error {
+	return retryUntilSuccess(ctx, func() error {
+		address := s.nodes.getHTTPAddress(index)
+		metrics, err := fetchHTTP(ctx, address, "/metrics", statusTimeout)
+		if err == nil && !bytes.Contains(metrics, []byte("\n"+`quoreg_node_state{state="serving"} 1`)) {
+			return fmt.Errorf("the node of the spare with --http=%s does not serve", address)
+		}
+		return err
+	})
 }
