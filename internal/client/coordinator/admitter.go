@@ -35,8 +35,8 @@ func (a *admitter) admitCall(call *Call) {
 		current := a.routes.getRoute(operation)
 		operation.SetPlacement(current.placement)
 		g := a.groups.getGroup(current.ownerIndex, operation.IsBulk())
-		if g.queue.queuedBytes >= a.routes.groupLimitBytes || !g.overload.admitsCall(call, operation) {
-			g.queue.refuseTask(&admitted)
+		if g.queue.queuedBytes >= a.routes.groupLimitBytes {
+			g.queue.refuseTask(&admitted, errQueueFull)
 			continue
 		}
 		operation.IsPending = true

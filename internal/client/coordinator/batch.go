@@ -60,6 +60,8 @@ type delivery struct {
 	// size is the bytes of the request, and of the values known to be in its reply.
 	size       int
 	retryCount int
+	// windowBytes is the use of the sendWindow of its kind when the section was built.
+	windowBytes int
 	// minTimeout is the shortest timeout of the calls of the tasks.
 	minTimeout                      time.Duration
 	sendTime, retryTime, retryDelay time.Duration

@@ -51,6 +51,7 @@ func (x *batchBuilder) fillSection(b *batch, s *section, g *group) {
 	s.delivery = delivery{}
 	s.group, s.phase, s.sendTime, s.minTimeout = g, phase, x.now, never
 	g.members.initializeRequest(&s.request, phase, b.sequence)
+	s.windowBytes = g.queue.getUsedBytes(s.kind)
 	maxEntryCount := wire.MaxBatchEntries
 	if len(waiting) > maxOutageEntryCount && g.members.hasOutage() {
 		maxEntryCount = maxOutageEntryCount

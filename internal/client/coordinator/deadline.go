@@ -62,14 +62,17 @@ func (a *admitter) abortCall(aborted *Call, getCause func(*group, *Operation) er
 		if operation := &aborted.Operations[index]; operation.IsPending {
 			g := a.groups.getGroupOf(operation)
 			g.queue.hasEndedTasks = true
-			if a.now >= aborted.expiryTime {
-				g.overload.recordTimeout(aborted, operation.Phase())
+			cause := errGroupOverloaded
+			if a.now >= aborted.expiryTime && g.overload.recordTimeout(aborted, operation) {
+				a.stats.OverloadCount++
+			} else {
+				cause = getCause(g, operation)
 			}
 			if operation.Phase() == abd.PhaseQuery { // The queries of other operations may have ended long before.
 				aborted.queryEndTime, aborted.queryEndAddress = a.now, ""
 			}
 			ended := task{operation: operation, call: aborted, operationIndex: int32(index)}
-			a.groups.executeAction(g, &ended, operation.Fail(getCause(g, operation)))
+			a.groups.executeAction(g, &ended, operation.Fail(cause))
 		}
 	}
 }

@@ -86,6 +86,10 @@ func (d *decider) decideQuery(s *section, t *task, isFinal bool) abd.Action {
 
 // admitWrite follows ActionAdmitWrite, which s has decided.
 func (d *decider) admitWrite(s *section, t *task) abd.Action {
+	if s.group.overload.lacksTimeToStore(t.call) {
+		s.group.overload.recordTimeout(t.call, t.operation)
+		return t.operation.Fail(ErrAbandoned)
+	}
 	if t.isTooLate(d.now) {
 		return t.operation.Fail(ErrAbandoned)
 	}

@@ -68,7 +68,7 @@ func (t *groupTable) addGroup(routingIndex int, isBulk bool) *group {
 		loopContext: t.loopContext, summary: &t.summary, calls: t.calls, position: position, isBulk: isBulk,
 	}
 	g.members = memberTable{loopContext: t.loopContext, isBulk: isBulk, timed: timed}
-	g.overload = overloadControl{loopContext: t.loopContext, queue: &g.queue, members: &g.members}
+	g.overload = newOverloadControl(t.loopContext, &g.queue, &g.members)
 	g.members.delays.store = pacing.MovingAverage(2 * minHedgeDelay)
 	if len(t.all) > 0 { // The first requests would otherwise be overdue on any network with a longer round trip.
 		g.members.delays = t.all[0].members.delays
@@ -105,19 +105,27 @@ func (t *groupTable) getSet(g *group) *hostSet { return t.sets[g.queue.position.
 // executeAction moves a task, which has left its list in source, to where the action of its operation needs it.
 func (t *groupTable) executeAction(source *group, moved *task, action abd.Action) {
 	operation := moved.operation
+	wasHeld := operation.IsHeld
+	if wasHeld {
+		source.queue.getHeld(operation).releaseOperation(operation)
+	}
 	switch queuedBytes := measureQueuedBytes(operation); action {
 	case abd.ActionSend:
 		next := t.getGroupOf(operation)
 		if next != source {
 			source.queue.addQueuedBytes(operation, -queuedBytes)
-			next.queue.addQueuedBytes(operation, queuedBytes) // A task that comes from another group is never refused.
+			next.queue.addQueuedBytes(operation, queuedBytes) // The memory limit refuses no task of another group.
 		}
-		next.queue.addTask(moved)
+		if wasHeld || (next.queue.isBulk && !source.queue.isBulk && operation.Kind == KindGet &&
+			operation.Phase() != abd.PhaseStore) {
+			next.overload.admitTask(moved)
+		} else {
+			next.queue.addTask(moved)
+		}
 	case abd.ActionSyncDirectory:
 		source.queue.deferTask(moved)
 	case abd.ActionReturn:
 		source.queue.addQueuedBytes(operation, -queuedBytes)
-		source.overload.recordResult(moved, queuedBytes)
 		source.queue.endTask(moved)
 	default:
 		panic(fmt.Sprintf("action %d would lose the operation on name %q", action, operation.Name))

@@ -26,7 +26,7 @@ func (s *section) computeHedgeTime() time.Duration {
 		roundTrip = max(roundTrip, s.getMember(memberIndex).lastRoundTrips.query)
 		missingCount--
 	}
-	maxSilence := roundTrip + min(roundTrip/hedgeMarginDivisor, maxHedgeMargin)
+	maxSilence := overload.getHedgeDelay(roundTrip, roundTrip+min(roundTrip/hedgeMarginDivisor, maxHedgeMargin))
 	if !overload.isSlow(s.phase) {
 		return s.sendTime + maxSilence
 	}

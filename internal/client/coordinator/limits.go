@@ -39,13 +39,47 @@ const (
 	maxReusedBufferBytes = 4 << 10
 )
 
-// maxPacedCallCount is the number of pending calls up to which an overload makes the calls of a loop need probes,
-// because halving its queue would change little.
-const maxPacedCallCount = 4
-
-// maxTimelyProbeCount timely probes in a row show that an overload has ended. While it lasts at twice the capacity,
-// about every second one is late.
-const maxTimelyProbeCount = 8
+// Limits of a sendWindow and a heldQueue. journal/send-window.md has their measurements.
+const (
+	// defaultWindowBytes, and half of it for writes, keeps maxInFlightBytes of each phase busy. The default grows by
+	// that much for each defaultWindowRoundTrip of the route.
+	defaultWindowBytes     = 4 * maxInFlightBytes
+	defaultWindowRoundTrip = 10 * time.Millisecond
+	// A reduced window lets a queue delay queries and stores by these times. That of stores is longer, so that a queue
+	// which delays both limits reads and writes alike.
+	queryDelayTolerance = 10 * time.Millisecond
+	storeDelayTolerance = 30 * time.Millisecond
+	// samplePeriodDuration separates two changes of a window.
+	samplePeriodDuration = 25 * time.Millisecond
+	// idleGrowthFactor multiplies a reduced window with each round trip that meets no queue.
+	idleGrowthFactor = 4
+	// A window is reduced once minRiseCount successive rises have added minQueueDelay to its round trip.
+	minRiseCount  = 3
+	minQueueDelay = 100 * time.Millisecond
+	// It is tightened at once if its use has grown by minLoadGrowth within that round trip, from minTightenedBytes.
+	// Fewer calls vary as much by chance.
+	minLoadGrowth     = 1.5
+	minTightenedBytes = 128 << 10
+	// The reduction ends when it has been unnecessary for reductionMemory, when the round trip has been constant for
+	// maxFlatRoundTripCount round trips, or after maxSilenceDuration without a reply.
+	reductionMemory       = 500 * time.Millisecond
+	maxFlatRoundTripCount = 4
+	maxSilenceDuration    = 16 * DefaultTimeout
+	// With baselineRiseDivisor, a round trip that has become 250 ms longer is the baseline after 10 s.
+	baselineRiseDivisor = 40
+	// maxPauseDuration lets each client of a group send a call every 8 s on average, however long the queue is.
+	maxPauseDuration = 4 * DefaultTimeout
+	// minStartedBytes of a call start together, so that a small call needs only one opening of a window.
+	minStartedBytes = 32 << 10
+	// The growth of a backlog is sampled over growthSampleDuration, or over up to four times that until
+	// minGrowthSampleCount operations have arrived or started.
+	growthSampleDuration = 100 * time.Millisecond
+	minGrowthSampleCount = 32
+	// During an overload, a call waits for at most maxOverloadWait. The overload ends overloadMemory after the last
+	// refusal.
+	maxOverloadWait = 30 * time.Millisecond
+	overloadMemory  = 500 * time.Millisecond
+)
 
 // maxWakeChainLength bounds the goroutines of one wakeChain, so that several processors share them.
 const maxWakeChainLength = 32
@@ -102,19 +136,10 @@ const (
 	// A member is later than the others once it exceeds their round trip by 1/hedgeMarginDivisor, or by maxHedgeMargin.
 	hedgeMarginDivisor = 8
 	maxHedgeMargin     = 50 * time.Millisecond
+	// queuedHedgeFactor times that round trip applies while a queue delays all members.
+	queuedHedgeFactor = 4
 	// A write needs hedgedRoundTripCount round trips, rounded up, if its hedge follows the other members' replies.
 	hedgedRoundTripCount = 4
-	// With baselineRiseDivisor, a round trip that has become 250 ms longer counts as a queue for 10 s.
-	baselineRiseDivisor = 40
-	// An overload that returns within overloadMemoryFactor timeouts of a limit is limited at its first event.
-	overloadMemoryFactor = 8
-	// An unanswered probe is replaced after lostProbeFactor timeouts, each of at most DefaultTimeout. With the jitter,
-	// its loss refuses calls for at most three timeouts.
-	lostProbeFactor = 2
-	// A write needs probedRoundTripCount round trips with its probe and a hedge.
-	probedRoundTripCount = 4
-	// minCongestionDuration lets resumed members answer the requests of their pause before a backlog refuses calls.
-	minCongestionDuration = 500 * time.Millisecond
 	// maxBackoffDelay replaces maxRetryDelay for a batch that is older than DefaultTimeout or was refused for overload.
 	// It bounds the time for which an operation overlooks that its quorum has returned.
 	maxBackoffDelay = 400 * time.Millisecond

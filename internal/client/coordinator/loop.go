@@ -187,9 +187,10 @@ func (l *loop) runIteration() (wakeTime time.Duration) {
 	if now >= l.relays.sweepTime {
 		l.relays.closeUnusedConnections(l.groups.listMembers)
 	}
+	startTime := l.groups.summary.startHeldTasks()
 	flushTime := l.flusher.flushQueues(len(l.calls.pending), len(l.calls.completions))
 	l.isFull.Store(l.groups.isFull())
-	return min(flushTime, l.context.timerTime, l.relays.getSweepWakeTime(), l.admitter.getExpiryCheckTime())
+	return min(flushTime, startTime, l.context.timerTime, l.relays.getSweepWakeTime(), l.admitter.getExpiryCheckTime())
 }
 
 // processInput applies the replies, admits the new calls and runs the events. It reads the clock after it has taken

@@ -20,6 +20,8 @@ type queueSummary struct {
 	queuedBytes int
 	// inFlightQueryCount is the number of undecided sections of abd.PhaseQuery.
 	inFlightQueryCount int
+	// holding lists the groups with held tasks.
+	holding []*overloadControl
 }
 
 // taskQueue holds the tasks of one group that are in no batch, and limits those that are. The limits are per group, so
@@ -44,8 +46,8 @@ type taskQueue struct {
 	// deferred tasks wait for a directory sync, at most until resumeTime, before they repeat their phase.
 	deferred   []task
 	resumeTime time.Duration
-	// held tasks wait for overloadControl to admit them.
-	held []task
+	// held has the reads (query) and the writes (store) that overloadControl has not started.
+	held perKind[heldQueue]
 
 	readLatency, writeLatency LatencyHistogram
 }
@@ -130,16 +132,42 @@ func (q *taskQueue) endTask(t *task) {
 }
 
 // refuseTask ends an operation that has not been sent, and is not in queuedBytes.
-func (q *taskQueue) refuseTask(t *task) {
+func (q *taskQueue) refuseTask(t *task, cause error) {
 	q.stats.OverloadCount++
-	t.operation.Fail(errQueueFull)
+	t.operation.Fail(cause)
 	q.endTask(t)
 }
+
+// refuseHeldTask ends a held operation. The caller removes t from its list.
+func (q *taskQueue) refuseHeldTask(t *task) {
+	q.getHeld(t.operation).releaseOperation(t.operation)
+	q.addQueuedBytes(t.operation, -measureQueuedBytes(t.operation))
+	q.refuseTask(t, errGroupOverloaded)
+}
+
+func (q *taskQueue) getHeld(operation *Operation) *heldQueue {
+	if operation.Kind.IsRead() {
+		return &q.held.query
+	}
+	return &q.held.store
+}
+
+// getUsedBytes returns the size of the started operations that the window of kind covers.
+func (q *taskQueue) getUsedBytes(kind wire.Kind) int {
+	if kind == wire.KindStore {
+		return q.queuedWriteBytes - q.held.store.byteCount
+	}
+	return q.queuedBytes - q.held.query.byteCount - q.held.store.byteCount
+}
+
+// isNearlyFull reports whether the memory limit has probably refused operations since the last replies.
+func (q *taskQueue) isNearlyFull() bool { return q.queuedBytes >= q.routes.groupLimitBytes/8*7 }
 
 // listTasks iterates over the lists of the queue.
 func (q *taskQueue) listTasks() iter.Seq[*[]task] {
 	return slices.Values([]*[]task{
-		&q.deferred, &q.held, &q.waiting[abd.PhaseQuery], &q.waiting[abd.PhaseWideQuery], &q.waiting[abd.PhaseStore],
+		&q.deferred, &q.held.query.tasks, &q.held.query.starting, &q.held.store.tasks, &q.held.store.starting,
+		&q.waiting[abd.PhaseQuery], &q.waiting[abd.PhaseWideQuery], &q.waiting[abd.PhaseStore],
 	})
 }
 

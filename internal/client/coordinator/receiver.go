@@ -86,7 +86,9 @@ func (r *receiver) handleReply(set *hostSet, id requestID, relay *relayConnectio
 		}
 		return
 	}
-	g.overload.recordProbeReply(id.sequence, replier.index, isOK)
+	if isOK && g.overload.recordProbeReply(header.Kind, id.sequence, replier.index) {
+		return
+	}
 	b := set.findBatch(id.sequence)
 	if b == nil || b.undecided&id.getSectionBit() == 0 {
 		g.overload.recordUnusedReply(replier, header.Kind, roundTrip)
@@ -219,7 +221,7 @@ func (r *receiver) recordQuorum(s *section, roundTrip time.Duration) {
 	if !s.hasBypass { // The round trip would include the wait for the relay.
 		r.dials.recordRoundTrip(roundTrip)
 	}
-	s.group.overload.recordQuorum(s.kind, s.sendTime, roundTrip)
+	s.group.overload.recordQuorum(s.kind, roundTrip, s.windowBytes)
 	switch members, duration := &s.group.members, min(r.now-s.sendTime, maxRetryDelay); s.phase {
 	case abd.PhaseStore:
 		members.delays.store.AddSample(duration)

@@ -129,7 +129,7 @@ func (t *groupTable) advancePostponedRetries(retryTime time.Duration) {
 // deadlines. Each refresh opens connections, so a delay that the recent load explains causes none.
 func (r *retrier) refreshIfDue(s *section) {
 	members := &s.group.members
-	if r.now-r.refreshTime < max(cluster.RefreshInterval, r.dials.getTolerance()) ||
+	if r.now-r.refreshTime < max(cluster.RefreshInterval, r.dials.getTolerance()) || s.group.overload.hasQueue() ||
 		(r.now-s.sendTime < cluster.RefreshInterval && !members.hasOutage()) || r.now < s.computeDialTime(r.dials.hasCredit()) {
 		return
 	}

@@ -178,7 +178,6 @@ func (x *sender) handleLostRequests(lost *member, wereRelayed bool) {
 	lost.route.isUsable = lost.route.isUsable && !wereRelayed
 	lost.backlogs.query.removeAll(lost.id.getSectionBit())
 	lost.backlogs.store.removeAll(lost.id.getSectionBit())
-	set.groups[lost.id.sectionIndex].overload.recordProbeLoss(bit)
 	for _, s := range set.listSections(lost.id.sectionIndex) {
 		if s.outstanding&bit == 0 || (s.relayed&bit != 0) != wereRelayed {
 			continue

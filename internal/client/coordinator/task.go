@@ -8,7 +8,10 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-var errQueueFull = fmt.Errorf("%w: the client's queue for the group is full", register.ErrOverloaded)
+var (
+	errQueueFull       = fmt.Errorf("%w: the client's queue for the group is full", register.ErrOverloaded)
+	errGroupOverloaded = fmt.Errorf("%w: calls arrive faster than the group serves them", register.ErrOverloaded)
+)
 
 // callProgress is the part of a Call that each of its tasks uses. It has the size of a cache line.
 type callProgress struct {

@@ -113,6 +113,8 @@ type Operation struct {
 	IsRestored bool
 	// IsPending is for the scheduler of the operation, which sets it while the operation is in one of its queues.
 	IsPending bool
+	// IsHeld is for that scheduler too, which sets it while the operation waits for a send window.
+	IsHeld bool
 	// lacksClocks reports that the last query did not decide whether Timestamp is valid (R23). In state it would add
 	// 8 bytes.
 	lacksClocks bool

@@ -43,7 +43,7 @@ func TestF95OverloadByDozensOfClientsCompletesWorkThroughout(t *testing.T) {
 	})
 }
 
-// requireProbes lets two Gets of caller time out before their replies, and so makes its next calls need probes.
+// requireProbes lets Gets of caller time out before their replies, so that its next calls wait for a pause or a probe.
 func (s *schedule) requireProbes(caller *client) {
 	s.runOperation(caller, coordinator.KindPut, testName)
 	s.delayRepliesFor(caller, 5*caller.timeout/4, 6*caller.timeout)
@@ -138,4 +138,18 @@ func TestF95MovingPausesRefuseNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The queue exceeds the silence timeout of a connection, so the clients get few late replies.
+func TestF95OverloadThatSilencesConnectionsCompletesWork(t *testing.T) {
+	const duration = 8 * time.Second
+	runOneSeed(t, 1, func(s *schedule) {
+		running := s.startLimitedLoad(coordinator.KindGet, 150, 200)
+		running.link.HasSingleQueue = true
+		s.RunFor(4 * duration)
+		successCount, _ := s.measureLoad(running, duration)
+		if capacity := int(duration / callTransmissionTime); successCount < capacity/5 {
+			s.t.Errorf("%d calls succeeded under overload, expected a fifth of the capacity of %d", successCount, capacity)
+		}
+	})
 }

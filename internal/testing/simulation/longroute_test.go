@@ -22,7 +22,7 @@ func TestF214LongRouteSoonPassesTheLimitOfAnEndedCongestion(t *testing.T) {
 		if caller.coordinator.Stats().OverloadCount == 0 {
 			s.t.Errorf("no call was refused, expected a congestion")
 		}
-		s.RunFor(30 * time.Second)
+		s.RunFor(10 * time.Second)
 		if successCount, failureCount := s.measureLoad(running, 5*time.Second); failureCount > 0 || successCount < 200 {
 			s.t.Errorf("%d calls failed and %d succeeded, expected none and at least 200", failureCount, successCount)
 		}
