@@ -15,7 +15,7 @@
 The spare runs on the machine of the host that it replaces, under another host name. A fleet then needs no further machine, and the spare gets the
 cores and the disk that the dead host frees. A kill refuses connections at once, whereas a machine without power is silent; `cut` covers that.
 
-It is the last fault but `grow`, because the others need the original hosts. `cut` lasts longer than the 5 s of `--replace-after`, so a timed suspension
+It is the last fault but `grow`, because the others need the original hosts. A `cut` of 20 s got one of two nodes replaced, so a timed suspension
 covers the earlier faults. A `resume` at the start of the fault would have put 200 TLS handshakes into a judged window.
 
 The first run at full size replaced 40 nodes 3.0 s after `--replace-after` and failed no operation, but had a p99 of 305 ms. One other job was running.

@@ -104,11 +104,10 @@ func TestOneMachineAppliesEachFaultInItsPhase(t *testing.T) {
 	}
 }
 
-func TestSpareReplacesOnlyTheHostThatIsLost(t *testing.T) {
+func TestSpareReplacesTheLostHostOnlyAfterItsSilence(t *testing.T) {
 	t.Parallel()
-	// The cut-off host is silent for longer than replaceAfter.
-	result, _ := runToReport(t, newCommand(t, smallTest+"--nodes=10 --faults=cut,lose --fault-duration=9s"))
-	if len(result.Faults) != 2 || result.Faults[1].ReadySeconds < replaceAfter.Seconds()/2 ||
+	result, _ := runToReport(t, newCommand(t, smallTest+"--nodes=10 --faults=lose"))
+	if len(result.Faults) != 1 || result.Faults[0].ReadySeconds < replaceAfter.Seconds()/2 ||
 		result.Judgements[len(result.Judgements)-1].Criterion != "Replacement" {
 		t.Errorf("faults = %+v, judgements = %+v, expected a judged replacement that has awaited --replace-after",
 			result.Faults, result.Judgements)

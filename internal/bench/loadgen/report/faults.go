@@ -12,6 +12,8 @@ const (
 	AfterFaultSeconds = 5
 	// MaxReplacementSeconds is the time after --replace-after within which a spare must replace a dead host.
 	MaxReplacementSeconds = 10
+	// maxEarlyReplacementSeconds allows for a silence that counts from a heartbeat sent just before the host died.
+	maxEarlyReplacementSeconds = 1
 	// overloadRecoverySeconds is the time after an overload within which the limits must hold again.
 	overloadRecoverySeconds = 1
 	// maxFaultRatio is the limit on the p99 in and after a fault, divided by the steady p99.
@@ -120,8 +122,12 @@ func (r *Report) judgeFaultImpact() Judgement {
 
 func (f Fault) judgeReplacement() Judgement {
 	seconds := f.ReadySeconds - float64(f.ReplaceAfterSeconds)
-	if f.ReadySeconds == 0 {
+	switch {
+	case f.ReadySeconds == 0:
 		return Judgement{"Replacement", StatusNotChecked, "the machine of the lost host measures it"}
+	case seconds < -maxEarlyReplacementSeconds:
+		detail := fmt.Sprintf("the wait for the spare ended %.1f s before --replace-after had passed", -seconds)
+		return Judgement{"Replacement", StatusFail, detail}
 	}
 	return Judgement{"Replacement", getStatus(seconds <= MaxReplacementSeconds), fmt.Sprintf(
 		"the wait for the spare ended %.1f s after --replace-after; the limit is %d s", seconds, MaxReplacementSeconds)}

@@ -81,7 +81,9 @@ func TestLimitsApplyFromOneSecondAfterAnOverload(t *testing.T) {
 }
 
 func TestReplacementMustEndWithinItsLimitAfterReplaceAfter(t *testing.T) {
-	for readySeconds, expected := range map[float64]Status{0: StatusNotChecked, 14.9: StatusPass, 15.1: StatusFail} {
+	for readySeconds, expected := range map[float64]Status{
+		0: StatusNotChecked, 0.1: StatusFail, 5: StatusPass, 14.9: StatusPass, 15.1: StatusFail,
+	} {
 		result := mergeFaultRun(t, Fault{
 			Name: "lose", StartSeconds: 2, DurationSeconds: 15, IsProcedure: true, ReplaceAfterSeconds: 5,
 			ReadySeconds: readySeconds,
