@@ -238,6 +238,21 @@ func TestWindowFollowsAChangeOfTheDelay(t *testing.T) {
 	}
 }
 
+func TestBacklogStartsWithAWindowThatFitsTheDelay(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
+		m := newModel(delay)
+		m.limiter.window.size = 30_000 // An earlier load has left this.
+		probe := m.addLoad(newProbeLoad(new(User)))
+		m.runFor(5 * time.Second)
+		description := greedyLoads["deep pipelines"]
+		description.user = new(User)
+		greedy := m.addLoad(description)
+		m.runFor(time.Second, greedy, probe)
+		probe.checkLatency(t, 1, delay+delay/2+10*time.Millisecond)
+		greedy.checkShare(t, time.Second, 0.6)
+	}
+}
+
 func TestSmallRequestsBelowTheCapacityNeverWaitAfterAStall(t *testing.T) {
 	m := newModel(2 * time.Millisecond)
 	m.addLoad(load{user: new(User), clientCount: 100, commandCount: 1, commandCost: 20, interval: 5 * time.Millisecond})

@@ -20,6 +20,8 @@ const (
 	// minWindow takes about 1 ms, so the latency at that size counts as the one without a queue.
 	minWindow     = 768
 	initialWindow = 2048
+	// assumedThroughput, per nanosecond, sizes the window until a backlog shows the actual one.
+	assumedThroughput = 500_000 / float64(time.Second)
 	// A lane that is not restricted may have relaxedFactor windows in progress, and at least minRelaxedLimit. That is
 	// the most that one connection can pipeline: 8 batches of 2,048 writes.
 	relaxedFactor   = 2

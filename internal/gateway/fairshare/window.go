@@ -152,6 +152,8 @@ func (w *window) endPeriod(now time.Duration, demand demandState, currentCost in
 	switch age := w.generation - w.probeGeneration; {
 	case w.isProbing:
 		w.isProbing = summary.unloadedCost < minWindow && age < maxProbePeriodCount
+	case summary.unloadedCost > summary.actual.cost/2: // The baselines are current.
+		w.probeGeneration = w.generation
 	case age < probeIntervalPeriodCount:
 	case demand == demandRelaxed && relaxedFactor*w.size > minRelaxedLimit,
 		// A lane that is about to be restricted would add its queue to the baseline.
@@ -171,7 +173,9 @@ func (w *window) resize(summary *periodSummary, duration time.Duration, demand d
 	if demand >= demandRestricted { // Leases that will expire have no latency, but have filled the window too.
 		throughput = max(throughput, float64(min(w.size, currentCost))/max(summary.actual.getMean(), 1))
 	}
-	if demand != demandSatisfied {
+	if demand == demandSatisfied { // The next backlog may consist of more expensive commands than the last one.
+		w.size += (max(int(max(w.throughput, assumedThroughput)*summary.allowed.getMean()), minWindow) - w.size) / 8
+	} else {
 		w.size = max((w.size+int(min(throughput*summary.allowed.getMean(), float64(3*w.size))))/2, minWindow)
 	}
 }
