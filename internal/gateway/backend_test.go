@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"strings"
@@ -169,7 +170,8 @@ func startServer(t testing.TB, config Config) *Server {
 		config.Backend = newMemoryBackend()
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
-	server, err := Serve(listener, config)
+	// A busy machine must cause no pause. A test of pauses increases pauseDetector.pauseCount itself.
+	server, err := serveWithPauseTime(listener, config, math.MaxInt64)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return server

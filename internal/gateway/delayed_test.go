@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"log/slog"
 	"net"
 	"testing"
 	"time"
@@ -85,4 +86,22 @@ func TestF184DeleteThatIsRefusedForOneNameHasAnUnknownOutcome(t *testing.T) {
 	write.Operations[0].Err, write.Operations[1].Err = coordinator.ErrAbandoned, nil
 	write.Done()
 	client.ExpectReplies("-UNKNOWNOUTCOME the write")
+}
+
+func TestOnlyAGapAboveMaxWriteDelayIsAPause(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	testkit.RequireNoError(t, err)
+	server, err := Serve(listener, Config{Backend: newMemoryBackend(), Logger: slog.New(slog.DiscardHandler)})
+	testkit.RequireNoError(t, err)
+	server.Shutdown(t.Context())
+	lastRunTime, _ := server.pauses.observeTime()
+	server.pauses.lastRunTime.Store(int64(lastRunTime))
+	server.pauses.pauseCount.Store(0)
+	for expected, gap := range []time.Duration{maxWriteDelay, maxWriteDelay + 1} {
+		lastRunTime += gap
+		server.pauses.recordRun(lastRunTime)
+		if actual := server.pauses.pauseCount.Load(); actual != uint64(expected) {
+			t.Errorf("pauseCount after a gap of %v = %d, expected %d", gap, actual, expected)
+		}
+	}
 }

@@ -13,9 +13,10 @@ import (
 // pauseDetector counts the periods of over maxWriteDelay in which the process did not run (R24). It uses only the
 // monotonic clock, so a step of the wall clock is not a pause.
 type pauseDetector struct {
-	mutex       sync.Mutex // mutex serializes the updates of the other fields.
-	lastRunTime atomic.Int64
-	pauseCount  atomic.Uint64
+	mutex        sync.Mutex // mutex serializes the updates of the other fields.
+	lastRunTime  atomic.Int64
+	pauseCount   atomic.Uint64
+	minPauseTime time.Duration // minPauseTime is maxWriteDelay, except in tests.
 }
 
 // observeTime returns the current time and the number of pauses before it. Every caller checks for a pause itself,
@@ -32,7 +33,7 @@ func (d *pauseDetector) recordRun(now time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	lastRunTime := time.Duration(d.lastRunTime.Load())
-	if lastRunTime != 0 && now-lastRunTime > maxWriteDelay {
+	if lastRunTime != 0 && now-lastRunTime > d.minPauseTime {
 		d.pauseCount.Add(1)
 	}
 	d.lastRunTime.Store(int64(max(now, lastRunTime)))

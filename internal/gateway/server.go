@@ -114,6 +114,10 @@ type Server struct {
 
 // Serve accepts connections on listener in the background until Shutdown.
 func Serve(listener *net.TCPListener, config Config) (*Server, error) {
+	return serveWithPauseTime(listener, config, maxWriteDelay)
+}
+
+func serveWithPauseTime(listener *net.TCPListener, config Config, minPauseTime time.Duration) (*Server, error) {
 	if err := rawsocket.EnableArrivalTimes(listener); err != nil {
 		return nil, fmt.Errorf("enable receive timestamps on %v: %w", listener.Addr(), err)
 	}
@@ -141,6 +145,7 @@ func Serve(listener *net.TCPListener, config Config) (*Server, error) {
 		budgets:         newBudgets(config.MaxOutputBytes),
 		throttledTokens: tokenBucket{period: config.Timeout, tokenCount: maxThrottledBurstBytes},
 		accounts:        accountTable{accounts: make(map[string]*userAccount)},
+		pauses:          pauseDetector{minPauseTime: minPauseTime},
 		dispatcher:      dispatcher,
 		hub:             pubsub.NewHub(config.Backend),
 		stopHeartbeat:   stopHeartbeat,
