@@ -10,7 +10,7 @@ import (
 
 // moveFlags is embedded by every command that moves shards.
 type moveFlags struct {
-	RateLimit byteCount `placeholder:"SIZE" help:"Most bytes of records to copy per second (default: as many as the latency of clients' writes allows)."`
+	RateLimit byteCount `placeholder:"SIZE" help:"Most bytes of records to copy per second (default: up to 100,000 records or 100 MB while the groups have clients)."`
 	DryRun    bool      `help:"Print the plan and change nothing."`
 	By        keyword   `default:"bytes" enum:"bytes,load" help:"What to even out: bytes (stored), or load (operations per second in the last 10 to 20 s)."`
 	changeFlags

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A move has maxCopyTasks chunks in flight, which gives 100 MB/s if reading and storing one takes 10 ms.
-	defaultChunkBytes = 256 << 10
+	defaultChunkBytes = transfer.MaxChunkBytes
 	maxCopyTasks      = 4
 	// maxStoreBytes bounds the records of one frame. It exceeds the largest record.
 	maxStoreBytes = 2 * register.MaxValueBytes
@@ -113,14 +113,21 @@ func (c *copier) copyChunk(ctx context.Context, hashes register.HashRange) (last
 	}
 }
 
-// copyChunkUnder reads and stores the start of hashes under placement. It then waits for as long as the rate limit and
-// the members' latency require.
+// copyChunkUnder reads and stores the start of hashes under placement. It then waits for as long as the rate limit or
+// the pacer, and the members' latency require.
 func (c *copier) copyChunkUnder(
 	ctx context.Context, placement *directory.Placement, hashes register.HashRange,
 ) (lastHash uint64, err error) {
 	store := wire.MoveRequest{Hashes: hashes, Fingerprint: placement.Fingerprint, UsesReserve: c.usesReserve}
 	runtime, read := c.config.Runtime, wire.TransferRequest{Hashes: hashes, MaxBytes: c.getChunkBytes()}
-	resumeTime := runtime.Now()
+	isPaced := c.BytesPerSecond == 0 && !c.isClusterIdle.Load()
+	if isPaced {
+		read.MaxBytes = min(read.MaxBytes, c.pacer.GetChunkBytes())
+	} else if c.BytesPerSecond != 0 { // A chunk only needs the size with which the one task reaches the rate.
+		neededBytes := 2 * float64(c.BytesPerSecond) * c.lastChunkDuration.Seconds()
+		read.MaxBytes = int(min(float64(read.MaxBytes), max(neededBytes, transfer.MinChunkBytes)))
+	}
+	startTime, copiedBytes := runtime.Now(), 0
 	chunk, err := transfer.ReadChunk(ctx, c.connection, placement, read, c.config.Timeout)
 	if err != nil {
 		return 0, err
@@ -134,12 +141,21 @@ func (c *copier) copyChunkUnder(
 			return 0, err
 		}
 		c.byteCount.Add(int64(len(records)))
-		if c.BytesPerSecond != 0 {
-			resumeTime += time.Duration(int64(len(records)) * int64(time.Second) / c.BytesPerSecond)
-		}
+		copiedBytes += len(records)
 	}
 	c.recordCount.Add(int64(len(chunk.Entries)))
-	c.sleepUntil(ctx, max(resumeTime, runtime.Now()+pacing.ComputeBackgroundPause(chunk.StoreDelay)))
+	c.isClusterIdle.Store(!chunk.HasClients)
+	now, resumeTime := runtime.Now(), startTime
+	if c.BytesPerSecond != 0 {
+		c.lastChunkDuration = now - startTime
+		resumeTime += time.Duration(int64(copiedBytes) * int64(time.Second) / c.BytesPerSecond)
+	} else if isPaced {
+		resumeTime, _ = c.pacer.RecordChunk(transfer.PacedChunk{
+			StartTime: startTime, RecordCount: len(chunk.Entries), ExaminedBytes: copiedBytes,
+			MinCost: (now - startTime) / maxCopyTasks,
+		})
+	}
+	c.sleepUntil(ctx, max(resumeTime, now+pacing.ComputeBackgroundPause(chunk.StoreDelay)))
 	return chunk.LastHash, nil
 }
 

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -22,6 +24,11 @@ type mover struct {
 	result     MoveResult
 	// lastRunBytes is the size of the records that the previous run of shards copied.
 	lastRunBytes int64
+	// pacer applies unless there is a rate limit, or the last chunk has set isClusterIdle.
+	pacer         transfer.Pacer
+	isClusterIdle atomic.Bool
+	// lastChunkDuration is set under a rate limit, with which one task copies.
+	lastChunkDuration time.Duration
 }
 
 // moveRun moves shards that have one placement (R11). It returns cluster.ErrObsolete if another command changes that

@@ -27,8 +27,8 @@ var errNoActiveGroup = errors.New(
 
 // MoveOptions are the parameters of every procedure that moves shards.
 type MoveOptions struct {
-	// BytesPerSecond limits the rate at which records are copied. With zero, a move slows down only while the
-	// members report that the stores of clients are slow.
+	// BytesPerSecond limits the rate at which records are copied. With zero, a transfer.Pacer limits it while the
+	// members have clients.
 	BytesPerSecond int64
 	// ChunkBytes, if not zero, overrides the size of the records that one request reads.
 	ChunkBytes int

@@ -95,10 +95,11 @@ func (r *reclaimRun) reclaimGroup(ctx context.Context, group directory.GroupID, 
 	options := reclaimer.Options{
 		Group: group, Shards: shards, MinAge: r.MinAge, FenceDelay: r.FenceDelay,
 		Timeout: r.config.Timeout, OnScan: r.reportScan,
+		IsUrgent: slices.ContainsFunc(nodes, func(node wire.NodeStatus) bool { return node.IsNearLimit }),
 	}
 	if options.MinAge == 0 {
 		options.MinAge = reclaimer.DefaultAge
-		if slices.ContainsFunc(nodes, func(node wire.NodeStatus) bool { return node.IsNearLimit }) {
+		if options.IsUrgent {
 			options.MinAge = reclaimer.ShortestAge
 		}
 	}

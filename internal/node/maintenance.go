@@ -41,7 +41,10 @@ func (n *Node) runMaintenance() {
 		current, now := n.Snapshot(), runtime.Now()
 		n.hotNames.rotate(now)
 		n.replica.LimitMirror()
-		n.repair.recordStoreCount(n.storeCount.Load())
+		n.repair.stores.recordCount(n.storeCount.Load())
+		_, queryCount := n.countQueries()
+		n.repair.queries.recordCount(queryCount)
+		n.replica.PaceDrops(n.repair.stores.getRate()+n.repair.queries.getRate() > 0)
 		if err := n.replica.Store.Err(); err != nil {
 			n.config.Logger.Error("node has failed and must be restarted", "error", err)
 			return

@@ -123,7 +123,7 @@ func (n *Node) runCycle(current *replica.Snapshot, shards []int, minAge time.Dur
 	}
 	result, err := reclaimer.Run(ctx, client, reclaimer.Options{
 		Group: current.Target.Group, Shards: shards, MinAge: minAge, FenceDelay: n.config.Reclamation.FenceDelay,
-		Bound: bound, Timeout: reclamationTimeout,
+		Bound: bound, Timeout: reclamationTimeout, IsUrgent: n.replica.Store.Stats().LimitUsage >= halfUsage,
 	})
 	if result.CycleCount > 0 {
 		n.reclamation.cycleCount.Add(uint64(result.CycleCount))

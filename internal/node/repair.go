@@ -21,20 +21,21 @@ type repairState struct {
 	differingPeers atomic.Uint32
 	sampler        replication.Sampler
 	refusal        refusalState
-	// lastStoreCount and previousStoreCount are Node.storeCount at the last two heartbeat intervals.
-	lastStoreCount, previousStoreCount atomic.Uint64
-	deferrals                          [quorum.MemberCount]repairDeferral
+	// stores and queries follow the node's counts of clients' operations.
+	stores, queries rateMeter
+	deferrals       [quorum.MemberCount]repairDeferral
 }
 
-// recordStoreCount is called once per heartbeat interval.
-func (s *repairState) recordStoreCount(storeCount uint64) {
-	s.previousStoreCount.Store(s.lastStoreCount.Swap(storeCount))
-}
+// rateMeter holds a count at the last two heartbeat intervals.
+type rateMeter struct{ lastCount, previousCount atomic.Uint64 }
 
-// countRecentStores returns the number of stores in the last heartbeat interval.
-func (s *repairState) countRecentStores() uint64 {
-	previousCount := s.previousStoreCount.Load()
-	return s.lastStoreCount.Load() - previousCount
+// recordCount is called once per heartbeat interval.
+func (m *rateMeter) recordCount(count uint64) { m.previousCount.Store(m.lastCount.Swap(count)) }
+
+// getRate returns the increase in the last heartbeat interval.
+func (m *rateMeter) getRate() uint64 {
+	previousCount := m.previousCount.Load()
+	return m.lastCount.Load() - previousCount
 }
 
 // repairDeferral suspends the repair from one peer during and after a gap in their heartbeats, as when either has been
@@ -110,7 +111,7 @@ func (n *Node) runRepair() error {
 }
 
 func (n *Node) hasRecentStores() bool {
-	return n.storeCount.Load() != n.repair.previousStoreCount.Load()
+	return n.storeCount.Load() != n.repair.stores.previousCount.Load()
 }
 
 // waitForNextSample returns after repairSampleInterval, or earlier if stores cease, as when the node is cut off.

@@ -3,16 +3,12 @@ package node
 import (
 	"cmp"
 
-	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-const (
-	// usageStepBytes, or about 400 small records, are counted under one hold of the table's read lock.
-	usageStepBytes = 64 << 10
-	// usageStepCount bounds the work of one request to 4 MiB.
-	usageStepCount = 64
-)
+// maxUsageSlotCount bounds the work of one request to about 2 ms. Shards that begin and end with the table's partitions,
+// as the default ones do, need no slot.
+const maxUsageSlotCount = 64 << 10
 
 // handleUsage returns the bytes of each shard at the start of the requested hashes. The reply for the hash 0 also has
 // the query rates of all shards.
@@ -26,16 +22,15 @@ func (n *Node) handleUsage(call transferCall) error {
 	if hashes.First == 0 {
 		n.hotNames.addShardRates(shards, n.config.Runtime.Now())
 	}
-	for range usageStepCount {
-		source.RLock()
-		reply.LastHash = source.VisitRange(hashes, usageStepBytes, func(record register.Record) {
-			shards[current.GetShard(current.Manifest.Hasher.HashName(record.Name()))].RecordBytes += uint64(len(record))
-		})
-		source.RUnlock()
-		if reply.LastHash == hashes.Last {
+	examinedCount := 0
+	for shard := current.GetShard(hashes.First); examinedCount < maxUsageSlotCount; shard++ {
+		measured := current.GetHashRange(shard, shard).Intersect(hashes)
+		recordBytes, slotCount := source.MeasureRange(measured)
+		shards[shard].RecordBytes, reply.LastHash = uint64(recordBytes), measured.Last
+		if measured.Last == hashes.Last {
 			break
 		}
-		hashes.First = reply.LastHash + 1
+		examinedCount += slotCount
 	}
 	usedShards := shards[:0]
 	for shard, usage := range shards {

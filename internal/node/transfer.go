@@ -31,7 +31,7 @@ func (n *Node) handleTransfer(call transferCall) error {
 		}
 	}
 	reply.StoreDelay = n.storeLatency.getExcess(n.config.Runtime.Now())
-	reply.StoreRate = n.repair.countRecentStores()
+	reply.StoreRate, reply.QueryRate = n.repair.stores.getRate(), n.repair.queries.getRate()
 	body, _ := chunkBufferPool.Get().(*[]byte)
 	defer chunkBufferPool.Put(body)
 	*body = wire.AppendControl((*body)[:0], reply, payload)

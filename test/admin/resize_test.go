@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	recordCountFlag = flag.Int("record-count", 1_000_000, "records of BenchmarkResize and BenchmarkRestore")
+	recordCountFlag = flag.Int("record-count", 1_000_000, "records of the benchmarks of this package")
 	callerCountFlag = flag.Int("caller-count", 20, "callers of BenchmarkResize, with 1,000 operations per second each")
 	rateLimitFlag   = flag.String("rate-limit", "", "--rate-limit of BenchmarkResize and BenchmarkRestore")
 )

@@ -9,6 +9,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/client/transfer"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/reclamation"
@@ -37,6 +38,8 @@ type Options struct {
 	// Bound is the result of reclamation.ComputeBound for MinAge. If it is 0, Run counts the recent tombstones, and
 	// fails with ErrNoBound if there is anything to reclaim.
 	Bound uint64
+	// IsUrgent lifts the budget of transfer.Pacer, because space is short.
+	IsUrgent bool
 	// FenceDelay, if not zero, overrides the time between raising the floor and the fence. A Create that lasts longer
 	// may end with an unknown outcome (R26).
 	FenceDelay time.Duration
@@ -70,6 +73,7 @@ type reclaimer struct {
 	ctx         context.Context
 	coordinator *coordinator.Coordinator
 	lastStep    scanStep
+	pacer       transfer.Pacer
 }
 
 // StoreThresholds implements reclamation.Cluster.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
@@ -30,6 +31,8 @@ type Chunk struct {
 	LastHash uint64
 	// StoreDelay is the highest wire.TransferReply.StoreDelay of the members that were read.
 	StoreDelay time.Duration
+	// HasClients is set if one of those members has had operations in the last second.
+	HasClients bool
 	// LowestClock and HighestClock are the extremes of those members' clocks, in Unix microseconds.
 	LowestClock, HighestClock uint64
 }
@@ -58,6 +61,7 @@ func ReadChunk(
 		for _, reply := range replies[:quorum.Size] {
 			chunk.LastHash = min(chunk.LastHash, reply.Message.LastHash)
 			chunk.StoreDelay = max(chunk.StoreDelay, reply.Message.StoreDelay)
+			chunk.HasClients = chunk.HasClients || reply.Message.StoreRate+reply.Message.QueryRate > 0
 			chunk.LowestClock = min(chunk.LowestClock, reply.Clock)
 			chunk.HighestClock = max(chunk.HighestClock, reply.Clock)
 			payloads = append(payloads, reply.Payload)
@@ -65,6 +69,9 @@ func ReadChunk(
 	}
 	covered := register.HashRange{First: request.Hashes.First, Last: chunk.LastHash}
 	chunk.Entries = payloads.mergeEntries(client.Directory().Manifest.Hasher, covered, placement.Fence)
+	if request.OnlyTombstones { // A tombstone is confirmed only if no member has omitted a value in its place.
+		chunk.Entries = slices.DeleteFunc(chunk.Entries, func(entry Entry) bool { return !entry.Record.IsTombstone() })
+	}
 	return chunk, nil
 }
 

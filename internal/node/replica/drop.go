@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxDropsPerCommit delays the next commit by about 1.4 ms, at 700 ns per record.
-	maxDropsPerCommit = 2048
+	// maxDropsPerCommit delays the next commit by about 1.2 ms, at 600 ns per record. While the node has clients, the
+	// limit is pacedDropsPerCommit, which keeps up with a paced move.
+	maxDropsPerCommit   = 2048
+	pacedDropsPerCommit = 384
 	// dropPause is the least time between two such commits.
 	dropPause = 3 * time.Millisecond
 )
@@ -20,11 +22,18 @@ const (
 // beyond maxDropsPerCommit to later commits. It must run on the commit task, which publishes placements, so no request
 // that matches another placement can see a removal.
 func (r *Replica) DropForeignShards() {
-	if !r.isDropScheduled && r.dropForeignRecords(maxDropsPerCommit) == maxDropsPerCommit {
+	maxCount := maxDropsPerCommit
+	if r.hasClients.Load() {
+		maxCount = pacedDropsPerCommit
+	}
+	if !r.isDropScheduled && r.dropForeignRecords(maxCount) == maxCount {
 		r.isDropScheduled = true
 		r.Runtime.Go(r.continueDrop)
 	}
 }
+
+// PaceDrops makes the steps of DropForeignShards shorter while the node has clients.
+func (r *Replica) PaceDrops(hasClients bool) { r.hasClients.Store(hasClients) }
 
 // continueDrop calls DropForeignShards in a later commit, unless the store is closed or has failed.
 func (r *Replica) continueDrop() {

@@ -44,3 +44,26 @@ func TestLargeDropContinuesUnlessItsShardReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestDropTakesShorterStepsWhileTheNodeHasClients(t *testing.T) {
+	const recordCount, maxStepCount = 10_000, 500
+	synctest.Test(t, func(t *testing.T) {
+		opened := replicatest.Open(t, vfstest.NewMemoryDisk(0))
+		var records []byte
+		for index := range recordCount {
+			records = register.AppendRecord(records, fmt.Sprint("driver/", index), register.Tag{Counter: 1}, 0, nil)
+		}
+		testkit.RequireNoError(t, opened.BeginTransfer())
+		testkit.RequireNoError(t, opened.Commit(records, nil))
+		opened.PaceDrops(true)
+		owner := directory.Assignment{Group: 9, Tag: register.Tag{Counter: 2}}
+		testkit.RequireNoError(t, opened.MergeDirectory([]directory.Register{directory.NewOwnerRegister(0, owner)}))
+		if actual := recordCount - opened.Store.Table().Stats().RecordCount; actual > maxStepCount {
+			t.Errorf("one commit dropped %d records, expected at most %d", actual, maxStepCount)
+		}
+		time.Sleep(time.Second)
+		if actual := opened.Store.Table().Stats().RecordCount; actual != 0 {
+			t.Errorf("RecordCount = %d, expected 0", actual)
+		}
+	})
+}

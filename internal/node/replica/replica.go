@@ -40,6 +40,8 @@ type Replica struct {
 	// recording each other's progress does not keep the members of an idle group writing.
 	dataSequence    atomic.Uint64
 	peerCommitCount atomic.Uint64
+	// hasClients is the last argument of PaceDrops.
+	hasClients atomic.Bool
 	// areDropsEnabled and isDropScheduled belong to the commit task.
 	areDropsEnabled, isDropScheduled bool
 

@@ -38,9 +38,9 @@ func AppendRange(records []byte, source *table.Table, request wire.TransferReque
 	}
 	var header register.Record
 	return appendChunk(records, request, func(hashes register.HashRange, visit func(register.Record)) uint64 {
-		hashes.Last = source.VisitRange(hashes, maxBytes, func(record register.Record) {
+		hashes.Last = source.VisitCandidates(hashes, request.Prefix, maxBytes, func(record register.Record) {
 			switch {
-			case !bytes.HasPrefix(record.Name(), request.Prefix):
+			case !bytes.HasPrefix(record.Name(), request.Prefix), request.OnlyTombstones && !record.IsTombstone():
 			case request.OmitValues:
 				header = record.AppendWithoutValue(header[:0])
 				visit(header)

@@ -28,8 +28,9 @@ const (
 type Cluster interface {
 	// Directory returns a directory that is no older than any that the other methods have used or stored.
 	Directory() *directory.Directory
-	// ReadChunk reads, by R27, every name with a hash from hashes.First to lastHash. The records have no values.
-	ReadChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error)
+	// ReadChunk reads, by R27, every name with a hash from hashes.First to lastHash. The records have no values. Unless
+	// includesValues is set, it may omit the names that exist.
+	ReadChunk(hashes register.HashRange, includesValues bool) (records []register.Record, lastHash uint64, err error)
 	// FinalizeTombstones replaces the provisional tombstones with final ones (R33), and returns the records of their
 	// names as ReadChunk would.
 	FinalizeTombstones(provisional []register.Record) ([]register.Record, error)
@@ -164,7 +165,7 @@ func (c *cycle) rememberTombstones(shards []int) (scannedCount int, err error) {
 // readFinalizedChunk is Cluster.ReadChunk for the first scan. Expiries store tombstones with old marks at any time, and
 // each would stop the second scan. They are therefore provisional, and only the first scan makes them final (R33).
 func (c *cycle) readFinalizedChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error) {
-	if records, lastHash, err = c.cluster.ReadChunk(hashes); err != nil {
+	if records, lastHash, err = c.cluster.ReadChunk(hashes, false); err != nil {
 		return nil, 0, err
 	}
 	var provisional []register.Record
@@ -223,7 +224,10 @@ func (c *cycle) getBlock(shard int) int {
 func (c *cycle) markValues(shards []int) ([]int, error) {
 	isStopped := make(map[int]bool)
 	isFull := func() bool { return false }
-	_, err := c.scanTombstones(shards, c.cluster.ReadChunk, isFull, func(shard int, tombstone register.Record) {
+	readChunk := func(hashes register.HashRange) ([]register.Record, uint64, error) {
+		return c.cluster.ReadChunk(hashes, true)
+	}
+	_, err := c.scanTombstones(shards, readChunk, isFull, func(shard int, tombstone register.Record) {
 		if _, isRemembered := c.remembered[hashTombstone(tombstone)]; !isRemembered && tombstone.Mark() < c.threshold {
 			isStopped[c.getBlock(shard)] = true
 		}

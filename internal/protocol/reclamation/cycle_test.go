@@ -30,7 +30,9 @@ func newQuietCluster() *quietCluster {
 
 func (c *quietCluster) Directory() *directory.Directory { return c.directory }
 
-func (c *quietCluster) ReadChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, _ error) {
+func (c *quietCluster) ReadChunk(
+	hashes register.HashRange, _ bool,
+) (records []register.Record, lastHash uint64, _ error) {
 	lastHash = c.table.VisitRange(hashes, 64<<10, func(record register.Record) { records = append(records, record) })
 	return records, lastHash, nil
 }

@@ -129,7 +129,7 @@ func (t *task) runRound(operation *abd.Operation, writer *abd.Writer) (abd.Actio
 }
 
 // listRecords reads both names from a quorum of every group, as a chunk of a scan or move does.
-func (t *task) listRecords() (records []register.Record, isConfirmed []bool, err error) {
+func (t *task) listRecords(includesValues bool) (records []register.Record, isConfirmed []bool, err error) {
 	placement := t.getPlacement()
 	var listings [2][]register.Record
 	for groupIndex, group := range placement.Groups {
@@ -143,10 +143,15 @@ func (t *task) listRecords() (records []register.Record, isConfirmed []bool, err
 			return nil, nil, err
 		}
 		if !hasQuorum {
-			return t.listRecords()
+			return t.listRecords(includesValues)
 		}
 	}
 	for _, listing := range listings {
+		for index, record := range listing {
+			if !includesValues && record != nil && !record.IsTombstone() {
+				listing[index] = nil
+			}
+		}
 		if len(slices.Concat(listing...)) > 0 {
 			record, isRecordConfirmed := abd.SelectRecord(listing, placement.Fence)
 			records, isConfirmed = append(records, record), append(isConfirmed, isRecordConfirmed)
@@ -160,7 +165,7 @@ func (t *task) runMove(destination directory.GroupID) error {
 	target := directory.Assignment{Group: destination, Tag: register.Tag{Counter: uint64(len(t.tasks)) + 1}}
 	t.directory = t.directory.Merge([]directory.Register{directory.NewTargetRegister(0, target)})
 	for isStored := false; !isStored; {
-		records, _, err := t.listRecords()
+		records, _, err := t.listRecords(true)
 		if err != nil || t.getPlacement().GetFinalAssignment() != target {
 			return err
 		}
@@ -200,11 +205,11 @@ func (t *task) runCycle(threshold uint64) error {
 func (t *task) Directory() *directory.Directory { return t.directory }
 
 // ReadChunk reads the unconfirmed names again, and testName first so that its query sees what the listing saw.
-func (t *task) ReadChunk(hashes register.HashRange) ([]register.Record, uint64, error) {
+func (t *task) ReadChunk(hashes register.HashRange, includesValues bool) ([]register.Record, uint64, error) {
 	if err := t.awaitDelivery(); err != nil {
 		return nil, 0, err
 	}
-	records, isConfirmed, err := t.listRecords()
+	records, isConfirmed, err := t.listRecords(includesValues)
 	for index := 0; index < len(records) && err == nil; index++ {
 		if !isConfirmed[index] {
 			records[index], err = t.readRecord(abd.KindGet, string(records[index].Name()))

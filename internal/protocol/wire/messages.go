@@ -215,6 +215,8 @@ type TransferRequest struct {
 	IsReplication bool   `json:"is_replication,omitempty"`
 	Prefix        []byte `json:"prefix,omitempty"`
 	OmitValues    bool   `json:"omit_values,omitempty"`
+	// OnlyTombstones lets the node omit the names that exist. Releases up to 0.4.0 ignore it.
+	OnlyTombstones bool `json:"only_tombstones,omitempty"`
 	// IsInspection makes a node list the range in any state and under any placement. It needs platform.RoleNode.
 	IsInspection bool `json:"is_inspection,omitempty"`
 	// IncludesVoid adds the void records that the node has not freed (R28) to an inspection.
@@ -256,6 +258,8 @@ type TransferReply struct {
 	StoreDelay time.Duration `json:"store_delay_ns,omitempty"`
 	// StoreRate is the number of records that clients stored at the sender in the last second.
 	StoreRate uint64 `json:"store_rate,omitempty"`
+	// QueryRate is the number of names that clients queried there in that time. Releases up to 0.4.0 omit it.
+	QueryRate uint64 `json:"query_rate,omitempty"`
 }
 
 // MoveRequest is the request of Move.

@@ -169,6 +169,7 @@ func (t *Table) tryOverwrite(target *lookup, record register.Record, generation 
 	}
 	growthBytes := int64(len(record) - len(register.FirstRecord(stored)))
 	t.stats.RecordBytes += growthBytes
+	target.owner.recordBytes += growthBytes
 	if len(t.prefixCounters) > 0 && !record.IsSystem() {
 		t.countPrefixBytes(hash, record.Name(), growthBytes)
 	}

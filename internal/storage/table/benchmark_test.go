@@ -19,6 +19,18 @@ type benchmarkWorkload struct {
 	value       [100]byte
 }
 
+func newBenchmarkWorkload(recordCount int) *benchmarkWorkload {
+	workload := &benchmarkWorkload{table: New(), recordCount: recordCount, random: rand.New(rand.NewPCG(1, 1))}
+	var records []byte
+	for number := range recordCount {
+		if records = workload.appendRecord(records, number, 1); number%256 == 0 || number == recordCount-1 {
+			workload.table.Merge(records, 1)
+			records = records[:0]
+		}
+	}
+	return workload
+}
+
 func appendDriverName(buffer []byte, number int) []byte {
 	buffer = append(buffer, "driver/"...)
 	for shift := 28; shift >= 0; shift -= 4 {
@@ -54,12 +66,7 @@ func getCPUNanoseconds(b *testing.B) float64 {
 func runBatchBenchmark(b *testing.B, runBatch func(workload *benchmarkWorkload, batchSize int)) {
 	for _, recordCount := range []int{100_000, 1_000_000} {
 		b.Run(fmt.Sprintf("records=%d", recordCount), func(b *testing.B) {
-			workload := &benchmarkWorkload{table: New(), recordCount: recordCount, random: rand.New(rand.NewPCG(1, 1))}
-			var record []byte
-			for number := range recordCount {
-				record = workload.appendRecord(record[:0], number, 1)
-				workload.table.Merge(record, 1)
-			}
+			workload := newBenchmarkWorkload(recordCount)
 			for _, batchSize := range []int{16, 256} {
 				b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
 					startTime := getCPUNanoseconds(b)
@@ -110,4 +117,39 @@ func BenchmarkMerge(b *testing.B) {
 		}
 		workload.table.Merge(records, 1)
 	})
+}
+
+// BenchmarkLargeTable measures the passes of scans, reclamation and moves over 10 million records.
+func BenchmarkLargeTable(b *testing.B) {
+	const recordCount, chunkBytes = 10_000_000, 256 << 10
+	workload := newBenchmarkWorkload(recordCount)
+	measure := func(name string, runStep func() (recordCount int)) {
+		b.Run(name, func(b *testing.B) {
+			startTime, totalCount := getCPUNanoseconds(b), 0
+			for b.Loop() {
+				totalCount += runStep()
+			}
+			b.ReportMetric((getCPUNanoseconds(b)-startTime)/float64(totalCount), "cpu-ns/record")
+		})
+	}
+	hashes := allHashes
+	measure("list", func() (visitedCount int) {
+		hashes.First = 1 + workload.table.VisitRange(hashes, chunkBytes, func(record register.Record) {
+			visitedCount += int(record.Name()[0] / 'd')
+		})
+		return visitedCount
+	})
+	var listed, marked []byte
+	measure("mark", func() int {
+		listed, marked = listed[:0], marked[:0]
+		hashes.First = 1 + workload.table.VisitRange(hashes, chunkBytes, func(record register.Record) {
+			listed = append(listed, record...)
+		})
+		for record := range register.Records(listed) { // The larger value changes the size class.
+			version := register.Version{Tag: register.Tag{Counter: record.Mark() + 1}, Mark: record.Mark() + 2}
+			marked = register.AppendMarkedRecord(marked, record.Name(), version, 0, listed[:len(record.Value())+16])
+		}
+		return workload.table.Merge(marked, 1)
+	})
+	measure("drop", func() int { return workload.table.DropRange(allHashes, 512) })
 }

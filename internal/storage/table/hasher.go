@@ -38,6 +38,8 @@ func (t *Table) reindexPartition(previous *partition) {
 		*claimed = *occupied
 		if !record.IsSystem() {
 			t.addDigest(owner, computeDigest(occupied.hash, record))
+			owner.recordBytes += int64(len(record))
+			owner.nameMask |= computeNameMask(record.Name())
 		}
 		if record.IsExpiring() {
 			t.lowerDeadline(occupied.hash, record.Deadline())

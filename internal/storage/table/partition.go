@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"unsafe"
 
@@ -25,15 +26,30 @@ func (s *slot) hasLocationOf(other *slot) bool {
 	return s.pageNumber == other.pageNumber && s.cellIndex == other.cellIndex
 }
 
-// partition indexes one hash range by linear probing on the low bits of the hash.
+// partition indexes one hash range by linear probing on the low bits of the hash. It fills one cache line.
 //
 // Invariant: len(slots) is 0 or a power of two above recordCount, so every probe ends at an empty slot.
 type partition struct {
 	slots       []slot
 	digest      uint64
 	recordCount int
+	recordBytes int64
+	// nameMask is the union of computeNameMask for the names that the partition has held since it was last empty.
+	nameMask uint64
 	// children is nil for a leaf. Otherwise the other fields are zero.
 	children *[childCount]partition
+}
+
+// computeNameMask sets one of 16 bits for each of the first 1, 2, 4 and 8 bytes of name, as far as it has them. The mask
+// of a prefix is therefore a subset of that of the name.
+func computeNameMask(name []byte) (mask uint64) {
+	var padded [8]byte
+	copy(padded[:], name)
+	start := binary.LittleEndian.Uint64(padded[:])
+	for level := 0; level < 4 && 1<<level <= len(name); level++ {
+		mask |= 1 << (16*level + int(mixBits(start<<(64-8<<level))%16))
+	}
+	return mask
 }
 
 // getSlot returns the slot at position modulo the slot count.
@@ -108,6 +124,8 @@ func (t *Table) resizeIndex(owner *partition, recordCount int) {
 	owner.slots, owner.recordCount = nil, 0
 	if recordCount > 0 {
 		owner.slots = make([]slot, 1<<bits.Len(uint(3*recordCount/2)))
+	} else {
+		owner.nameMask = 0
 	}
 	for occupied := range previous.occupiedSlots {
 		*owner.insert(occupied.hash) = *occupied

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -13,6 +14,8 @@ const (
 	windowFillFactor = 0.9
 	// minWindowShare is the least share of a leaf in a window. It bounds the passes over the leaf's index.
 	minWindowShare = 1.0 / 16
+	// dropPrefetchDistance is the number of slots by which the prefetches of a drop precede it.
+	dropPrefetchDistance = 16
 )
 
 func containsHash(hashes register.HashRange, hash uint64) bool {
@@ -23,6 +26,14 @@ func containsHash(hashes register.HashRange, hash uint64) bool {
 // deterministic order. lastHash is below hashes.Last only if the records total at least maxBytes, which they exceed by
 // at most the records of one hash. Void records count toward maxBytes, but are not visited.
 func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(register.Record)) (lastHash uint64) {
+	return t.VisitCandidates(hashes, nil, maxBytes, visit)
+}
+
+// VisitCandidates is VisitRange, but skips most leaves in which no name begins like prefix. A scan for a few names
+// therefore reads little of a table whose other names differ from prefix in their first 8 bytes.
+func (t *Table) VisitCandidates(
+	hashes register.HashRange, prefix []byte, maxBytes int, visit func(register.Record),
+) (lastHash uint64) {
 	if hashes.First == hashes.Last {
 		for record := range t.recordsWithHash(hashes.First) {
 			if !t.isVoid(record, hashes.First) {
@@ -31,10 +42,10 @@ func (t *Table) VisitRange(hashes register.HashRange, maxBytes int, visit func(r
 		}
 		return hashes.Last
 	}
-	remainingBytes := max(maxBytes, 1)
+	remainingBytes, nameMask := max(maxBytes, 1), computeNameMask(prefix)
 	var selected []slot
 	for {
-		owner, covered := t.findNonemptyLeaf(hashes)
+		owner, covered := t.findCandidateLeaf(hashes, nameMask)
 		if owner == nil {
 			break
 		}
@@ -99,8 +110,15 @@ func (t *Table) selectWindow(leaf *partition, covered, hashes register.HashRange
 
 // findNonemptyLeaf returns the first of nonemptyLeaves, or nil.
 func (t *Table) findNonemptyLeaf(hashes register.HashRange) (*partition, register.HashRange) {
+	return t.findCandidateLeaf(hashes, 0)
+}
+
+// findCandidateLeaf returns the first of nonemptyLeaves that has all bits of nameMask, or nil.
+func (t *Table) findCandidateLeaf(hashes register.HashRange, nameMask uint64) (*partition, register.HashRange) {
 	for leaf, covered := range t.nonemptyLeaves(hashes) {
-		return leaf, covered
+		if leaf.nameMask&nameMask == nameMask {
+			return leaf, covered
+		}
 	}
 	return nil, register.HashRange{}
 }
@@ -151,6 +169,9 @@ func (t *Table) dropFromLeaf(hashes register.HashRange, shouldDrop func(*slot) b
 	owner, covered := t.findUserLeaf(hashes.First)
 	initialBytes := t.stats.MemoryBytes + t.arena.occupiedBytes
 	for position := range owner.slots {
+		if later := owner.getSlot(uint64(position + dropPrefetchDistance)); !later.isEmpty() {
+			prefetch.Value(&t.arena.getCell(later)[0])
+		}
 		// A removal can move a later slot to this position.
 		dropped := &owner.slots[position]
 		for !dropped.isEmpty() && containsHash(hashes, dropped.hash) && shouldDrop(dropped) {

@@ -43,6 +43,26 @@ func (t *Table) summarizeLeaves(hashes register.HashRange) RangeSummary {
 	return summary
 }
 
+// MeasureRange returns the size of the user records with a hash in hashes, void ones included, and the number of slots
+// that it has examined. Those are only in the leaves at the ends of the range. It takes the lock.
+func (t *Table) MeasureRange(hashes register.HashRange) (recordBytes int64, slotCount int) {
+	t.RLock()
+	defer t.RUnlock()
+	for leaf, covered := range t.nonemptyLeaves(hashes) {
+		if hashes.Intersect(covered) == covered {
+			recordBytes += leaf.recordBytes
+			continue
+		}
+		slotCount += len(leaf.slots)
+		for index := range leaf.slots {
+			if occupied := &leaf.slots[index]; !occupied.isEmpty() && containsHash(hashes, occupied.hash) {
+				recordBytes += int64(len(t.arena.getRecord(occupied)))
+			}
+		}
+	}
+	return recordBytes, slotCount
+}
+
 // VisitSummaries visits the summary of each nonempty partition, in ascending order. It divides those with more than
 // maxRecordCount records into smaller ranges. It takes the lock for one range at a time.
 func (t *Table) VisitSummaries(maxRecordCount int, visit func(RangeSummary)) {

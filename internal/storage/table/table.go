@@ -10,7 +10,9 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
+	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/prefix"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -190,6 +192,7 @@ func (t *Table) mergeRecord(record register.Record, hash uint64, generation Gene
 	found, stored := owner.find(Key{hash, record.Name()}, &t.arena)
 	if found == nil {
 		owner, found = t.insertSlot(partitionIndex, hash)
+		owner.nameMask |= computeNameMask(record.Name())
 		t.allocateCell(found, len(record), generation)
 	} else {
 		if t.isReplaying && bytes.Equal(stored, record) {
@@ -245,6 +248,7 @@ func (t *Table) freeCell(freed *slot) {
 	t.generations.addBytes(freed.generation, -len(t.arena.getCell(freed)))
 	last := t.arena.locateLastCell(freed)
 	if !freed.hasLocationOf(&last) {
+		t.prefetchMovedSlot(last)
 		moved := t.arena.getRecord(&last)
 		hash := t.hasher.HashName(moved.Name())
 		movedSlot := t.getLeaf(selectPartition(moved, hash), hash).findByLocation(hash, &last)
@@ -252,6 +256,20 @@ func (t *Table) freeCell(freed *slot) {
 		movedSlot.pageNumber, movedSlot.cellIndex = freed.pageNumber, freed.cellIndex
 	}
 	t.arena.releaseLastCell(&last)
+}
+
+// prefetchMovedSlot loads the slot of a record that freeCell moves some calls after the one at last. In a large table
+// that cache miss would otherwise be most of the cost of a drop, and of a mark.
+func (t *Table) prefetchMovedSlot(last slot) {
+	const distance = 4
+	if last.cellIndex < distance {
+		return
+	}
+	last.cellIndex -= distance
+	hash := t.hasher.HashName(register.Record(t.arena.getCell(&last)).Name())
+	if leaf := t.getLeaf(hash>>partitionShift, hash); len(leaf.slots) > 0 {
+		prefetch.Range(unsafe.Pointer(leaf.getSlot(hash)), 4*int(slotBytes))
+	}
 }
 
 // countRecord adds a record to the totals and digests (sign 1) or subtracts it (sign -1).
@@ -271,6 +289,7 @@ func (t *Table) countRecord(owner *partition, hash uint64, record register.Recor
 			t.stats.ExpiringCount += sign
 		}
 	}
+	owner.recordBytes += sign * int64(len(record))
 	t.addDigest(owner, uint64(sign)*computeDigest(hash, record))
 }
 

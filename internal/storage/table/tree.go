@@ -95,7 +95,10 @@ func (t *Table) splitLeaf(leaf *partition, childShift uint) {
 		child := &children[occupied.hash>>childShift%childCount]
 		t.resizeIndex(child, child.recordCount+1)
 		*child.insert(occupied.hash) = *occupied
-		child.digest += computeDigest(occupied.hash, t.arena.getRecord(occupied))
+		record := t.arena.getRecord(occupied)
+		child.digest += computeDigest(occupied.hash, record)
+		child.recordBytes += int64(len(record))
+		child.nameMask |= computeNameMask(record.Name())
 	}
 	t.stats.MemoryBytes += childrenBytes - int64(len(leaf.slots))*slotBytes
 	*leaf = partition{children: children}
