@@ -12,9 +12,9 @@ const (
 	// A node reports when its group's usage has changed by 1/reportsPerQuota of that group's equal share of the quota.
 	// The groups together therefore hide at most 2% of it, and add at most another 2% before they learn the total.
 	reportsPerQuota = 50
-	// Otherwise a node reports every reportInterval, or after retryInterval if the last total was not exact.
-	reportInterval = time.Second
-	retryInterval  = 100 * time.Millisecond
+	// Otherwise a node reports every reportInterval, or retrySpeedFactor times as often while totals are inexact.
+	reportInterval   = time.Second
+	retrySpeedFactor = 10
 	// The pause between two reports is pausePerGroup times the number of groups, so the aggregator gets at most 10,000
 	// per second. Periodic reports are idlePauseFactor times as rare, which stretches reportInterval from 200 groups on.
 	pausePerGroup   = 500 * time.Microsecond

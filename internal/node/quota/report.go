@@ -97,7 +97,7 @@ func (e *Enforcer) runReports() {
 		}
 		interval := computeReportInterval(groupCount)
 		if err != nil || (r.inexactTime != 0 && e.runtime.Now()-r.inexactTime < inexactDuration) {
-			interval = interval * retryInterval / reportInterval
+			interval /= retrySpeedFactor
 		}
 		platform.Sleep(e.runtime, time.Duration(groupCount)*pausePerGroup)
 		e.wake.Wait(platform.AddJitter(e.runtime, interval))
