@@ -44,7 +44,8 @@ func TestExtendAddsOneSegment(t *testing.T) {
 	for _, testCase := range []struct{ parent, name, expected string }{
 		{"", "analytics/2027/1", "analytics/"},
 		{"analytics", "analytics/2027/1", "analytics/2027/"},
-		{"analytics/2027/", "analytics/2027/15", "analytics/2027/15"},
+		{"analytics/2027/", "analytics/2027/15", "analytics/2027/1"},
+		{"log/", "log/2027-01-10", "log/2027-"},
 		{"", "team-a.v2:job:1", "team-a.v2:"},
 		{"", "/var/x", "/var/"},
 		{"", "{eu:west}:driver:1", "{eu:west}:"},

@@ -128,6 +128,7 @@ func (t *Tally) ListTotals() []Row {
 
 // Extend returns the prefix of name that is one segment longer than its first parentLength bytes. A segment ends after
 // its first '/' or ':' outside braces. Without one, it ends after braces or a punctuation mark, or before a number.
+// A final ID, which would give each name its own prefix, contributes its first digit. name is longer than parentLength.
 func Extend(name []byte, parentLength int) []byte {
 	fallbackLength := len(name)
 	for index := parentLength; index < len(name); index++ {
@@ -143,6 +144,9 @@ func Extend(name []byte, parentLength int) []byte {
 		case isDigit(character) && isLetter(name[index-1]) && !isDigit(name[parentLength]):
 			fallbackLength = min(fallbackLength, index)
 		}
+	}
+	if fallbackLength == len(name) && isDigit(name[parentLength]) {
+		return name[:parentLength+1]
 	}
 	return name[:fallbackLength]
 }
