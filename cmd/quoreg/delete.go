@@ -37,8 +37,8 @@ type deleteCommand struct {
 }
 
 func (*deleteCommand) Help() string {
-	return "With --prefix, the command slows down while it delays other clients, and can be interrupted and repeated. " +
-		"It can miss names that are written meanwhile; \"quoreg quota set PREFIX 0\" stops those first."
+	return "With --prefix, the command slows down while it delays other clients, and can be interrupted and " +
+		"repeated. It can miss names that are written meanwhile; \"quoreg quota set PREFIX 0\" stops those first."
 }
 
 type deleteResult struct {
@@ -87,7 +87,8 @@ func (c *deleteCommand) deletePrefix(ctx context.Context) error {
 	}
 	defer cluster.Close()
 	process.ConfigureCollector(scanGCPercent, 0)
-	names, result := bulk.NewNameSource(cluster, text), deleteResult{jsonPrefix: newJSONPrefix(text), IsDryRun: c.DryRun}
+	names := bulk.NewNameSource(cluster, text)
+	result := deleteResult{jsonPrefix: newJSONPrefix(text), IsDryRun: c.DryRun}
 	var sample []string
 	if c.DryRun {
 		_, err = runWithProgressLines("Counting", func(onProgress func(float64)) (struct{}, error) {
@@ -125,8 +126,8 @@ func printDeleteResult(output io.Writer, result deleteResult, sample []string) {
 		}
 	default:
 		fmt.Fprintf(output, "Deleted %s. The space of the values is free.\n", names)
-		fmt.Fprintln(output, "Each name keeps about 65 bytes and its own length until its tombstone is reclaimed. A group "+
-			"that is still full usually does that within 30 s; otherwise run \"quoreg reclaim\".")
+		fmt.Fprintln(output, "Each name keeps about 65 bytes and its own length until its tombstone is reclaimed. "+
+			"A group that is still full usually does that within 30 s; otherwise run \"quoreg reclaim\".")
 	}
 }
 

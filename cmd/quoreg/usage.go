@@ -18,9 +18,9 @@ type usageCommand struct {
 }
 
 func (*usageCommand) Help() string {
-	return "Prints the prefixes that are one segment longer than PREFIX, from the largest on. A segment ends with / or : " +
-		"outside braces, and otherwise with another punctuation mark or before a number. Bytes are those of names and " +
-		"values plus 64 per name, which is about their memory on each of the 5 replicas."
+	return "Prints the prefixes that are one segment longer than PREFIX, from the largest on. A segment ends with " +
+		"/ or : outside braces, and otherwise with another punctuation mark or before a number. Bytes are those of " +
+		"names and values plus 64 per name, which is about their memory on each of the 5 replicas."
 }
 
 type usageRow struct {
@@ -107,7 +107,8 @@ func (r usageRow) formatQuota() string {
 	case r.Bytes >= *r.QuotaBytes:
 		return formatByteCount(*r.QuotaBytes) + " (reached)"
 	}
-	return fmt.Sprintf("%s (%d%% used)", formatByteCount(*r.QuotaBytes), int(100*float64(r.Bytes)/float64(*r.QuotaBytes)))
+	usedPercent := int(100 * float64(r.Bytes) / float64(*r.QuotaBytes))
+	return fmt.Sprintf("%s (%d%% used)", formatByteCount(*r.QuotaBytes), usedPercent)
 }
 
 func printUsageSummary(output io.Writer, result usageResult, usage admin.Usage) {

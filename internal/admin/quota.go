@@ -27,16 +27,18 @@ func (c *Client) SetQuota(ctx context.Context, quota directory.Quota) error {
 	for _, answer := range round.probes {
 		node := answer.node
 		if node.State == wire.StateServing && !node.SupportsExpiry { // The same release has introduced quotas.
-			return fmt.Errorf("a quota needs a release after 0.4.0 on every node, and %s runs %s", node.Address, node.Version)
+			return fmt.Errorf("a quota needs a release after 0.4.0 on every node, and %s runs %s",
+				node.Address, node.Version)
 		}
 	}
-	return c.changeQuota(ctx, quota.Prefix, func(current *directory.Directory, exists bool) (directory.Register, error) {
+	newRegister := func(current *directory.Directory, exists bool) (directory.Register, error) {
 		if count := len(current.ListQuotas()); !exists && count >= directory.MaxQuotaCount {
 			return directory.Register{}, fmt.Errorf("%w: the cluster has %d quotas, which is the limit",
 				register.ErrInvalidArgument, count)
 		}
 		return current.NewQuotaRegister(quota, platform.ReadUnixMicroseconds(c.config.Runtime)), nil
-	})
+	}
+	return c.changeQuota(ctx, quota.Prefix, newRegister)
 }
 
 // RemoveQuota removes the quota of prefix. It returns register.ErrNotFound if there is none.
@@ -65,7 +67,8 @@ func (c *Client) changeQuota(
 	if _, err := c.fetchQuorumStatus(ctx, connection, current.ListLiveGroups()[0]); err != nil { // It checks the role.
 		return err
 	}
-	exists := slices.ContainsFunc(current.ListQuotas(), func(quota directory.Quota) bool { return quota.Prefix == prefix })
+	exists := slices.ContainsFunc(current.ListQuotas(),
+		func(quota directory.Quota) bool { return quota.Prefix == prefix })
 	entry, err := newRegister(current, exists)
 	if err != nil {
 		return err

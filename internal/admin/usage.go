@@ -175,7 +175,7 @@ func (m *measurement) measureRange(ctx context.Context, hashes register.HashRang
 		if !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, wire.StatusRefused) }) {
 			return fmt.Errorf("%w: %w", errNoMeasurement, err)
 		} else if runtime.Now()-progressTime >= m.config.Timeout {
-			return errors.Join(fmt.Errorf("%w: no member of a group answers", register.ErrUnavailable), errors.Join(failures...))
+			return fmt.Errorf("%w: no member of a group serves:\n%w", register.ErrUnavailable, errors.Join(failures...))
 		}
 		failures = nil
 		m.sleepBeforeRetry(progressTime)

@@ -192,7 +192,8 @@ func (e *Enforcer) publishReached() {
 func (e *Enforcer) recount() {
 	e.mutex.Lock()
 	quotas, shardCount := e.quotas, e.snapshot.Directory.Manifest.ShardCount
-	isCurrent := slices.EqualFunc(e.accounts, quotas, func(a account, b directory.Quota) bool { return a.hasPrefixOf(b) })
+	isCurrent := slices.EqualFunc(e.accounts, quotas,
+		func(a account, b directory.Quota) bool { return a.hasPrefixOf(b) })
 	e.mutex.Unlock()
 	if isCurrent {
 		return
@@ -203,7 +204,8 @@ func (e *Enforcer) recount() {
 	}
 	var counter *table.PrefixCounter
 	if len(prefixes) > 0 {
-		counter = e.replica.Load().Store.Table().StartPrefixCounter(prefix.NewSet(prefixes), shardCount, e.runtime.Yield)
+		records := e.replica.Load().Store.Table()
+		counter = records.StartPrefixCounter(prefix.NewSet(prefixes), shardCount, e.runtime.Yield)
 	}
 
 	e.mutex.Lock()

@@ -15,16 +15,17 @@ const (
 	// Otherwise a node reports every reportInterval, or retrySpeedFactor times as often while totals are inexact.
 	reportInterval   = time.Second
 	retrySpeedFactor = 10
-	// The pause between two reports is pausePerGroup times the number of groups, so the aggregator gets at most 10,000
-	// per second. Periodic reports are idlePauseFactor times as rare, which stretches reportInterval from 200 groups on.
+	// The pause between two reports is pausePerGroup times the number of groups, so the aggregator gets at most
+	// 10,000 per second. Periodic reports are idlePauseFactor times as rare, which stretches reportInterval from 200
+	// groups on.
 	pausePerGroup   = 500 * time.Microsecond
 	idlePauseFactor = 10
 	// After reportTimeout a node uses the next aggregator.
 	reportTimeout = 300 * time.Millisecond
 	// A report counts for reportLifetimeFactor periodic intervals.
 	reportLifetimeFactor = 3
-	// inexactDuration is the time for which a node corrects a total that omits or repeats shards. After that, a group is
-	// down and does not count.
+	// inexactDuration is the time for which a node corrects a total that omits or repeats shards. After that, a
+	// group is down and does not count.
 	inexactDuration = 5 * time.Second
 
 	maxRefreshCount = 64

@@ -134,8 +134,8 @@ func (r *reporter) sendReport() error {
 	return nil
 }
 
-// exchangeReport calls the current aggregator, and chooses the next one after a failure. It tries the earlier ones again
-// in the background, because a report that waits for a paused node widens the margin of the quotas.
+// exchangeReport calls the current aggregator, and chooses the next one after a failure. It tries the earlier ones
+// again in the background, because a report that waits for a paused node widens the margin of the quotas.
 func (r *reporter) exchangeReport(current *directory.Directory, report wire.QuotaReport) (wire.QuotaReport, error) {
 	index := r.aggregatorIndex.Load()
 	if now := r.runtime.Now(); index > 0 && now >= r.retryTime && !r.isRetrying.Swap(true) {
@@ -173,8 +173,8 @@ func (e *Enforcer) callAggregator(
 	return reply.Message, err
 }
 
-// applyTotal sets the usage of the other groups. With the own report, it covers excessShardCount more shards than exist:
-// fewer after a change of the aggregator, and fewer or more after a move. The caller holds the mutex.
+// applyTotal sets the usage of the other groups. With the own report, it covers excessShardCount more shards than
+// exist: fewer after a change of the aggregator, and fewer or more after a move. The caller holds the mutex.
 func (r *reporter) applyTotal(otherBytes []int64, excessShardCount int) {
 	now := r.runtime.Now()
 	if excessShardCount == 0 {

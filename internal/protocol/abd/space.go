@@ -90,11 +90,12 @@ func (o *Operation) isGrowthRefused(result *QueryResult) bool {
 	return result.round.nearLimit != 0 && o.addsData(result.answer) && o.getSpaceReport(result).refusesGrowth(o.Kind)
 }
 
-// checkQuota refuses a write that adds data if two members of the owner report that a prefix of its name has reached its
-// quota. One member alone may have missed deletions, and one may still be counting after a restart.
+// checkQuota refuses a write that adds data if two members of the owner report that a prefix of its name has reached
+// its quota. One member alone may have missed deletions, and one may still be counting after a restart.
 func (o *Operation) checkQuota(result *QueryResult) error {
 	exists := result.answer.Has(wire.AnswerExists)
-	if o.groupIndex > 0 || o.Kind.IsDelete() || !o.overwrites(result.Tag, exists) || (exists && !o.addsData(result.answer)) {
+	if o.groupIndex > 0 || o.Kind.IsDelete() || !o.overwrites(result.Tag, exists) ||
+		(exists && !o.addsData(result.answer)) {
 		return nil
 	}
 	hasRefusal := false

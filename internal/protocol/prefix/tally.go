@@ -9,8 +9,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// Once a Tally has freeRowCount rows, a further prefix gets one only at its second name, or with minLargeBytes. Millions
-// of prefixes with one small name each therefore cost no memory.
+// Once a Tally has freeRowCount rows, a further prefix gets one only at its second name, or with minLargeBytes.
+// Millions of prefixes with one small name each therefore cost no memory.
 const (
 	freeRowCount  = 2048
 	minLargeBytes = 1 << 10

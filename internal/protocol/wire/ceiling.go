@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// FlagHasCeilings, in the reply to a query, reports that one Ceiling per entry follows the answers (R36). It has the
-	// bit of a flag that only requests use.
+	// FlagHasCeilings, in the reply to a query, reports that one Ceiling per entry follows the answers (R36). It has
+	// the bit of a flag that only requests use.
 	FlagHasCeilings = FlagValues
 	// FlagKnowsCeilings, in a query, allows FlagHasCeilings. The same release has introduced both rules.
 	FlagKnowsCeilings = FlagKnowsExpiry
@@ -46,7 +46,8 @@ func (c Ceilings) Get(entryIndex int) Ceiling {
 func CutCeilings(body []byte, entryCount int) (answers []byte, ceilings Ceilings, err error) {
 	offset := len(body) - entryCount*ceilingBytes
 	if offset < 0 {
-		return nil, nil, fmt.Errorf("%w: query reply of %d bytes lacks %d ceilings", ErrMalformed, len(body), entryCount)
+		return nil, nil, fmt.Errorf("%w: query reply of %d bytes lacks %d ceilings",
+			ErrMalformed, len(body), entryCount)
 	}
 	return body[:offset], body[offset:], nil
 }

@@ -77,7 +77,8 @@ func ParsePrefixRows(payload []byte) (rows []prefix.Row, err error) {
 			return nil, fmt.Errorf("%w: prefix row %d is empty or truncated", ErrMalformed, len(rows))
 		}
 		rows = append(rows, prefix.Row{Prefix: string(payload[prefixRowHeaderBytes:end]), Usage: prefix.Usage{
-			NameCount: int64(binary.LittleEndian.Uint64(payload)), Bytes: int64(binary.LittleEndian.Uint64(payload[8:])),
+			NameCount: int64(binary.LittleEndian.Uint64(payload)),
+			Bytes:     int64(binary.LittleEndian.Uint64(payload[8:])),
 		}})
 		payload = payload[end:]
 	}

@@ -82,7 +82,8 @@ func (t *Table) StartPrefixCounter(prefixes *prefix.Set, shardCount int, afterSt
 func (c *PrefixCounter) Stop() {
 	c.table.mutex.Lock()
 	defer c.table.unlock()
-	c.table.prefixCounters = slices.DeleteFunc(c.table.prefixCounters, func(other *PrefixCounter) bool { return other == c })
+	c.table.prefixCounters = slices.DeleteFunc(c.table.prefixCounters,
+		func(other *PrefixCounter) bool { return other == c })
 }
 
 // SelectShards sets the shards of AppendBytes, and returns the resulting change of each sum. It takes the lock.

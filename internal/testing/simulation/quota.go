@@ -29,7 +29,8 @@ const (
 
 var quotaAction = fault{"quota set", func(r *run, count func()) {
 	if len(r.operator.listRunningCommands()) < maxRunningCommandCount {
-		r.startOperatorCommand(newQuotaSet(quotaPrefix, drawElement[int64](r.Scheduler, 0, 100, 2000, 5000, 1<<20)), count)
+		limitBytes := drawElement[int64](r.Scheduler, 0, 100, 2000, 5000, 1<<20)
+		r.startOperatorCommand(newQuotaSet(quotaPrefix, limitBytes), count)
 	}
 }}
 
