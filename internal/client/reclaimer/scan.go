@@ -29,7 +29,7 @@ const (
 type scanStep struct {
 	// hashesPerByte is the number of hashes that one byte of records covered.
 	hashesPerByte float64
-	// chunkCount is the number of chunks whose cost equals the duration of the step.
+	// chunkCount is the number of concurrent chunks that use the budget.
 	chunkCount int
 }
 
@@ -37,9 +37,9 @@ type scanStep struct {
 type rangeResult struct {
 	records  []register.Record
 	lastHash uint64
-	// pause follows from the latency of clients' stores.
-	pause time.Duration
-	err   error
+	// chunkCount is scanStep.chunkCount at the latency of the last chunk.
+	chunkCount int
+	err        error
 }
 
 // ReadChunk implements reclamation.Cluster. It concurrently reads some consecutive ranges of about one chunk each, and
@@ -53,7 +53,7 @@ func (r *reclaimer) ReadChunk(
 	}
 	request := wire.TransferRequest{OmitValues: true, OnlyTombstones: !includesValues, MaxBytes: 2 * chunkBytes}
 	width := uint64(min(r.lastStep.hashesPerByte*float64(chunkBytes), math.MaxInt64))
-	startTime, firstShard := runtime.Now(), r.Directory().GetShard(hashes.First)
+	firstShard := r.Directory().GetShard(hashes.First)
 	results, chunkCount := platform.NewInbox[rangeResult](runtime), 1
 	for ; chunkCount < r.lastStep.chunkCount && width > 0 && width < hashes.Last-hashes.First; chunkCount++ {
 		prefix := request
@@ -72,43 +72,35 @@ func (r *reclaimer) ReadChunk(
 	if total.err != nil {
 		return nil, 0, total.err
 	}
-	r.lastStep.hashesPerByte = float64(total.lastHash-hashes.First) / float64(chunkBytes)
-	r.finishStep(transfer.PacedChunk{
-		StartTime: startTime, RecordCount: weighRecords(total.records), ExaminedBytes: chunkCount * chunkBytes,
-		Pause: total.pause,
-	}, chunkCount)
+	r.lastStep = scanStep{float64(total.lastHash-hashes.First) / float64(chunkBytes), total.chunkCount}
 	if r.OnScan != nil {
 		r.OnScan(r.Directory().GetShard(total.lastHash) - firstShard)
 	}
 	return total.records, total.lastHash, nil
 }
 
-// weighRecords returns the number of values that cost as much as records.
-func weighRecords(records []register.Record) int {
+// weighEntries returns the number of values that cost as much as entries.
+func weighEntries(entries []transfer.Entry) int {
 	weight := 0
-	for _, record := range records {
-		if weight++; !record.IsTombstone() {
+	for _, entry := range entries {
+		if weight++; !entry.Record.IsTombstone() {
 			weight += tombstonesPerValue - 1
 		}
 	}
 	return weight / tombstonesPerValue
 }
 
-// finishStep waits after a step of chunkCount chunks, and sets the number of chunks of the next.
-func (r *reclaimer) finishStep(step transfer.PacedChunk, chunkCount int) {
-	runtime := r.Pool.Runtime
-	now := runtime.Now()
-	duration, resumeTime, chunkCost := now-step.StartTime, now+step.Pause, urgentChunkCost
+// waitAfterChunk pays for a chunk, and returns scanStep.chunkCount.
+func (r *reclaimer) waitAfterChunk(chunk transfer.PacedChunk) (chunkCount int) {
+	now := r.Pool.Runtime.Now()
+	duration, resumeTime, cost := now-chunk.StartTime, now+chunk.Pause, urgentChunkCost
 	if r.IsUrgent {
-		duration += step.Pause
+		duration += chunk.Pause
 	} else {
-		step.RecordCount, step.ExaminedBytes = step.RecordCount/chunkCount, step.ExaminedBytes/chunkCount
-		for range chunkCount {
-			resumeTime, chunkCost = r.pacer.RecordChunk(step)
-		}
+		resumeTime, cost = r.pacer.RecordChunk(chunk)
 	}
-	r.lastStep.chunkCount = min(1+int(duration/chunkCost), maxConcurrentChunks)
-	platform.Sleep(runtime, max(resumeTime-now, 0))
+	platform.Sleep(r.Pool.Runtime, max(resumeTime-now, 0))
+	return min(1+int(duration/cost), maxConcurrentChunks)
 }
 
 // FinalizeTombstones implements reclamation.Cluster. It writes at most finalizedBatchLength tombstones at a time.
@@ -125,9 +117,11 @@ func (r *reclaimer) FinalizeTombstones(provisional []register.Record) (records [
 	return records, nil
 }
 
-// readRange reads chunks from the start of request.Hashes until they cover requiredHash.
+// readRange reads chunks from the start of request.Hashes until they cover requiredHash. It waits after each, because
+// a range can hold a whole hash tag.
 func (r *reclaimer) readRange(request wire.TransferRequest, requiredHash uint64) (result rangeResult) {
 	for {
+		paced := transfer.PacedChunk{StartTime: r.Pool.Runtime.Now(), ExaminedBytes: request.MaxBytes}
 		chunk, err := r.coordinator.ReadChunk(r.ctx, request)
 		if err != nil {
 			return rangeResult{err: err}
@@ -135,7 +129,11 @@ func (r *reclaimer) readRange(request wire.TransferRequest, requiredHash uint64)
 		for _, entry := range chunk.Entries {
 			result.records = append(result.records, entry.Record)
 		}
-		result.pause = pacing.ComputeBackgroundPause(chunk.StoreDelay)
+		if chunk.LastHash == request.Hashes.Last { // A concurrent range is expected to have half of MaxBytes.
+			paced.ExaminedBytes /= 2
+		}
+		paced.RecordCount, paced.Pause = weighEntries(chunk.Entries), pacing.ComputeBackgroundPause(chunk.StoreDelay)
+		result.chunkCount = r.waitAfterChunk(paced)
 		result.lastHash, request.Hashes.First = chunk.LastHash, chunk.LastHash+1
 		if chunk.LastHash >= requiredHash {
 			return result
