@@ -29,9 +29,11 @@ const (
 
 	// Narrowing ends once the recent records exceed 1/maxRecentFraction of a table, because listing it is then cheaper.
 	maxRecentFraction = 3
-	// A request for split summaries has minSplitRangeCount ranges after the share of recent records has changed. That
-	// grows by splitGrowthFactor up to maxSplitRangeCount, whose indexes take about 2 ms to scan.
-	minSplitRangeCount = 16
+	// The first request for split summaries with an exclusion has 1/probeFraction of the ranges, within these bounds.
+	// That grows by splitGrowthFactor up to maxSplitRangeCount, whose indexes take about 3 ms to scan.
+	probeFraction      = 32
+	minProbeRangeCount = 4
+	maxProbeRangeCount = 16
 	maxSplitRangeCount = 256
 	splitGrowthFactor  = 4
 	// maxSplitHashCount ends a reply with split summaries at 640 KiB, and is also the limit for one range.

@@ -86,7 +86,8 @@ func (s *stream) narrowRanges(ranges []peerRange) ([]peerRange, error) {
 			queue = append(queue, candidate)
 		}
 	}
-	for excluded, rangeCount := (exclusion{recentBytes: 1}), minSplitRangeCount; len(queue) > 0; {
+	probeRangeCount := min(max(len(queue)/probeFraction, minProbeRangeCount), maxProbeRangeCount)
+	for excluded, rangeCount := (exclusion{recentBytes: 1}), probeRangeCount; len(queue) > 0; {
 		split, err := s.splitRanges(queue[:min(rangeCount, len(queue))], excluded)
 		if err != nil {
 			return nil, err
@@ -101,7 +102,7 @@ func (s *stream) narrowRanges(ranges []peerRange) ([]peerRange, error) {
 			if sumExpectedBytes(queue) <= comparisonFactor*chunkBytes {
 				break // One listing covers these ranges.
 			}
-			excluded, rangeCount = excluded.widen(split.recentBytes), minSplitRangeCount
+			excluded, rangeCount = excluded.widen(split.recentBytes), probeRangeCount
 		}
 	}
 	parts = slices.AppendSeq(parts, slices.Chunk(queue, 1))
