@@ -191,6 +191,9 @@ func (r *replayer) loadMetadata(isRequired bool) error {
 		return nil
 	}
 	r.store.metadata = slices.Clone(payload)
+	if getHasher := r.store.options.GetHasher; getHasher != nil && err == nil {
+		r.store.table.SetHasher(getHasher(payload))
+	}
 	return r.classifyError(metadataFileName, err)
 }
 

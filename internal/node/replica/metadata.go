@@ -85,3 +85,11 @@ func parseMetadata(encoded []byte) (metadata Metadata, err error) {
 	}
 	return metadata, nil
 }
+
+// getStoredHasher implements storage.Options.GetHasher. Replica.load reports metadata that does not parse.
+func getStoredHasher(encoded []byte) register.Hasher {
+	if metadata, err := parseMetadata(encoded); err == nil && metadata.Manifest != nil {
+		return metadata.Manifest.Hasher
+	}
+	return register.Hasher{}
+}

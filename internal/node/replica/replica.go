@@ -63,6 +63,7 @@ func Open(config Config) (*Replica, error) {
 		}
 	}
 	config.Storage.HostLog.GetGroupKey = r.getGroupKey
+	config.Storage.GetHasher = getStoredHasher
 	store, err := storage.Open(config.Runtime, config.Storage)
 	if err != nil {
 		return nil, err

@@ -2,8 +2,8 @@ package table
 
 import "github.com/korimo/quoreg/internal/protocol/register"
 
-// SetHasher indexes the records by hasher from now on. A node learns the hasher of its cluster after it has replayed
-// its records, or, if it has lost its metadata, only when it joins again. SetHasher holds the write lock while it
+// SetHasher indexes the records by hasher from now on. A node that has lost its metadata learns the hasher of its
+// cluster only when it joins again, after it has replayed its records. SetHasher holds the write lock while it
 // rebuilds the indexes, so the caller must not be serving yet.
 func (t *Table) SetHasher(hasher register.Hasher) {
 	t.mutex.Lock()
