@@ -11,7 +11,8 @@ ignores unknown JSON fields, but refuses that count, both as a client and when i
 
 A node replays its log before it knows its manifest. Passing the hasher into the replay would not cover a node that has
 lost its metadata and joins again with its records. `Table.SetHasher` rebuilds the indexes in both cases, at the price of
-one more pass over the records at each start with hash tags. That pass was not timed separately.
+one more pass over the records at each start with hash tags. That pass later proved to take
+as long as the replay, which now gets the hasher from the metadata ([catch-up](catch-up.md)).
 
 ## Large tags
 
