@@ -76,6 +76,16 @@ type AcknowledgedConn interface {
 	IsAcknowledged() bool
 }
 
+// RetransmittingConn is a Conn that can tell when its packets do not arrive.
+type RetransmittingConn interface {
+	Conn
+	// IsDialing reports whether the other host has yet to accept the connection.
+	IsDialing() bool
+	// IsInBackoff reports whether so many packets in a row were lost that the next attempt is later than that of a new
+	// connection would be.
+	IsInBackoff() bool
+}
+
 // MeteredConn is a Conn that can tell a slow transmission of large frames from one that has stopped.
 type MeteredConn interface {
 	Conn

@@ -122,6 +122,9 @@ func (p *loadProcess) dialClient(config *tls.Config) *quoreg.Client {
 func (p *loadProcess) runCaller(client *quoreg.Client, callerIndex int) error {
 	var acknowledged, attempted [namesPerCaller]int
 	dueTime := time.Now()
+	if callerIndex%p.CallersPerClient != 0 {
+		dueTime = dueTime.Add(rand.N(p.CallInterval))
+	}
 	for callCount := 0; dueTime.Sub(p.StartTime) < p.Duration; callCount++ {
 		time.Sleep(time.Until(dueTime))
 		nameIndex := rand.IntN(namesPerCaller)
@@ -146,7 +149,8 @@ func (p *loadProcess) runCaller(client *quoreg.Client, callerIndex int) error {
 					name, value, acknowledged[nameIndex], attempted[nameIndex])
 			}
 		}
-		if dueTime = dueTime.Add(p.CallInterval); callCount == 0 { // Only the first calls are simultaneous.
+		dueTime = dueTime.Add(p.CallInterval)
+		if callCount == 0 && callerIndex%p.CallersPerClient == 0 { // Only the first calls of the clients coincide.
 			dueTime = time.Now().Add(rand.N(p.CallInterval))
 		}
 	}

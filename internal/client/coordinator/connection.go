@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -11,6 +13,9 @@ type connection struct {
 	peer *rpc.Peer
 	// isUnflushed reports that the connection is in outbox.unflushed.
 	isUnflushed bool
+	// isStalled is the last result of rpc.Peer.IsStalled, which is not called again before stallCheckTime.
+	isStalled      bool
+	stallCheckTime time.Duration
 }
 
 // replySource passes the events of one connection to the inbox. It implements rpc.Listener.

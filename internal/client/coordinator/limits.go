@@ -151,6 +151,8 @@ const (
 	probeInterval = 2 * time.Second
 	// Probes carry values, so they stop while queries take longer than maxProbedRoundTrip, as only queues make them.
 	maxProbedRoundTrip = 400 * time.Millisecond
+	// A request that has lacked a quorum for stallCheckInterval looks for stalled connections, at most that often.
+	stallCheckInterval = 10 * time.Millisecond
 	// relayProbeInterval separates the attempts to reach a member through a relay that has failed.
 	relayProbeInterval = 250 * time.Millisecond
 	// syncWaitTimeout repeats an operation that waits for a directory sync even if none has finished.

@@ -64,6 +64,12 @@ func (m *member) getBacklogAge(kind wire.Kind, minAge time.Duration) time.Durati
 	return m.backlogs.get(kind).getAge(m.id.getSectionBit(), minAge, m.now)
 }
 
+// clearBacklogs forgets the member's unanswered requests.
+func (m *member) clearBacklogs() {
+	m.backlogs.query.removeAll(m.id.getSectionBit())
+	m.backlogs.store.removeAll(m.id.getSectionBit())
+}
+
 func (m *member) newHeader(r *request) wire.RequestHeader {
 	id := requestID{memberID: m.id, isBarrier: r.isBarrier, sequence: r.sequence}
 	return wire.RequestHeader{

@@ -26,7 +26,9 @@ type relayConnection struct {
 	// probed is the last member for which permitProbe started a probe, at probeTime.
 	probed    *member
 	probeTime time.Duration
-	address   string
+	// lastDialed is the last member to which a request has opened a connection.
+	lastDialed *member
+	address    string
 }
 
 func (r *relayConnection) recordRequest() {
@@ -52,6 +54,22 @@ func (r *relayConnection) isInHandshake() bool {
 // isBlocked reports whether the relay has never answered, although it has had the time, as behind a firewall.
 func (r *relayConnection) isBlocked() bool {
 	return r.lastReplyTime == 0 && r.now >= max(r.creationTime+blockedRelayTimeout, r.dials.startupEndTime)
+}
+
+// recordBypassDial records a new connection to the own address of dialed.
+func (r *relayConnection) recordBypassDial(dialed *member) {
+	r.lastDialed = dialed
+	if r.isConnected {
+		r.dials.recordDial()
+	}
+}
+
+// isHostUnreachable reports whether packets to the relay are lost, and the last node that was dialed has not answered
+// either. Further dials would only add handshakes to the end of the partition.
+func (r *relayConnection) isHostUnreachable() bool {
+	dialed := r.lastDialed
+	return dialed != nil && !r.bypasses.hasDirectReply && dialed.health.GetSilence(r.now) > 0 &&
+		dialed.direct.peer.IsOpen() && r.peer.IsStalled()
 }
 
 // permitProbe reports whether a member that is silent or disconnected may get a direct request that no quorum needs.

@@ -62,9 +62,14 @@ func (r *retrier) retryBatch(set *hostSet, b *batch) {
 }
 
 func (r *retrier) retrySection(set *hostSet, s *section) {
-	if decisionTime := s.computeDecisionTime(); s.round.Counted().IsQuorum() && r.now < decisionTime {
-		s.retryTime = decisionTime
-		return
+	if s.round.Counted().IsQuorum() {
+		if r.now-s.sendTime >= stallCheckInterval {
+			s.abandonStalledMembers()
+		}
+		if decisionTime := s.computeDecisionTime(); r.now < decisionTime {
+			s.retryTime = min(decisionTime, r.now+stallCheckInterval)
+			return
+		}
 	}
 	s.retryCount++
 	s.bypassTime = 0
@@ -77,6 +82,7 @@ func (r *retrier) retrySection(set *hostSet, s *section) {
 			return
 		}
 	}
+	r.sender.dialStandbys(s)
 	hasBypass := s.bypassFailedRelays()
 	if r.now-s.sendTime >= resendInterval {
 		s.sendBarriers()

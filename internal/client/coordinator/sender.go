@@ -121,8 +121,8 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 	if needsDial {
 		receiver.route.discoveryTime = 0 // The member may have restarted with another relay port.
 		receiver.relays.hasClosableConnections = true
-		if relay := receiver.route.relay; relay != nil && relay.isConnected {
-			x.dials.recordDial()
+		if relay := receiver.route.relay; relay != nil {
+			relay.recordBypassDial(receiver)
 		}
 	}
 	receiver.startRelayDiscovery(s.description, x.groups)
@@ -134,7 +134,8 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 func (s *section) postponeBypass(receiver *member) bool {
 	relay := receiver.route.relay
 	if relay != nil && !receiver.direct.peer.IsOpen() &&
-		s.postponeUntil(s.computeDialTime(receiver.dials.hasCredit())) {
+		(s.postponeUntil(s.computeDialTime(receiver.dials.hasCredit())) ||
+			(relay.isHostUnreachable() && s.postponeUntil(s.sendTime+s.minTimeout/2))) {
 		return true
 	}
 	return receiver.hasRelayFailed() && !s.group.members.hasOutage() &&
@@ -176,8 +177,7 @@ func (x *sender) hedgeIfShort(s *section) {
 func (x *sender) handleLostRequests(lost *member, wereRelayed bool) {
 	set, bit := x.groups.sets[lost.id.setIndex], quorum.SetOf(lost.index)
 	lost.route.isUsable = lost.route.isUsable && !wereRelayed
-	lost.backlogs.query.removeAll(lost.id.getSectionBit())
-	lost.backlogs.store.removeAll(lost.id.getSectionBit())
+	lost.clearBacklogs()
 	for _, s := range set.listSections(lost.id.sectionIndex) {
 		if s.outstanding&bit == 0 || (s.relayed&bit != 0) != wereRelayed {
 			continue

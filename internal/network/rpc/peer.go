@@ -56,7 +56,8 @@ type Peer struct {
 	mutex            sync.Mutex
 	address          string
 	conn             platform.Conn
-	idleConn         platform.Conn // The last connection that CloseIfIdle closed, until its HandleClose.
+	discardedConn    platform.Conn // It was idle or has been replaced, so its HandleClose is not reported.
+	standby          *standby
 	isClosed         bool
 	confirmationTime time.Duration // The time of the dial, or of the last query or store that a node served.
 	needsRedial      bool          // The next request replaces conn, unless a call is using it.
@@ -201,7 +202,7 @@ func (p *Peer) CloseIfIdle(idleTime time.Duration) (isOpen bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.conn != nil && len(p.calls) == 0 && p.lastSendTime <= idleTime {
-		p.idleConn = p.conn
+		p.discardedConn = p.conn
 		p.disconnect(nil)
 	}
 	return p.conn != nil
@@ -212,6 +213,7 @@ func (p *Peer) disconnect(cause error) {
 	if p.conn != nil {
 		p.conn.Close()
 	}
+	p.closeStandby()
 	for _, pending := range p.calls {
 		pending.err = cause
 		pending.signal.Notify()
@@ -230,6 +232,7 @@ func (p *Peer) HandleFrame(conn platform.Conn, frame []byte) error {
 	p.mutex.Lock()
 	if conn == p.conn {
 		p.silenceStartTime, p.silenceTimeout, p.redialDelay, p.lastError = 0, minSilenceTimeout, 0, nil
+		p.closeStandby()
 		p.needsRedial = p.needsRedial || p.isConnectionStale(header.Status)
 		if !isControl && header.Status == wire.StatusOK {
 			p.confirmationTime = p.runtime.Now()
@@ -274,12 +277,12 @@ func (p *Peer) HandleClose(conn platform.Conn, cause error) {
 		p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
 		p.redialTime = p.runtime.Now() + platform.AddJitter(p.runtime, p.redialDelay)
 	}
-	wasIdle := conn == p.idleConn
-	if wasIdle {
-		p.idleConn = nil
+	wasDiscarded := conn == p.discardedConn
+	if wasDiscarded {
+		p.discardedConn = nil
 	}
 	p.mutex.Unlock()
-	if p.listener != nil && !wasIdle {
+	if p.listener != nil && !wasDiscarded {
 		p.listener.HandleDisconnect()
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"syscall"
 )
@@ -24,6 +25,14 @@ func (l reservingListener) Accept() (net.Conn, error) {
 		}
 		_ = connection.Close()
 	}
+}
+
+// SyscallConn implements syscall.Conn, through which Serve sets socket options.
+func (l reservingListener) SyscallConn() (syscall.RawConn, error) {
+	if socket, hasDescriptor := l.Listener.(syscall.Conn); hasDescriptor {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // usesReserve relies on the kernel assigning the lowest free descriptor: every lower one is in use.

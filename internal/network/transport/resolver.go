@@ -48,7 +48,10 @@ type hostDialer struct {
 	dialCounts map[string]int
 }
 
-var systemDialer = hostDialer{dialNameServer: new(net.Dialer).DialContext, dialCounts: map[string]int{}}
+var systemDialer = hostDialer{
+	dialNameServer: new(net.Dialer).DialContext, socketDialer: net.Dialer{Control: shortenRetransmissions},
+	dialCounts: map[string]int{},
+}
 
 // dial connects to address. Successive dials of a host name begin with successive addresses of that host.
 func (d *hostDialer) dial(ctx context.Context, address string) (net.Conn, error) {

@@ -33,6 +33,7 @@ type Server struct {
 
 // Serve accepts connections in the background until Close. A tlsConfig other than nil must verify client certificates.
 func Serve(listener net.Listener, tlsConfig *tls.Config, handler platform.Handler, logger *slog.Logger) *Server {
+	shortenAcceptedRetransmissions(listener)
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &Server{listener: listener, cancel: cancel, handshakes: handshake.Limiter{SlotCount: handshakeSlotCount}}
 	serveConnection := func(connection net.Conn, socket *handshake.Socket) {

@@ -23,9 +23,13 @@ func (r *run) drawSubset() func(string) bool {
 func injectPartition(isBlocked func(sourceSide, destinationSide bool) bool) func(*run, func()) {
 	return func(r *run, count func()) {
 		getSide := r.drawSubset()
-		r.blockPackets(func(packet *network.Packet) bool {
+		cut := r.network.Cut(func(packet *network.Packet) bool {
 			return isBlocked(getSide(packet.Source), getSide(packet.Destination))
 		})
+		r.scheduleEnd(drawElement(r.Scheduler, cut.Release, cut.Release, cut.Discard))
+		if r.DrawBool(0.5) {
+			r.scheduleEnd(cut.Deactivate) // If this is the earlier end, the old connections stay in backoff.
+		}
 		count()
 	}
 }

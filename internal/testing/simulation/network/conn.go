@@ -12,6 +12,9 @@ import (
 // MaxQueueBytes is the size of the frames that one end has sent and the other has not handled, at which Send fails.
 const MaxQueueBytes = 4 << 20
 
+// backoffDelay is the time after which package transport finds a connection without acknowledgments in backoff.
+const backoffDelay = 50 * time.Millisecond
+
 var errReset = errors.New("connection reset by peer")
 
 // conn implements platform.Conn.
@@ -30,6 +33,17 @@ type conn struct {
 	lastArrivalTime time.Duration
 	// progressTime is the last time at which a Link transmitted a part of a frame in either direction.
 	progressTime time.Duration
+	// cut, unless it is nil, has held the packets of this end since cutTime.
+	cut     *Rule
+	cutTime time.Duration
+}
+
+// IsDialing implements platform.RetransmittingConn.
+func (c *conn) IsDialing() bool { return !c.isEstablished }
+
+// IsInBackoff implements platform.RetransmittingConn.
+func (c *conn) IsInBackoff() bool {
+	return c.cut != nil && c.network.scheduler.Now()-c.cutTime >= backoffDelay
 }
 
 func (c *conn) Send(header, body []byte) bool {

@@ -67,9 +67,16 @@ func New(events *scheduler.Scheduler, latency time.Duration) *Network {
 }
 
 func (n *Network) transmit(packet *Packet) {
+	if cut := packet.sender.cut; cut != nil {
+		cut.Packets = append(cut.Packets, packet)
+		return
+	}
 	for _, rule := range n.rules {
 		if rule.matches(packet) {
 			rule.Packets = append(rule.Packets, packet)
+			if rule.isCut && packet.Frame != nil {
+				packet.sender.cut, packet.sender.cutTime = rule, n.scheduler.Now()
+			}
 			return
 		}
 	}
@@ -131,12 +138,21 @@ type Rule struct {
 
 	network *Network
 	matches func(*Packet) bool
+	isCut   bool
 }
 
 // Hold activates a new Rule.
 func (n *Network) Hold(matches func(*Packet) bool) *Rule {
 	rule := &Rule{network: n, matches: matches}
 	n.rules = append(n.rules, rule)
+	return rule
+}
+
+// Cut is Hold for packets that TCP has to retransmit. A sender with a held frame is in backoff, and its later packets
+// are held too, also after Deactivate.
+func (n *Network) Cut(matches func(*Packet) bool) *Rule {
+	rule := n.Hold(matches)
+	rule.isCut = true
 	return rule
 }
 
@@ -153,6 +169,11 @@ func (r *Rule) Discard() { r.finish((*Packet).releaseQueueSpace) }
 
 func (r *Rule) finish(handle func(*Packet)) {
 	r.Deactivate()
+	for _, packet := range r.Packets {
+		if packet.sender.cut == r {
+			packet.sender.cut = nil
+		}
+	}
 	for _, packet := range r.Packets {
 		handle(packet)
 	}
