@@ -120,11 +120,15 @@ func (n *Node) runLifecycle() {
 		}
 		n.discardIfVoid()
 		current := n.Snapshot()
-		if current.Metadata.IsCopying && !n.restart.isPending.Load() && !config.IsInterrupted() {
+		if n.restart.isPending.Load() { // A disk that is about to be erased must take no incarnation.
+			timeout = platform.NoTimeout
+			continue
+		}
+		if current.Metadata.IsCopying && !config.IsInterrupted() {
 			timeout = n.continueCopy(config.IsInterrupted)
 			continue
 		}
-		if current.State == wire.StateRetired && !current.Metadata.IsSpare && !isRetirementLogged {
+		if current.State == wire.StateRetired && !isRetirementLogged {
 			isRetirementLogged = true
 			n.logRetirement(current)
 		}
