@@ -31,7 +31,7 @@ and handler. This way, all existing guards refuse its requests, and `replace` or
 | Clients learn new addresses from their operations. | An idle one outlasts all five members and its seeds. | One exchange every 4 s on one connection |
 | At most one replacement per group and interval. | A host with two members of a group, whose spare restarts between the two joins | Those count as one. |
 
-Each has a test and, except for the second and the last, a mutation `spare-*`.
+Each has a test and a mutation `spare-*`.
 
 The time of the last automatic replacement has to outlast the spare that made it, because the feared case is a member that crashes on its records. A register
 per group would not be atomic with the replacement, and a time in each member's memory is lost in a restart. The incarnation already holds the time, and its unused
@@ -48,12 +48,12 @@ The limit is about 1.3 s after `--replace-after`: 1 s until the first failed hea
 | Design | All serve, after `--replace-after` | Write p99 of the worst second of the joins | p99 of the 15 s after the kill |
 |---|---|---|---|
 | All copies at once, then all joins at once (2 runs) | 3.0, 3.2 s | 415, 370 ms | 305, 295 ms |
-| Copies 30 ms and joins 75 ms apart (3 runs) | about 5.3 (2 runs, from the log), 6.2 s | 21, 23, 20.5 ms | 16 ms (third run) |
+| Copies 30 ms and joins 75 ms apart (5 runs) | about 5.3 (twice, from the log), 6.0, 6.2, 6.3 s | 21, 23, 20.5 ms (3 runs) | 15, 16, 17 ms (3 runs) |
 | Joins 125 ms apart (1 run) | 8.3 s | 19 ms | 16 ms |
 
 No operation failed in any run. The first guess for the 300 ms was the coordinators' rebuilding of routes, and a profile refuted it. Within 0.4 s, the nodes used
-5.5 s of CPU time more than usual and starved the relays: about 1.8 s for the transfers of R16, 1.1 s for TLS handshakes, 1.3 s for merging and committing the
-directory, and 0.65 s for the new mirrors. No part dominates, so the joins are spread instead. That gives up the limit for the sake of latency. The announcements and
+5.5 s of CPU time more than usual and starved the relays: about 1.8 s for the transfers of R16, 1.1 s for TLS handshakes, 1.3 s for commits and directory
+exchanges, and 0.65 s for the new mirrors. No part dominates, so the joins are spread instead. That gives up the limit for the sake of latency. The announcements and
 directory exchanges of a survey were spread in the same change, and were not measured by themselves.
 
 Spreading has a cost: the last node's copy is 4 s old when it joins, and this load has rewritten every record by then. It receives 13.5 MB instead of 9.5.
