@@ -29,6 +29,20 @@ The first run at full size replaced 40 nodes 3.0 s after `--replace-after` and f
 A first guess was the coordinators' routing tables. A profile at a twentieth of the load refuted it: nodes took 70% of the CPU time, and gateways 14%.
 Each seed node spent about 55 ms in TLS handshakes, because all 40 joining nodes announced themselves to the seeds at once.
 
+With the joins spread over 3 s, four runs of `--writers 2000 --faults lose --duration 5s` failed no operation:
+
+| All serve, after `--replace-after` | Read and write p99 during `lose` | In the next 5 s | Overall verdict |
+|---|---|---|---|
+| 6.3 s | 5.4, 17 ms | 6.8, 20 ms, and 21 ms in the affected group | Fails on latency and on the ratio, 1.55 |
+| 6.0 s | 4.2, 15 ms | 4.5, 17 ms | Passes |
+| 6.2 s | 6.1, 19 ms | 12, 19 ms | Fails on the ratio, 2.14 |
+| 6.2 s | 6.8, 19 ms | 14, 19 ms | Fails on the ratio, 2.49 |
+
+The phase includes the 6 s before the copy; its worst single second had a write p99 of 18 to 25 ms. Each failure comes from one stall in the 20th second.
+In the last two runs, `GODEBUG=gctrace=1` showed the generator's only garbage collection of the measurement in that second: 26 to 27 ms on all 32 processors.
+The scrape of all servers runs in the same process and second, and its garbage probably starts that collection. Moving the scrape out of the
+generator's process has not been tried.
+
 ## The time between two faults
 
 A killed host can need 5.3 s to serve again, and the next fault starts after 5 s. A longer gap would have taken the end of the recovery out of the judged
