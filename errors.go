@@ -10,8 +10,8 @@ var (
 	ErrUnavailable = register.ErrUnavailable
 	// ErrUnknownOutcome reports that a write was sent but not acknowledged by a quorum. It may still take effect.
 	ErrUnknownOutcome = register.ErrUnknownOutcome
-	// ErrOverloaded reports that the Client's queue was full. That queue shrinks while the calls for a congested group
-	// time out. A write was not applied.
+	// ErrOverloaded reports that the Client's queue was full, or that calls have arrived faster than their group serves
+	// them for longer than the timeout. A write was not applied.
 	ErrOverloaded = register.ErrOverloaded
 	// ErrNoSpace reports that the write would add a name, or a much larger value, to a group at its memory or disk
 	// limit. It was not applied.

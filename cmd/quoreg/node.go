@@ -20,12 +20,15 @@ import (
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/node/nodeserver"
 	"github.com/korimo/quoreg/internal/platform"
+	"github.com/korimo/quoreg/internal/platform/process"
 	"github.com/korimo/quoreg/internal/storage"
 )
 
 const (
 	// minMemoryBytes rejects a number of megabytes or gigabytes whose unit was omitted.
 	minMemoryBytes = 256 << 10
+	// nodeGCPercent is the default of the Go runtime.
+	nodeGCPercent = 100
 	// Accepted connections leave httpDescriptorReserve descriptors for 8 files, 3 eventfds and the connections to
 	// peers. Those of the node port leave 8 more, so that the monitoring endpoints still answer.
 	httpDescriptorReserve = 24
@@ -131,6 +134,8 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	listenHost, _, _ := hostport.Parse(string(c.Listen))
 	address := cmp.Or(string(c.Advertise), hostport.Format(listenHost, listener.Addr().(*net.TCPAddr).Port))
 	logger = logger.With("node", address)
+	// The garbage of large replies must not exceed the cgroup's limit.
+	process.ConfigureCollector(nodeGCPercent, 0)
 	physicalMemoryBytes, _ := getPhysicalMemoryBytes() // 0 means unknown.
 	listener = transport.ReserveDescriptors(listener, nodeDescriptorReserve)
 	server, err := nodeserver.Start(listener, credentials, node.Config{

@@ -232,6 +232,7 @@ func (o *overloadControl) recordProbeReply(kind wire.Kind, sequence uint64, memb
 			if !hadQuorum && sent.answered.IsQuorum() && o.now < current.resumeTime {
 				duration := o.windows.get(kind).computePause(o.now - sent.sendTime)
 				current.hasFoundQueue = duration > 0
+				current.probeTime = min(current.probeTime, sent.sendTime+2*maxRetryDelay)
 				if current.hasFoundQueue {
 					o.queuedReplyTime = o.now
 				}

@@ -33,7 +33,7 @@ type windowState uint8
 
 const (
 	windowDefault windowState = iota
-	// windowLoose follows a queue that grows toward the timeout, and keeps it at half of that.
+	// windowLoose follows a queue that grows toward the timeout, and keeps it at a third of that.
 	windowLoose
 	// windowTight follows a load or a backlog that keeps growing, and keeps the queue at the tolerance.
 	windowTight
@@ -124,7 +124,7 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 		return
 	}
 	if w.state == windowLoose {
-		target = max(target, w.baseline+timeout/2)
+		target = max(target, w.baseline+timeout/3)
 	}
 	if w.roundTrip > target {
 		w.neededTime = now
