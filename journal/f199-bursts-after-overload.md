@@ -16,3 +16,5 @@ do overload a group would then never be limited.
 
 **Test.** `simulation.TestF199BurstsSoonPassTheLimitOfAnEndedCongestion`. `TestF199FirstBurstAfterACongestionIsAdmitted`
 is the expected failure.
+
+**Later.** The [send window](send-window.md) has replaced these limits. The expected failures of the simulator are ordinary tests now.

@@ -16,3 +16,5 @@ round trip, because a new client can measure it during an overload.
 timeouts keep a congestion alive, during which the round trip without a queue is not raised. An attempt let it rise then too, but the
 simulator still refused 347 of 398 calls a minute later, for a reason that was not established.
 `simulation.TestF201CallsThatAreTooShortForALongerRouteRefuseNoOthers` is expected to fail.
+
+**Later.** The [send window](send-window.md) has replaced these limits. The expected failures of the simulator are ordinary tests now.

@@ -14,3 +14,5 @@ three quarters of the timeout.
 **Cost.** A client that starts during an overload takes the queue for its route, and raises its limit faster.
 
 **Test.** `simulation.TestF214LongRouteSoonPassesTheLimitOfAnEndedCongestion`.
+
+**Later.** The [send window](send-window.md) has replaced these limits. The expected failures of the simulator are ordinary tests now.

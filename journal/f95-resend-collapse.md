@@ -108,3 +108,5 @@ exceeds a quarter of the timeout refuses calls that could succeed, and so does a
 The case of 200 readers of 1 MiB and nodes of 256 MiB passes on two cores, with a peak of about 170 MiB. On 32 cores, nodes were killed in 2 of 2
 runs, and in one run each of 5361f28 and 0.3.0. The cause was not investigated, and the workarounds were not tried there. It has no expected
 failure, because it does not show on the two cores of CI.
+
+**Later.** The [send window](send-window.md) has replaced these limits. The expected failures of the simulator are ordinary tests now.

@@ -1,0 +1,56 @@
+# A send window instead of inferring an overload
+
+**Problem.** The coordinator learned of an overload from timeouts, by which time the queue was as long as the timeout. A call that timed out
+also freed its share of the limits while its request was still queued. It then guessed at that queue (F95), and refused calls after it had gone
+(F199, F201, F214). [Overload](../docs/internals/overload.md) describes the replacement.
+
+## Measurements
+
+`test/overload`, with half reads and half writes on 2,000 names, five nodes on two cores and data in tmpfs. The rest of the 32-core machine was busy, and the peak
+varied by a fifth between runs. Each overload lasts 8 s. The columns cover the time from 2 s (old) or 3 s (new) on, and "after" the second and third second at half of the peak.
+Each row is the last single run; ranges cover the runs of the last versions.
+
+| Case | Load | Old: goodput, p99, after | New: goodput, p99, after |
+|---|---|---|---|
+| One client, CPU, 4 KiB | 2 | 90%, 431 ms, 2 ms | 103 to 146%, 45 to 183 ms, 3 ms |
+| | 10 | 92%, 423 ms, 2 ms | 107 to 157%, 148 to 175 ms, 2 ms |
+| One client, 200 Mbit/s, 1 KiB | 2 | 60%, 1.9 s, 5 ms | 103%, 82 ms, 2 ms |
+| | 10 | 64%, 2.0 s, 194 ms | 105%, 101 ms, 2 ms |
+| 150 clients, 200 Mbit/s | 2 | 38%, 2.0 s, 140 ms | 94%, 802 ms, 1 ms |
+| | 10 | 11%, 830 ms, 2 ms | 78%, 149 ms, 1 ms |
+| Gateway, CPU | 2 | 112%, 816 ms, writes fail | 122%, 1.2 s, writes fail |
+| Gateway, 200 Mbit/s | 2 | 91%, 4.9 s, 2.7 s | 116%, 4.3 s, 1.2 s |
+
+Goodput above 100% has a larger share of reads, which are cheaper: 30% of the successes are writes in the first case. In the simulator, one client at 2 and 10 times
+a link completed 30% and 0% of its capacity before, and over 90% with a p99 below 100 ms now.
+
+**Cost to the main job.** One full-size run each: reads 2.5/5.2 and 2.6/5.1 ms, writes 11/15 and 11/16 ms, and 5.8 cores of gateways in both. The writes' p99 after a pause was 19 and 29 ms,
+which one run cannot tell from noise. An admission compares two more fields.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Always serve the newest call | Not built. Callers that wait for their results would starve each other, although all succeed in order. The order therefore follows the growth of the backlog. |
+| Refuse after a short wait at any time, as CoDel does | Not built. It refuses bursts that fit their timeout. Twice the capacity is such a burst for 2 s, so the first seconds of an overload have a long tail. |
+| Tighten every window whose round trip rises | The best onset: 150 clients completed 100 and 111%, with a p99 of 172 and 129 ms. But 32 simulated clients with 1,000 waiting callers had 11,000 failures instead of none, because the first to tighten starve. |
+| Add a share of the backlog's wait to the target, to equalize the clients | Still 9,500 failures, and a p99 of 1.8 s for one client. |
+| Only a loose window until the first timeout | No failure in a closed loop, but one client completed 29% between 3 and 6 s. Large, growing loads therefore tighten at once. |
+| Take a constant round trip for a longer route at once | A draining queue looks the same. 150 clients at ten times the link completed 20%, and 93% with a wait of four round trips. |
+| Restore the whole window on that evidence | A call's own transmission exceeded the target on a slow link, and each restoration began a new overload (18%). A paced window only raises its target. |
+| Refuse only when the window is open | A pause collected a backlog that took over 2 s to drain after the overload. |
+| No refresh of the directory behind a queue | Refreshes took a quarter of the simulated link. Without them, 150 writers completed about 70% instead of 30%. |
+| The remaining time in requests | Not built. Requests wait in sockets and routers, where a node cannot see their age without synchronized clocks, and the window keeps that queue short. |
+
+## Large reads
+
+200 clients that read 1 MiB did not get a node killed on four cores in these runs, with a limit of 256 MiB and a peak of 155 MiB. The unsent output is bounded
+to 40 MiB, but nodes did not tell the garbage collector of their cgroup's limit. They do now. The kill was not reproduced, so that fix is unconfirmed.
+
+## What remains
+
+- Many small clients reach the tight state only after their first timeouts, so their onset takes about 4 s.
+- With 150 clients and five nodes on one core, reads kept the core busy, stores took seconds, and almost no write succeeded. Goodput was 36 to 59%, and the recovery took 3 s.
+- With 400 simulated clients, or 150 at ten times the link, that each make less than a call per second, connections time out before any reply. Nothing succeeded for over 30 s.
+- A gateway leaves its backlog unread, where the coordinator cannot refuse it.
+- F136's test pauses a gateway, which then refuses a write by R24. No window changes that.
