@@ -94,7 +94,8 @@ func limitLink(b *testing.B, cluster *localcluster.Cluster) {
 	b.Helper()
 	runCommand(b, "ip link set lo mtu 9000")
 	runCommand(b, "tc qdisc add dev lo root handle 1: htb")
-	runCommand(b, fmt.Sprintf("tc class add dev lo parent 1: classid 1:1 htb rate %dmbit burst 128k cburst 128k", *linkMbit))
+	runCommand(b, fmt.Sprintf("tc class add dev lo parent 1: classid 1:1 htb rate %dmbit burst 128k cburst 128k",
+		*linkMbit))
 	runCommand(b, fmt.Sprintf("tc qdisc add dev lo parent 1:1 bfifo limit %d", *linkMbit*1_000_000/8))
 	for _, node := range cluster.Nodes {
 		_, port, _ := strings.Cut(node.Address, ":")

@@ -65,8 +65,8 @@ func newLoad(b *testing.B, cluster *localcluster.Cluster) *load {
 	for index := range nameCount {
 		l.names, l.values = append(l.names, "name-"+strconv.Itoa(index)), append(l.values, make([]byte, *valueBytes))
 		binary.LittleEndian.PutUint16(l.values[index], uint16(index))
-		result := make(chan error)
-		l.callers[index%len(l.callers)].PutAsync(l.names[index], l.values[index], func(err error) { go func() { result <- err }() })
+		result := make(chan error, 1)
+		l.callers[index%len(l.callers)].PutAsync(l.names[index], l.values[index], func(err error) { result <- err })
 		testkit.RequireNoError(b, <-result)
 	}
 	return l

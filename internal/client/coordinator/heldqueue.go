@@ -45,8 +45,8 @@ func (h *heldQueue) releaseOperation(operation *Operation) {
 
 // sampleGrowth compares the arrivals with the starts. isFull reports that the memory limit hides further arrivals.
 func (h *heldQueue) sampleGrowth(now time.Duration, isFull bool) {
-	elapsed := now - h.sampleTime
-	if elapsed < growthSampleDuration || (h.arrivedCount+h.startedCount < minGrowthSampleCount && elapsed < 4*growthSampleDuration) {
+	elapsed, eventCount := now-h.sampleTime, h.arrivedCount+h.startedCount
+	if elapsed < growthSampleDuration || (eventCount < minGrowthSampleCount && elapsed < 4*growthSampleDuration) {
 		return
 	}
 	toleratedCount := h.startedCount + h.startedCount/4

@@ -167,8 +167,8 @@ func (o *overloadControl) recordTimeout(call *Call, operation *Operation) (isRef
 	return false
 }
 
-// wasLastReplyQueued reports whether a queue has delayed the most recent reply of kind from any member. The members that
-// remain in an outage answer as usual.
+// wasLastReplyQueued reports whether a queue has delayed the most recent reply of kind from any member. The members
+// that remain in an outage answer as usual.
 func (o *overloadControl) wasLastReplyQueued(kind wire.Kind) bool {
 	latest := &o.members.byIndex[0]
 	for memberIndex := range o.members.byIndex {
@@ -222,7 +222,7 @@ func (o *overloadControl) sendProbe(phase abd.Phase) (probeTime time.Duration) {
 	return current.probeTime
 }
 
-// recordProbeReply applies a successful reply to the request of kind with sequence, and reports whether that is a probe.
+// recordProbeReply applies a successful reply to the request of kind with sequence, if that is a probe.
 func (o *overloadControl) recordProbeReply(kind wire.Kind, sequence uint64, memberIndex int) (isProbe bool) {
 	current := o.pacers.get(kind)
 	for index := range current.probes {

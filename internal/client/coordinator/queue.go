@@ -131,7 +131,7 @@ func (q *taskQueue) endTask(t *task) {
 	q.calls.releaseTask(t)
 }
 
-// refuseTask ends an operation that has not been sent, and is not in queuedBytes.
+// refuseTask ends with cause an operation that has not been sent, and is not in queuedBytes.
 func (q *taskQueue) refuseTask(t *task, cause error) {
 	q.stats.OverloadCount++
 	t.operation.Fail(cause)

@@ -3,7 +3,7 @@ package coordinator
 import "time"
 
 // loadShedder decides when a group refuses the calls that it has held for maxOverloadWait. That begins only once a
-// held call has timed out, because a shorter backlog is a burst that the group can serve.
+// call has timed out, because a shorter backlog is a burst that the group can serve.
 //
 // Callers that repeat a refused call at once would keep the refusals alive, even if all their calls could succeed.
 // Periodic trials therefore suspend them. A trial fails when the backlog doubles, which that of a fixed set of callers
@@ -29,7 +29,7 @@ func (s *loadShedder) isInClosedLoop(now time.Duration) bool {
 	return now < s.endTime && s.hasPassedTrial
 }
 
-// recordOverload records that a held call has timed out.
+// recordOverload records that a call has timed out behind other calls.
 func (s *loadShedder) recordOverload(now time.Duration) {
 	if !s.isShedding(now) {
 		s.scheduleTrial(now)

@@ -150,7 +150,8 @@ func (w *sendWindow) computeLimit(ended samplePeriod, target time.Duration) int 
 	if w.roundTrip <= target {
 		limitBytes = max(limitBytes, w.limitBytes)
 	}
-	if route := max(w.baseline, w.plateau); w.roundTrip-route <= (target-route)/8 { // On a long route, that would grow by only a quarter.
+	// On a long route, that would grow by only a quarter.
+	if route := max(w.baseline, w.plateau); w.roundTrip-route <= (target-route)/8 {
 		limitBytes = max(limitBytes, idleGrowthFactor*ended.getMeanUsedBytes())
 	}
 	return max(limitBytes, 1)
