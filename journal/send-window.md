@@ -50,7 +50,8 @@ to 40 MiB, but nodes did not tell the garbage collector of their cgroup's limit.
 ## What remains
 
 - Many small clients reach the tight state only after their first timeouts, so their onset takes about 4 s.
-- With 150 clients and five nodes on one core, reads kept the core busy, stores took seconds, and almost no write succeeded. Goodput was 36 to 59%, and the recovery took 3 s.
+- With 150 clients and five nodes on one core, reads kept the core busy, stores took seconds, and almost no write succeeded: 51% goodput with the old client, and 36 to 59% with
+  the new one. Its windows had taken the draining queue for the route. Waiting for 16 round trips instead of 4 gave 79%, a third of it writes, with a p99 of 2.2 s.
 - With 400 simulated clients, or 150 at ten times the link, that each make less than a call per second, connections time out before any reply. Nothing succeeded for over 30 s.
 - A gateway leaves its backlog unread, where the coordinator cannot refuse it.
 - F136's test pauses a gateway, which then refuses a write by R24. No window changes that.

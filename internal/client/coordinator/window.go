@@ -158,7 +158,7 @@ func (w *sendWindow) computeLimit(ended samplePeriod, target time.Duration) int 
 }
 
 // isIndependentOfLoad reports whether the round trip has stayed within a quarter of the reference, although the load
-// has fallen to a quarter or the reduction has lasted for maxFlatRoundTripCount round trips at one call.
+// has fallen to a quarter, for maxFlatRoundTripCount round trips. With another load, that takes DefaultTimeout more.
 func (w *sendWindow) isIndependentOfLoad(ended samplePeriod, now time.Duration) bool {
 	reference := &w.reference
 	if reference.sampleCount > 0 {
@@ -167,6 +167,9 @@ func (w *sendWindow) isIndependentOfLoad(ended samplePeriod, now time.Duration) 
 			isMinimal := ended.getMeanUsedBytes() < minStartedBytes && reference.getMeanUsedBytes() < minStartedBytes
 			isLoadLower := !isMinimal && 4*ended.getMeanUsedBytes() <= reference.getMeanUsedBytes()
 			flatDuration := now - reference.startTime - maxFlatRoundTripCount*previous
+			if w.state == windowPaced { // The queue that has caused a timeout drains slowly.
+				flatDuration -= 3 * maxFlatRoundTripCount * previous
+			}
 			return flatDuration > DefaultTimeout || (flatDuration > 0 && isLoadLower)
 		}
 	}

@@ -126,7 +126,7 @@ func TestBurstThatFitsItsTimeoutIsServed(t *testing.T) {
 	}
 }
 
-// Each caller waits for a second. If the newest calls kept their priority, the others would time out.
+// Each caller waits for a second. A client whose window is reduced before those of the others would starve.
 func TestCallersThatWaitForTheirResultsAreAllServed(t *testing.T) {
 	for _, clientCount := range []int{1, 4, 32} {
 		t.Run(fmt.Sprint("clients=", clientCount), func(t *testing.T) {
