@@ -63,7 +63,7 @@ A host that has lost power refuses no connection, so each survey waited 1 s for 
 gets 200 ms. The last node then serves 5.6 s after the replacement is due, of which 1 s is the check of R20. Idle members notice a failure up to 4 s late.
 
 Every run also has one or two stalls of about 30 ms near or after the end of the phase, which can fail the criterion of 1.25 times the steady p99. In the one profile, they coincide
-with the benchmark's scrape of all nodes and with a garbage collection in the load generator, and no server does anything unusual.
+with the benchmark's scrape of all nodes and with a garbage collection in the load generator, and no server does anything unusual. `gctrace` confirmed that collection in two further runs.
 
 In the first two runs with spacing, the benchmark stopped waiting at once and passed, because an unused spare had just become ready. It now reads the nodes' states.
 

@@ -38,11 +38,12 @@ func (f *nodeFlags) startSpare(
 	ctx context.Context, addresses []string, credentials *security.Credentials, logger *slog.Logger,
 ) (stop func()) {
 	options := admin.SpareOptions{
-		Addresses: addresses, ReplaceAfter: time.Duration(f.ReplaceAfter), ReplaceInterval: time.Duration(f.ReplaceInterval),
-		AllowColocation: f.AllowColocation, Logger: logger,
+		ReplaceAfter: time.Duration(f.ReplaceAfter), ReplaceInterval: time.Duration(f.ReplaceInterval),
+		Addresses: addresses, AllowColocation: f.AllowColocation, Logger: logger,
 	}
 	if !f.Spare {
-		if options.ReplaceAfter != admin.DefaultReplaceAfter || options.ReplaceInterval != admin.DefaultReplaceInterval {
+		if options.ReplaceAfter != admin.DefaultReplaceAfter ||
+			options.ReplaceInterval != admin.DefaultReplaceInterval {
 			logger.Warn("--replace-after and --replace-interval have no effect without --spare")
 		}
 		return func() {}

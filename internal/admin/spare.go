@@ -187,7 +187,8 @@ func (s *spare) describeNodes(nodes spareNodes) {
 // connectToSeeds reads the directory from a seed, or from a node of the spare that has become a member.
 func (s *spare) connectToSeeds(ctx context.Context, nodes spareNodes) {
 	seeds := slices.Clone(s.config.Seeds)
-	if index := slices.IndexFunc(nodes, func(own *probe) bool { return own.node.State == wire.StateServing }); index >= 0 {
+	index := slices.IndexFunc(nodes, func(own *probe) bool { return own.node.State == wire.StateServing })
+	if index >= 0 {
 		seeds = append(seeds, nodes[index].address)
 	}
 	connection, err := cluster.Connect(ctx, s.pool, seeds)
@@ -201,7 +202,8 @@ func (s *spare) connectToSeeds(ctx context.Context, nodes spareNodes) {
 	if found := connection.Directory(); s.connection != nil {
 		known := s.connection.Directory().Manifest
 		if found.Manifest.ClusterID == known.ClusterID || known.Ancestry.Succeeds(found.Manifest.ClusterID) {
-			_ = s.connection.MergeRemoteDirectory(found.Manifest.ClusterID, found.Registers()) // It refuses a predecessor's.
+			// It refuses the registers of a predecessor.
+			_ = s.connection.MergeRemoteDirectory(found.Manifest.ClusterID, found.Registers())
 			return
 		}
 	}
@@ -215,13 +217,14 @@ func (s *spare) connectToSeeds(ctx context.Context, nodes spareNodes) {
 func (s *spare) discardUnusedCopies(nodes spareNodes, plan sparePlan) {
 	now := s.config.Runtime.Now()
 	for _, own := range nodes {
-		index := slices.IndexFunc(plan.joins, func(join MemberReplacement) bool { return join.NewAddress == own.address })
+		index := slices.IndexFunc(plan.joins, func(r MemberReplacement) bool { return r.NewAddress == own.address })
 		isUnused := now-s.copyUseTimes[own.address] >= s.getLifetime()
 		if plan.isDue && index >= 0 {
 			s.copyUseTimes[own.address], isUnused = now, plan.joins[index].member != own.node.Copy.Target
 		}
 		if isUnused && own.node.Copy.Target != (wire.Target{}) {
-			_, _ = rpc.Call(s.getEndpoint(own.address), wire.DiscardCopy, wire.Empty{}, nil) // The next survey repeats it.
+			// The next iteration repeats it after a failure.
+			_, _ = rpc.Call(s.getEndpoint(own.address), wire.DiscardCopy, wire.Empty{}, nil)
 		}
 	}
 }
@@ -230,7 +233,7 @@ func (s *spare) discardUnusedCopies(nodes spareNodes, plan sparePlan) {
 // next survey.
 func (s *spare) executePlan(ctx context.Context, result *survey, plan sparePlan) (delay time.Duration) {
 	var err error
-	unreachedIndex := slices.IndexFunc(plan.joins, func(join MemberReplacement) bool { return !result.isNodeReached(join) })
+	unreachedIndex := slices.IndexFunc(plan.joins, func(r MemberReplacement) bool { return !result.isNodeReached(r) })
 	switch {
 	case unreachedIndex >= 0: // That is also so until a survey has announced the claims.
 		err = fmt.Errorf("the members of group %v do not reach the spare at %s; check its --advertise",

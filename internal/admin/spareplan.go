@@ -211,7 +211,7 @@ func (s *spare) planHost(plan *sparePlan, result *survey, host silentHost, nodes
 	}
 	// A member that has stopped long after the others does not delay them.
 	longest := silentHost{members: members}.getSilence()
-	members = slices.DeleteFunc(members, func(member silentMember) bool { return member.silence < longest-maxSilenceSkew })
+	members = slices.DeleteFunc(members, func(m silentMember) bool { return m.silence < longest-maxSilenceSkew })
 	empty, takesAll := nodes.listEmpty(result.directory), len(nodes) > 1
 	switch {
 	case len(members) == 0:

@@ -57,8 +57,8 @@ func (s *spare) surveyMembers() *survey {
 	_ = s.runSpaced(len(replies), announcementSpacing, func(index int) error { // No task returns an error.
 		member := result.members[index]
 		request := wire.SpareAnnouncement{Report: s.report, Lifetime: s.getLifetime(), Claim: s.claims[member.Group]}
-		endpoint := getEndpoint(member)
-		if last := s.lastSurvey; last != nil && last.byAddress[member.Address] != nil && last.getSilence(member.Target) > 0 {
+		endpoint, last := getEndpoint(member), s.lastSurvey
+		if last != nil && last.byAddress[member.Address] != nil && last.getSilence(member.Target) > 0 {
 			endpoint.Timeout = silentMemberTimeout
 		}
 		reply, err := rpc.Call(endpoint, wire.AnnounceSpare, request, nil)

@@ -33,7 +33,8 @@ func (c *Client) getSuspension(current *directory.Directory) Suspension {
 func (c *Client) SuspendReplacement(ctx context.Context, duration time.Duration) (Suspension, error) {
 	switch {
 	case duration < 0:
-		return Suspension{}, fmt.Errorf("%w: duration is %v, expected at least 0", register.ErrInvalidArgument, duration)
+		return Suspension{}, fmt.Errorf("%w: duration is %v, expected at least 0",
+			register.ErrInvalidArgument, duration)
 	case duration == 0:
 		return c.storeSuspension(ctx, func(uint64) uint64 { return directory.Indefinite })
 	}

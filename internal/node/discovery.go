@@ -108,7 +108,7 @@ func (s *discoveryState) mergeCandidates(
 	return s.candidates
 }
 
-// listCommandClaims returns the recent candidates that can still supersede a member of view. Every spare yields to them.
+// listCommandClaims returns the recent candidates that can still supersede a member of view. Spares yield to them.
 func (s *discoveryState) listCommandClaims(view quorum.View, now time.Duration) (claims []wire.Claim) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

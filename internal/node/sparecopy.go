@@ -115,7 +115,8 @@ func (n *Node) continueCopy(isInterrupted func() bool) (delay time.Duration) {
 // mergeSourceTable sends no probe, which the peers would take for a contact with the member.
 func (n *Node) mergeSourceTable(isInterrupted func() bool) error {
 	const peerCount = quorum.MemberCount - 1
-	endpoint := n.getPeerEndpoint((n.Snapshot().Target.MemberIndex + 1 + n.copy.sourceOffset%peerCount) % quorum.MemberCount)
+	sourceIndex := (n.Snapshot().Target.MemberIndex + 1 + n.copy.sourceOffset%peerCount) % quorum.MemberCount
+	endpoint := n.getPeerEndpoint(sourceIndex)
 	source, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
 	if err != nil {
 		return err

@@ -80,7 +80,8 @@ func (t *spareTable) listReports(now time.Duration) (reports []wire.SpareReport)
 
 func (n *Node) handleAnnounceSpare(call controlCall[wire.SpareAnnouncement, wire.SpareReply]) error {
 	report, claim, current := call.message.Report, call.message.Claim, call.snapshot
-	if textBytes := max(report.CountTextBytes(), len(claim.Address)+len(claim.Spare)); textBytes > wire.MaxSpareTextBytes {
+	textBytes := max(report.CountTextBytes(), len(claim.Address)+len(claim.Spare))
+	if textBytes > wire.MaxSpareTextBytes {
 		return fmt.Errorf("%w: the texts of a spare have %d bytes, the limit is %d",
 			wire.ErrMalformed, textBytes, wire.MaxSpareTextBytes)
 	}
@@ -100,7 +101,9 @@ func (n *Node) handleAnnounceSpare(call controlCall[wire.SpareAnnouncement, wire
 	if claim != (wire.Claim{}) {
 		reply.Status.Secret, reply.HasReachedNode = current.Metadata.Secret, reachability.isReached.Load()
 		if !reply.HasReachedNode {
-			n.startTask(&reachability.isChecking, "reach spare", func() error { return n.reachSpare(claim, reachability) })
+			n.startTask(&reachability.isChecking, "reach spare", func() error {
+				return n.reachSpare(claim, reachability)
+			})
 		}
 	}
 	return call.respond(reply, nil)

@@ -24,7 +24,8 @@ const (
 )
 
 func (s *schedule) startSpare(nodeCount int, location location) *spare {
-	return s.addSpare(nodeCount, location, admin.SpareOptions{ReplaceAfter: testReplaceAfter, ReplaceInterval: time.Hour})
+	options := admin.SpareOptions{ReplaceAfter: testReplaceAfter, ReplaceInterval: time.Hour}
+	return s.addSpare(nodeCount, location, options)
 }
 
 func (s *schedule) startSpareNode() *machine { return s.startSpare(1, location{}).machines[0] }
@@ -89,7 +90,8 @@ func (s *schedule) expectReport(witness, m *machine, state wire.SpareState, reas
 func (s *schedule) expectReplacement(spares ...*machine) {
 	s.t.Helper()
 	if !s.RunUntil(replacementDuration, func() bool { return areServing(spares...) }) {
-		s.t.Fatalf("%v do not serve after %v; nodes:%s", listAddresses(spares), replacementDuration, s.describeMachines())
+		s.t.Fatalf("%v do not serve after %v; nodes:%s",
+			listAddresses(spares), replacementDuration, s.describeMachines())
 	}
 }
 
@@ -358,7 +360,8 @@ func TestReplacedSpareKeepsItsDiskAndHidesNoSilence(t *testing.T) {
 		s.expectReplacement(second)
 		first.start()
 		s.RunFor(time.Second)
-		if status := first.node.Status(); status.State != wire.StateRetired || status.RecordCount == 0 || status.IsSpare {
+		status := first.node.Status()
+		if status.State != wire.StateRetired || status.RecordCount == 0 || status.IsSpare {
 			s.t.Errorf("the replaced spare is %s with %d records, expected it to be retired with its records",
 				status.State, status.RecordCount)
 		}
@@ -382,7 +385,8 @@ func TestSpareHostTakesAllMembersOfOneHost(t *testing.T) {
 	runOnHosts(t, fiveZones, 3, func(s *schedule, hosts [][]*machine) {
 		// Neither the spares that start first nor the largest one take precedence over the one that fits.
 		single, small := s.startSpareNode(), s.startSpare(2, location{"a", "small"}).machines
-		large, fitting := s.startSpare(4, location{"a", "large"}).machines, s.startSpare(3, location{"a", "fitting"}).machines
+		large := s.startSpare(4, location{"a", "large"}).machines
+		fitting := s.startSpare(3, location{"a", "fitting"}).machines
 		applyToAll((*machine).losePower, hosts[0]...)
 		s.expectNoCopy(replacementDuration, slices.Concat([]*machine{single}, small, large)...)
 		s.expectReplacement(fitting...)
@@ -425,8 +429,11 @@ func TestSpareHostFinishesAfterRestartBetweenTwoMembersOfGroup(t *testing.T) {
 	runOnHosts(t, []string{"a", "b", "c"}, 5, func(s *schedule, hosts [][]*machine) {
 		spares := s.startSpare(5, location{"a", "spare"}).machines
 		applyToAll((*machine).decommission, hosts[0]...)
-		s.waitUntil("the spare to copy", func() bool { return !slices.ContainsFunc(spares, func(m *machine) bool { return !m.isCopying() }) })
-		late := spares[slices.IndexFunc(spares[1:], func(m *machine) bool { return len(s.listGroupOf(m)) == quorum.MemberCount+2 })+1]
+		s.waitUntil("the spare to copy", func() bool {
+			return !slices.ContainsFunc(spares, func(m *machine) bool { return !m.isCopying() })
+		})
+		sharesGroup := func(m *machine) bool { return len(s.listGroupOf(m)) == quorum.MemberCount+2 }
+		late := spares[slices.IndexFunc(spares[1:], sharesGroup)+1]
 		joins := s.holdPackets(isTo(late), hasKind(wire.Join.Kind), negate(isReply))
 		s.waitUntilServing(slices.DeleteFunc(slices.Clone(spares), func(m *machine) bool { return m == late })...)
 		applyToAll((*machine).restart, spares...)
