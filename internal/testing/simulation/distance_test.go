@@ -61,15 +61,15 @@ func (s *schedule) repeatOperations(
 func TestOperationsTakeTheRoundTripOfTheNearestQuorum(t *testing.T) {
 	runQueryShapes(t, func(s *schedule, names []string, getHostIndex func(string) int) {
 		caller := s.connectClient()
-		var distances [quorum.MemberCount]time.Duration
+		var distances [quorum.MemberCount]int
 		s.network.GetDistance = func(packet *network.Packet) time.Duration {
 			if hostIndex := getHostIndex(packet.Source); hostIndex >= 0 && packet.Destination == caller.Address {
-				return distances[hostIndex] * time.Millisecond
+				return time.Duration(distances[hostIndex]) * time.Millisecond
 			}
 			return 0
 		}
 		// The second placement moves a preferred member away, and a distant one closer.
-		for _, distances = range [][quorum.MemberCount]time.Duration{{1, 80, 80, 1, 30}, {1, 30, 40, 1, 80}} {
+		for _, distances = range [][quorum.MemberCount]int{{1, 80, 80, 1, 30}, {1, 30, 40, 1, 80}} {
 			s.repeatOperations(caller, coordinator.KindPut, names, 6*time.Second)
 			for roundCount, kind := range []coordinator.Kind{coordinator.KindGet, coordinator.KindPut} {
 				limit := time.Duration(roundCount+1) * 37 * time.Millisecond
