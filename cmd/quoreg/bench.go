@@ -121,7 +121,11 @@ func (c *benchRunCommand) Validate() error {
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
-	loadgen.ConfigureGarbageCollector()
+	gatewayRate := 0.0
+	if len(c.Gateways) > 0 {
+		gatewayRate = c.buildLoad(c.Records, true).Rate / float64(c.GeneratorCount)
+	}
+	loadgen.ConfigureGarbageCollector(gatewayRate)
 	credentials, err := c.loadCredentials()
 	if err != nil {
 		return err

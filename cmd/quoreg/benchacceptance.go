@@ -110,7 +110,11 @@ func (c *benchAcceptanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	loadgen.ConfigureGarbageCollector()
+	gatewayRate := 0.0
+	if c.Clients == 0 {
+		gatewayRate = config.Load.Rate / float64(max(len(c.WorkerHosts), 1))
+	}
+	loadgen.ConfigureGarbageCollector(gatewayRate)
 	result, err := acceptance.Run(ctx, config)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -136,7 +136,7 @@ type experiment struct {
 
 // Run runs job, whose scenario and system must exist.
 func Run(ctx context.Context, job Job) results.Result {
-	loadgen.ConfigureGarbageCollector()
+	loadgen.ConfigureGarbageCollector(0)
 	system, _ := FindSystem(job.System)
 	e := &experiment{
 		job: job, scenario: Scenarios[job.Scenario], system: system,
