@@ -13,7 +13,8 @@ hosts with relays, on four cores of a busy machine with Linux 7.3. The loss is 5
 | Before | 374 | 414 | 718 | 1,514 |
 | Timeout of 8 ms | 10 | 12 | 55 | 374 |
 | Timeout of 12 ms, and a standby connection | 57 | 19 | 95 | 273 |
-| Timeout of 8 ms, and a standby connection | | | | 53 to 67 in four runs |
+| Timeout of 8 ms, and a standby connection | | | | up to 67 in five runs |
+| Final | 7 | 12 | 68 | 61 |
 | Final, one group without relays | 20 | 25 | 97 | 16 |
 
 ## Loss: a socket option
@@ -37,6 +38,11 @@ its connections are in backoff, and dials a second one beside each that is.
 
 The simulator then showed calls of 101 ms, which may also explain the 273 ms above. A read whose quorum has stale members waits 100 ms for the others, which had just been cut off.
 That wait now ends when their connections are in backoff.
+
+## Cost
+
+Only overdue requests run the new code. Two runs of the main job with the final code retransmitted 505 and 521 of 4.9 million segments. Their steady p99 was 14 and 5.5 ms for reads, and 33 and 16 ms for
+writes. The first missed its targets, with batches that waited over 200 ms for an unknown reason. The second equals the runs of other builds in that hour. There was no paired run without the change.
 
 ## What remains
 

@@ -40,7 +40,10 @@ it fails P3 when all five relays are paused. Waiting is the only test, and the r
 | Memory per client | 1,574 KiB | 375 KiB |
 | Worst p99 of a second while two hosts restart | no recovery | 242 ms |
 
-These are single runs. The steps below used 400 clients on four cores of a busy machine, with 100 nodes and 800 operations/s (A) or 200 nodes and 400 (B).
+These are single runs. A later one, with the standby connections and the periodic directory exchange, had 144 early failures, no later one, 14.6 handshakes and a p99 of 120 ms in the restart.
+That exchange keeps a sixth socket open. An early call can fail up to 2 s after it began.
+
+The steps below used 400 clients on four cores of a busy machine, with 100 nodes and 800 operations/s (A) or 200 nodes and 400 (B).
 
 | Step | Load | Failed calls after 2 s | Handshakes per client for the start |
 |---|---|---|---|
