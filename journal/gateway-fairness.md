@@ -22,19 +22,22 @@ throughputs vary by a quarter between runs. "Failed" means that over 1% of the p
 | 1 of `SET`, two runs | 679 → 618, 483 → 614 | 690 → 470, 465 → 555 | 6.9/11, 9.2/14 | 6.8/9.5, 6.4/9.3 |
 | 16 of `GET` | 1,181 → 1,145 | 1,176 → 1,574 | 160/235 | 18/23 |
 | 16 of `SET` | 474 → 503 | 494 → 527 | 92/138 | 10/14 |
-| The same on the shared disk | 542 → 405 | 576 → 362 | 75/130 | 9.1/15 |
+| The same on the shared disk, three runs | 542 → 405, 466 → 395, 481 → 463 | 576 → 362, 539 → 337, 518 → 382 | 75/130, 95/142, 225/530 | 9.1/15, 11/18, 12/16 |
 | 200 of `GET` | 1,596 → 2,326 | 1,542 → 2,025 | 320/810 | 7.5/8.8 |
 | 1,000 connections with 500 `GET`s | 813 → 1,474 | 863 → 1,309 | Failed | 15/17 |
 | The same with `SET` | 341 → 561 | 417 → 604 | 215/failed | 9.0/13 |
 | 8,000 with single `GET`s | 68 → 64 | 63 → 57 | 89/106 | 18/22 |
-| 4,000 with `MGET`s of 20 | 732 → 754 | 714 → 594 | 350/960 | 130/154 beside a compilation; 11/15 to 32/41 in four runs of earlier versions |
+| 4,000 with `MGET`s of 20 | 732 → 754 | 714 → 594 | 350/960 | 37/50, and 130/154 beside a compilation; 11/15 to 32/41 in four runs of earlier versions |
 | 32 with `MGET`s of 9,999 | 1,152 → 1,220 | 995 → 1,477 | Failed | 15/19 |
-| `GET`s of 256 KiB | 3.0 → 2.4 | 3.1 → 2.1 | 15/19 | 18/26 beside a compilation; 11/15 in an earlier version |
+| `GET`s of 256 KiB | 3.0 → 2.9 | 3.1 → 2.7 | 15/19 | 7.2/9.8, and 18/26 beside a compilation |
 | `SET`s of 1 MiB | 0.21 → 0.25 | 0.21 → 0.21 | 27/38 | 11/15 |
 | 200 deep pipelines of `PING` | 4,170 → 4,319 | 4,489 → 4,057 | Failed | 8.8/11 |
 
-A gateway with a large backlog became more efficient, probably because its commands in progress now fit into the cache. Alone, the coordinator's queue still refused
-5% of the `MGET`s of 9,999 names (13% before). One run alone had 28 refused `SET`s of 1 MiB, for an unknown reason.
+A gateway with a large backlog became more efficient, probably because its commands in progress now fit into the cache. Many small requests miss the goal, presumably
+in the time before their queue counts as standing.
+
+The build after the change also had the coordinator's send window, and the one before it did not, except in the third run on the disk. Alone, 5% of the `MGET`s of
+9,999 names were refused (13% before). The send window refuses a lone load of 1 MiB `SET`s: 181 per second without leases, and 8 with them.
 
 In the main job, a build without the change ran between two with it: reads took 2.0/3.8, **2.1/4.5** and 2.5/5.0 ms, writes 9.5/13, **9.8/14** and 11/15 ms, and the
 gateways 5.5, **5.5** and 5.7 cores. A batch takes one uncontended mutex twice, and allocates nothing unless it waits.
@@ -47,7 +50,7 @@ gateways 5.5, **5.5** and 5.7 cores. A batch takes one uncontended mutex twice, 
 | Plus the bulk slice, periods of at least three iterations, and a stricter baseline | 11, 26 and 33 ms. The first lease of a burst had counted as unloaded although it waited for the others, and leases had expired during long iterations. These three were not measured separately. |
 | A large command overlaps with another only by the share of its latency that is not work | The probes' median beside `MGET`s of 9,999 names fell from 11 to 6 ms. Never overlapping halved the throughput of the model at a delay of 5 ms. |
 | A lone load may have 8 windows | One slow first sample became the baseline, and the limit grew to 300,000 names. It is now 2 windows, and probes apply to it too. |
-| A lone load may have 65,536 instead of 32,768 | No gain on the disk: 400,000 against 405,000 `SET`s per second. It was dropped, and the difference from the earlier 542,000 is unexplained. |
+| A lone load may have 65,536 instead of 32,768 | No gain on the disk: 400,000 against 405,000 `SET`s per second. It was dropped. That run's probes had 48/385 ms, possibly from a stall of the disk. |
 | A standing queue of 100 ms restricts small requests, starting from the current window | **The main job began with a backlog of 630 ms in both runs**, against none before. Presumably the cluster's slow start looked like a queue. A restriction now starts with a probe, takes the throughput from before it, and needs 1 s with a single user. Neither later run had that backlog. |
 | The window keeps its size while it is unused | A load of large `MGET`s that found a window of 55,000 gave a p99 of 48/61 ms. With the decay it was 15/19 ms. |
 | Every command that has waited for `--timeout` is refused | During an outage, that refused commands that had run before. It now requires that the lane has served others. |
