@@ -16,8 +16,8 @@ Each row is the last single run; ranges cover the runs of the last versions.
 | | 10 | 92%, 423 ms, 2 ms | 107 to 157%, 148 to 175 ms, 2 ms |
 | One client, 200 Mbit/s, 1 KiB | 2 | 60%, 1.9 s, 5 ms | 103%, 82 ms, 2 ms |
 | | 10 | 64%, 2.0 s, 194 ms | 105%, 101 ms, 2 ms |
-| 150 clients, 200 Mbit/s | 2 | 38%, 2.0 s, 140 ms | 94%, 802 ms, 1 ms |
-| | 10 | 11%, 830 ms, 2 ms | 78%, 149 ms, 1 ms |
+| 150 clients, 200 Mbit/s | 2 | 38%, 2.0 s, 140 ms | 94 to 115%, 0.8 to 1.0 s, 1 ms |
+| | 10 | 11%, 830 ms, 2 ms | 78 to 94%, 132 to 149 ms, 1 ms |
 | Gateway, CPU | 2 | 112%, 816 ms, writes fail | 122%, 1.2 s, writes fail |
 | Gateway, 200 Mbit/s | 2 | 91%, 4.9 s, 2.7 s | 116%, 4.3 s, 1.2 s |
 
@@ -51,7 +51,8 @@ to 40 MiB, but nodes did not tell the garbage collector of their cgroup's limit.
 
 - Many small clients reach the tight state only after their first timeouts, so their onset takes about 4 s.
 - With 150 clients and five nodes on one core, reads kept the core busy, stores took seconds, and almost no write succeeded: 51% goodput with the old client, and 36 to 59% with
-  the new one. Its windows had taken the draining queue for the route. Waiting for 16 round trips instead of 4 gave 79%, a third of it writes, with a p99 of 2.2 s.
+  the new one. Its windows had taken the draining queue for the route. Waiting for 16 round trips instead of 4 gave 79% in one run, but 56% without writes in the next.
+  Writes still failed 3 s after the end, with both clients. Why the stores starve is not established.
 - With 400 simulated clients, or 150 at ten times the link, that each make less than a call per second, connections time out before any reply. Nothing succeeded for over 30 s.
 - A gateway leaves its backlog unread, where the coordinator cannot refuse it.
 - F136's test pauses a gateway, which then refuses a write by R24. No window changes that.
