@@ -50,10 +50,11 @@ Five members, with 5% of the records rewritten, and as many reads as writes. Wri
 | The same, after | 9.8, 15.6 in its first second | | 403 MiB each |
 | 10 million, 100,000 writes per second, before | 8, 51 | 1.86 | 6,940 MiB |
 | The same, after | 7.2, 440 | 1.30 | 3,549 MiB |
+| The same, after, quiet | 4.7, 5.6 | 1.41 | 3,549 MiB |
 | The same with host logs and one hash tag, after, quiet | 5.5, 13.8 | 1.33 | 4,674 MiB with 25 nodes and 5 logs |
 
 
-The worst second after the change is one of eight stalls of over 100 ms in that run, whose cause is not known.
+The 440 ms are one of eight stalls of over 100 ms in that run. The quiet repetition had none and removed no file, so other users of the disk are the likely cause.
 
 An ordinary commit has no new work: segments are selected once per rotation or pass.
 

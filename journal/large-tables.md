@@ -29,14 +29,16 @@ it to themselves. The others had 3 cores for all processes, beside other users o
 |---|---|---|---|
 | `group add`, quiet | 2.9 / 4.5 | 14.8 / 15.2, worst second 26 / 62; 8.7 s | 6.4 / 7.0, worst second 20.5 / 25.5, in its first 16 s |
 | `reclaim` with host logs and one hash tag, quiet | 3.0 / 4.5 | Not measured | 3 / 7 while marking, worst second 3.1 / 9.1, in the first 21 s |
+| `reclaim` | 3.2 / 6 before, and 4.8 / 15 on a busier disk after | 24.5 / 52 while marking | 4.8 / 13, worst second 14 / 300, in the first 125 of 140 s |
+| `group add` with host logs, from 5 groups with 5 million records in all, quiet | 3.0 / 5.7 | Not measured | 9.4 / 9.6, worst second 10.6 / 11.8, in the first 8 s |
 
-The price is time: a move beside clients copies at most 100,000 records per second, and the quiet machine managed 570,000. Idle groups and groups that are short of space keep their speed.
+The price is time: a whole cycle took 140 s, against 111 s on eight cores before. A move beside clients copies at most 100,000 records per second, and the quiet machine managed 570,000. Idle groups and groups that are short of space keep their speed.
 An insert now computes the 64 bits, and an overwrite adds to a sum in a cache line that it writes anyway. In the best of eight alternating runs, a lookup took 57.5 ns before and 59.0 after, and an overwrite 89.0 and 89.5.
 
 ## What failed
 
 - **A slower move did not help on 3 cores.** Half the rate, one task, and no drops at all each left 15 to 18 ms. A trace of the operations showed why: a read of a name that has not been copied yet
-  needs a write-back, and so four phases in turn (R10), like a write. That is 1/64 of the names, but over a third of the batches. Read p99 during a move therefore follows write p99, at 2.2 times its steady value.
+  needs a write-back, and so four phases in turn (R10), like a write. That is 1/64 of the names, but over a third of the batches. Read p99 during a move therefore follows write p99, at 2.2 to 3.1 times its steady value.
   Omitting the store at a group that has confirmed the version would save about a quarter of such a read. It changes R4, and was not built.
 - **Chunks of 3 ms** cost the command 4.6 µs per record, and chunks of 10 ms 2.9, with about the same tail. They now have 5 ms.
 - **Pacing each step of a cycle.** With hash tags, the first chunk spans the empty hashes before a tag, so the next concurrent range held the whole tag. I found that by reading, and now pace each chunk.
