@@ -135,7 +135,8 @@ func (o *overloadControl) recordLateReply(replier *member, kind wire.Kind, round
 }
 
 // recordTimeout records that operation of call has reached its deadline, and reports whether an overload has held it.
-// The request of a started one is still queued, so its timeout does not open a reduced window for another.
+// The request of a started one is still queued, so its timeout does not open a reduced window for another. A short
+// deadline can pass behind any burst, so it is no evidence.
 func (o *overloadControl) recordTimeout(call *Call, operation *Operation) (isRefused bool) {
 	isRepresentative := call.getTimeout() >= o.config.Timeout/2
 	for _, window := range [...]*sendWindow{&o.windows.query, &o.windows.store} {
@@ -144,9 +145,9 @@ func (o *overloadControl) recordTimeout(call *Call, operation *Operation) (isRef
 		}
 	}
 	if operation.IsHeld {
-		isRefused = o.queuedReplyTime > call.submitTime ||
-			o.queue.getHeld(operation).hasProgressedSince(call.submitTime, o.now, o.config.Timeout)
-		if isRefused && isRepresentative {
+		isRefused = isRepresentative && (o.queuedReplyTime > call.submitTime ||
+			o.queue.getHeld(operation).hasProgressedSince(call.submitTime, o.now, o.config.Timeout))
+		if isRefused {
 			o.shedder.recordOverload(o.now)
 		}
 		return isRefused

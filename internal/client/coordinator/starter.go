@@ -132,16 +132,22 @@ func (o *overloadControl) isTooLate(t *task) bool {
 	return t.call.expiryTime-o.now < min(2*duration, t.call.getTimeout()/4) && t.call.getTimeout() >= o.config.Timeout/2
 }
 
-// refuseOldTasks refuses the calls of held that have waited for maxOverloadWait.
+// refuseOldTasks refuses the calls of held that have waited for maxOverloadWait. A call with over twice the usual
+// timeout prefers a late result to a refusal, and starts next instead.
 func (o *overloadControl) refuseOldTasks(held *heldQueue) {
 	count := 0
 	for ; count < len(held.tasks); count++ {
-		if t := &held.tasks[count]; t.hasEnded() {
+		t := &held.tasks[count]
+		if t.hasEnded() {
 			continue
 		} else if o.now-t.call.submitTime <= maxOverloadWait {
 			break
 		}
-		o.queue.refuseHeldTask(&held.tasks[count])
+		if t.call.getTimeout() > 2*o.config.Timeout {
+			held.starting = append(held.starting, *t)
+		} else {
+			o.queue.refuseHeldTask(t)
+		}
 	}
 	held.tasks = removeFirstTasks(held.tasks, count)
 }
