@@ -115,6 +115,13 @@ func (in *inbox) postEvent(event func()) {
 	in.loop.signal.Notify()
 }
 
+// hasStarted reports whether a call has started the loop, without which it runs no event.
+func (in *inbox) hasStarted() bool {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	return in.isStarted
+}
+
 // postReply copies a query or store reply for the loop's next iteration. An empty frame reports a disconnection.
 func (in *inbox) postReply(source *replySource, frame []byte) {
 	in.replyMutex.Lock()

@@ -600,6 +600,9 @@ func TestClientsAndSparesOutlastAllTheirSeeds(t *testing.T) {
 		s.writeEveryShard()
 		idle, running := s.connectClient(), s.startLoad(s.connectClient(), 500*time.Millisecond)
 		idle.Go(idle.coordinator.FollowDirectory)
+		former := s.connectClient() // It has become idle, and follows through the connections of its loop.
+		s.runOperation(former, coordinator.KindGet, s.recorder.names[0])
+		former.Go(former.coordinator.FollowDirectory)
 		var spares []*machine
 		for range quorum.MemberCount + 1 {
 			spares = append(spares, s.startUnlimitedSpareNode())
@@ -611,6 +614,7 @@ func TestClientsAndSparesOutlastAllTheirSeeds(t *testing.T) {
 		}
 		s.finishLoad(running)
 		s.requireSuccess(idle, newOperations(coordinator.KindGet, s.recorder.names))
+		s.requireSuccess(former, newOperations(coordinator.KindGet, s.recorder.names))
 	})
 }
 
