@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/pprof"
 	"time"
@@ -39,19 +40,24 @@ func (f reportFlags) AfterApply() error {
 	return nil
 }
 
-// publishReport writes result, and returns an error if a verdict fails. Without a latency limit, failed operations
-// alone leave the exit code at 0.
+// publishReport judges result, and continues as publishJudgedReport.
 func (f reportFlags) publishReport(result *report.Report) error {
 	maxP99 := report.ToMilliseconds(f.MaxP99)
 	if result.IsAcceptanceTest() {
 		maxP99 = cmp.Or(maxP99, report.LatencyLimit)
 	}
 	result.Judge(maxP99)
-	failures := []error{f.printResult(result, result.WriteText)}
+	return f.publishJudgedReport(result, result.WriteText)
+}
+
+// publishJudgedReport writes result, and returns an error if a verdict fails. Without a latency limit, failed
+// operations alone leave the exit code at 0.
+func (f reportFlags) publishJudgedReport(result *report.Report, writeText func(output io.Writer)) error {
+	failures := []error{f.printResult(result, writeText)}
 	if f.HTML != "" {
 		failures = append(failures, renameio.WriteFile(f.HTML, []byte(result.FormatHTML()), 0o644))
 	}
-	if maxP99 != 0 || result.Verdict.Err() != nil {
+	if result.MaxP99 != 0 || result.Verdict.Err() != nil {
 		failures = append(failures, result.GetFailure())
 	}
 	return errors.Join(failures...)

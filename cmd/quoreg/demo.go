@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,7 +18,13 @@ import (
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
-const demoGroupCount = 2
+const (
+	demoGroupCount = 2
+	// Each fault directly follows the write of a name with demoExpiryPrefix, which expires a fifth of the pause later,
+	// and so during that fault, but after at most maxDemoTTL.
+	demoExpiryPrefix = "online/"
+	maxDemoTTL       = 2 * time.Second
+)
 
 type demoCommand struct {
 	Records       int           `default:"50000" help:"Number of drivers. Each writes every 4 s and is read 3 times as often, so this is also the operations per second."`
@@ -59,7 +66,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
-	return c.publishReport(result)
+	return c.publishJudgedReport(result, result.WriteDemoText)
 }
 
 func (c *demoCommand) measureFaults(ctx context.Context, cluster *localcluster.Cluster) (*report.Report, error) {
@@ -86,25 +93,37 @@ func (c *demoCommand) measureFaults(ctx context.Context, cluster *localcluster.C
 	if err := generator.Preload(ctx, clients); err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(os.Stderr, "Every fault is in group %s, whose records are reported as \"affected\".\n", faultyGroup)
+	fmt.Fprintf(os.Stderr, "Every fault is in group %s. A watch follows all records.\n", faultyGroup)
 	phases := c.planPhases(groups[faultyGroup])
 	load := loadgen.NewLoad(float64(c.Records))
 	load.Warmup, load.Duration, load.Phases = 0, 0, []loadgen.Phase{{Name: phases[0].name}}
+	load.Watchers.AllCount = 1
 	load.OnSecond = func(second *report.Window) { fmt.Fprintln(os.Stderr, second.FormatProgress()) }
 	run, err := generator.Start(ctx, clients, load)
 	if err != nil {
 		return nil, err
 	}
-	err = runDemoPhases(ctx, run, phases)
+	expiries := loadgen.StartExpiryCheck(ctx, clients[0], demoExpiryPrefix,
+		func(text string) { fmt.Fprintln(os.Stderr, "--", text) })
+	defer expiries.Close()
+	nameNumber := 0
+	err = runDemoPhases(ctx, run, phases, func() {
+		for nameNumber++; !isAffected(demoExpiryPrefix + strconv.Itoa(nameNumber)); {
+			nameNumber++
+		}
+		expiries.WriteValue(ctx, demoExpiryPrefix+strconv.Itoa(nameNumber), min(c.PauseDuration/5, maxDemoTTL))
+	})
 	if err == nil {
 		err = localcluster.WaitUntilReady(ctx, cluster.Nodes...)
 	}
 	result := run.Stop()
-	if err == nil {
-		fmt.Fprintln(os.Stderr, "Reading every record back and checking the histories.")
-		result.Verdict = generator.Verify(ctx, clients)
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	fmt.Fprintln(os.Stderr, "Reading every record back and checking the histories.")
+	result.Verdict = generator.Verify(ctx, clients)
+	result.JudgeDemo(report.ToMilliseconds(c.MaxP99), expiries.Finish(ctx))
+	return result, nil
 }
 
 // planPhases kills two members other than the paused ones, so that the quorum then depends on those that missed writes.
@@ -119,10 +138,11 @@ func (c *demoCommand) planPhases(members []*localcluster.Server) []demoPhase {
 	}
 }
 
-// runDemoPhases expects run to be in the first of phases.
-func runDemoPhases(ctx context.Context, run *loadgen.Run, phases []demoPhase) error {
+// runDemoPhases expects run to be in the first of phases, and calls beforeFault before each other one.
+func runDemoPhases(ctx context.Context, run *loadgen.Run, phases []demoPhase, beforeFault func()) error {
 	for index, phase := range phases {
 		if index > 0 {
+			beforeFault()
 			fmt.Fprintf(os.Stderr, "== %s: %s\n", phase.name,
 				strings.Join(localcluster.GetAddresses(phase.nodes), ", "))
 			run.BeginPhase(phase.name)

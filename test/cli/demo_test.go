@@ -24,6 +24,21 @@ func TestDemoReportsEveryPhaseAndTheVerdict(t *testing.T) {
 	if len(result.Phases) != 5 || result.Total.GetClass("affected").CountCompletions() == 0 {
 		t.Errorf("report has %d phases, expected 5 and operations on the faulty group", len(result.Phases))
 	}
+	statuses := map[string]report.Status{}
+	for _, judgement := range result.Judgements {
+		statuses[judgement.Criterion] = judgement.Status
+	}
+	// A slow machine can miss the goal, and its watch can skip a value that lasts for 0.2 s.
+	if latency, expiry := statuses["Latency"], statuses["Expiry"]; statuses["Watch"] != report.StatusPass ||
+		(latency != report.StatusPass && latency != report.StatusMissed) ||
+		(expiry != report.StatusPass && expiry != report.StatusNotChecked) {
+		t.Errorf("verdicts = %v, expected a passed watch, and no failure of latency or expiry", result.Judgements)
+	}
+}
+
+func TestDemoFailsAboveMaxP99(t *testing.T) {
+	t.Parallel()
+	newShell(t).requireText(1, "\nLatency: FAIL", "demo", "--records=500", "--pause-duration=1s", "--max-p99=1us")
 }
 
 func TestInterruptedDemoLeavesNoProcessOrFile(t *testing.T) {

@@ -15,6 +15,8 @@ const (
 	StatusPass       Status = "PASS"
 	StatusFail       Status = "FAIL"
 	StatusNotChecked Status = "NOT CHECKED"
+	// StatusMissed is for a goal that depends on the machine, and does not fail the run.
+	StatusMissed Status = "MISSED"
 )
 
 // Judgement is the verdict on one criterion of a run.
@@ -91,18 +93,24 @@ func (r *Report) listJudgedWindows() []Window {
 	return windows
 }
 
-func (r *Report) judgeLatency() Judgement {
+// findHighestP99 returns the highest p99 of any judged window and class of records, and says where it is.
+func (r *Report) findHighestP99() (p99 Milliseconds, detail string) {
 	var worst Window
 	for _, window := range r.listJudgedWindows() {
 		if window.getWorstClassP99() >= worst.getWorstClassP99() {
 			worst = window
 		}
 	}
-	p99 := worst.getWorstClassP99()
-	detail := fmt.Sprintf("the highest p99 is %v ms, in phase %q", p99, worst.Name)
+	p99 = worst.getWorstClassP99()
+	detail = fmt.Sprintf("the highest p99 is %v ms, in phase %q", p99, worst.Name)
 	if p99.isFailed() {
 		detail = fmt.Sprintf("over 1%% of the reads or writes of phase %q failed", worst.Name)
 	}
+	return p99, detail
+}
+
+func (r *Report) judgeLatency() Judgement {
+	p99, detail := r.findHighestP99()
 	if r.MaxP99 == 0 {
 		return Judgement{"Latency", StatusNotChecked, detail + "; --max-p99 sets a limit"}
 	}

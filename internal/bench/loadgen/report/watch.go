@@ -37,7 +37,7 @@ func (w *Window) listWatchKinds() []WatchKind { return slices.Sorted(maps.Keys(w
 
 func (w *Window) formatWatchProgress() (text string) {
 	for _, kind := range w.listWatchKinds() {
-		text += fmt.Sprintf("   lag of %s %s", kind, w.Events[kind].formatQuantiles())
+		text += fmt.Sprintf("   watch lag (%s) %s", kind, w.Events[kind].formatQuantiles())
 	}
 	return text
 }
