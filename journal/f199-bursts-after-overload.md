@@ -18,3 +18,4 @@ do overload a group would then never be limited.
 is the expected failure.
 
 **Later.** The [send window](send-window.md) has replaced these limits. The expected failures of the simulator are ordinary tests now.
+The first burst is admitted once the last slow sync has ended; see the [review](test-strictness-review.md).

@@ -43,11 +43,9 @@ func TestF148PausedMemberFailsNoWriteOverALongRoundTrip(t *testing.T) {
 	})
 }
 
-const congestedDiskLatency = 3 * time.Second
-
 // startStoreCongestion slows all disks until the returned load of caller is refused.
 func (s *schedule) startStoreCongestion(caller *client) *openLoad {
-	applyToAll(func(m *machine) { m.disk.latency = congestedDiskLatency }, s.machines...)
+	applyToAll(func(m *machine) { m.disk.latency = 3 * time.Second }, s.machines...)
 	writes := []coordinator.Operation{{Kind: coordinator.KindPut, Name: "a"}, {Kind: coordinator.KindPut, Name: "b"}}
 	running := s.startOpenLoad([]*client{caller}, 50*time.Millisecond, writes)
 	s.RunFor(20 * time.Second)

@@ -30,6 +30,8 @@ type disk struct {
 	*vfstest.MemoryDisk
 	scheduler *scheduler.Scheduler
 	latency   time.Duration
+	// syncEndTime is the time by which the latency of every sync so far has passed.
+	syncEndTime time.Duration
 	// beforeChange, if set, is called before each operation that changes the disk. An error fails the operation.
 	beforeChange func(kind vfstest.OperationKind) error
 	// hasFailed reports that an operation of the current mount has failed.
@@ -88,8 +90,9 @@ func (d *disk) newHook(runtime platform.Runtime) vfstest.Hook {
 }
 
 func (d *disk) awaitSync(runtime platform.Runtime) {
-	signal := runtime.NewSignal()
-	if signal.Wait(d.scheduler.DrawJitter(d.latency)); d.isStalled {
+	signal, duration := runtime.NewSignal(), d.scheduler.DrawJitter(d.latency)
+	d.syncEndTime = max(d.syncEndTime, d.scheduler.Now()+duration)
+	if signal.Wait(duration); d.isStalled {
 		d.stalledSyncs = append(d.stalledSyncs, signal)
 		signal.Wait(platform.NoTimeout)
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,9 +9,15 @@ import (
 )
 
 func TestF214LongRouteSoonPassesTheLimitOfAnEndedCongestion(t *testing.T) {
+	for _, roundTrip := range []time.Duration{520 * time.Millisecond, 700 * time.Millisecond} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) { checkCongestionEndsOnRoute(t, roundTrip) })
+	}
+}
+
+func checkCongestionEndsOnRoute(t *testing.T, roundTrip time.Duration) {
 	runOneSeed(t, 1, func(s *schedule) {
 		caller := s.connectClient()
-		s.delayReplies(caller, 520*time.Millisecond)
+		s.delayReplies(caller, roundTrip)
 		writes := []coordinator.Operation{
 			{Kind: coordinator.KindPut, Name: "a"}, {Kind: coordinator.KindPut, Name: "b"},
 		}

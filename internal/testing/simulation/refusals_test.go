@@ -1,18 +1,23 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 )
 
-// countRefusedBursts ends a congestion of caller, and returns how many bursts of one per second then have a refusal.
+// endStoreCongestion restores the latency of the disks, and returns the time at which the last slow sync ends.
+func (s *schedule) endStoreCongestion() (syncEndTime time.Duration) {
+	for _, restored := range s.machines {
+		restored.disk.latency, syncEndTime = s.config.diskLatency, max(syncEndTime, restored.disk.syncEndTime)
+	}
+	return syncEndTime
+}
+
+// countRefusedBursts returns how many bursts of one per second have a refusal, until one has none.
 func (s *schedule) countRefusedBursts(caller *client) (burstCount int) {
-	running := s.startStoreCongestion(caller)
-	applyToAll(func(m *machine) { m.disk.latency = s.config.diskLatency }, s.machines...)
-	s.RunFor(3 * congestedDiskLatency / 2) // The last slow sync, with its jitter, ends.
-	running.interval = time.Hour
 	for s.countRefusals(caller, 1000, coordinator.Operation{Kind: coordinator.KindPut, Name: "a"}) > 0 {
 		burstCount++
 		s.RunFor(time.Second)
@@ -20,12 +25,37 @@ func (s *schedule) countRefusedBursts(caller *client) (burstCount int) {
 	return burstCount
 }
 
-func TestF199FirstBurstAfterACongestionIsAdmitted(t *testing.T) {
-	runOneSeed(t, 1, func(s *schedule) {
-		if burstCount := s.countRefusedBursts(s.connectClient()); burstCount > 0 {
-			s.t.Errorf("%d bursts had refusals, expected none", burstCount)
+// The first burst follows the first successful write, and can still wait for a slow sync.
+func TestF199BurstsSoonPassTheLimitOfAnEndedCongestion(t *testing.T) {
+	runSchedule(t, 1, func(s *schedule) {
+		caller := s.connectClient()
+		s.startStoreCongestion(caller).interval = time.Hour
+		s.endStoreCongestion()
+		for caller.coordinator.Stats().WriteCount == 0 {
+			s.countRefusals(caller, 10, coordinator.Operation{Kind: coordinator.KindPut, Name: "a"})
+			s.RunFor(100 * time.Millisecond)
+		}
+		if burstCount := s.countRefusedBursts(caller); burstCount > 1 {
+			s.t.Errorf("%d bursts had refusals, expected at most 1", burstCount)
 		}
 	})
+}
+
+func TestF199FirstBurstAfterACongestionIsAdmitted(t *testing.T) {
+	for _, keepsLoad := range []bool{false, true} {
+		t.Run(fmt.Sprint("keepsLoad=", keepsLoad), func(t *testing.T) {
+			runSchedule(t, 1, func(s *schedule) {
+				caller := s.connectClient()
+				if running := s.startStoreCongestion(caller); !keepsLoad {
+					running.interval = time.Hour
+				}
+				s.RunFor(s.endStoreCongestion() - s.Now())
+				if burstCount := s.countRefusedBursts(caller); burstCount > 0 {
+					s.t.Errorf("%d bursts had refusals, expected none", burstCount)
+				}
+			})
+		})
+	}
 }
 
 func TestF201CallsThatAreTooShortForTheRouteRefuseNoOthers(t *testing.T) {
