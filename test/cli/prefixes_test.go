@@ -12,6 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
@@ -24,12 +25,17 @@ func startPrefixCluster(t *testing.T, options localcluster.Options) (*localclust
 	return cluster, newShell(t, cluster.Seeds()...), client
 }
 
-// expectJSON repeats a command until it prints expected, because the last members store a write after it has returned.
-func (s shell) expectJSON(expected string, arguments ...string) {
+// waitForOutput repeats a command until it prints expected, because two members can store a write after its end.
+func (s shell) waitForOutput(expected string, arguments ...string) {
 	s.t.Helper()
 	testkit.WaitUntil(s.t, fmt.Sprintf("quoreg %q prints %s", arguments, expected), func() bool {
-		return s.expectExit(0, "", append(arguments, "--json")...) == expected+"\n"
+		return s.expectExit(0, "", arguments...) == expected
 	})
+}
+
+func (s shell) expectJSON(expected string, arguments ...string) {
+	s.t.Helper()
+	s.waitForOutput(expected+"\n", append(arguments, "--json")...)
 }
 
 func TestUsageDividesNamesByPrefix(t *testing.T) {
@@ -56,10 +62,10 @@ func TestUsageDividesNamesByPrefix(t *testing.T) {
 		`"omitted_count":0,"is_partial":false}`, "usage")
 	s.expectJSON(`{"prefix":"log:","name_count":1,"bytes":77,"tombstone_count":0,"prefixes":[`+
 		`{"prefix":"log:{a:b}:","name_count":1,"bytes":77}],"omitted_count":0,"is_partial":false}`, "usage", "log:")
-	s.expectOutput("NAMES  BYTES    QUOTA              PREFIX\n10     20 KiB   -                  id/{hot}/\n"+
+	s.waitForOutput("NAMES  BYTES    QUOTA              PREFIX\n10     20 KiB   -                  id/{hot}/\n"+
 		"100    7.2 KiB  14 KiB (50% used)  id/000\n\nTotal: 40010 names with 2.8 MiB, and 0 tombstones.\n"+
 		"There are too many small prefixes to rank them all.\n", "usage", "id/", "--limit=1")
-	s.expectOutput("NAMES  BYTES  QUOTA  PREFIX\n1      68 B   -      \"\\xff\\x00/a\"\n\n"+
+	s.waitForOutput("NAMES  BYTES  QUOTA  PREFIX\n1      68 B   -      \"\\xff\\x00/a\"\n\n"+
 		"Total: 1 name with 68 B, and 0 tombstones.\n", "usage", "--quoted", `"\xff\x00/"`)
 }
 
@@ -104,7 +110,10 @@ func TestQuotaRefusesWritesThroughEachInterface(t *testing.T) {
 	cluster, s, client := startPrefixCluster(t, localcluster.Options{
 		GroupCount: 2, GatewayCount: 1, GatewayFlags: []string{"--timeout=1m"},
 	})
-	s.expectOutput("", "put", "a/old", "12345")
+	testkit.WaitUntil(t, "all members hold a/old", func() bool { // Two members without it would refuse its growth.
+		testkit.RequireNoError(t, client.Put(t.Context(), "a/old", []byte("12345")))
+		return strings.Count(s.expectExit(0, "", "inspect", "a/old", "--json"), `"value_bytes":5`) == quorum.MemberCount
+	})
 	s.expectOutput("Names that begin with \"a/\" have a quota of 0 B.\n", "quota", "set", "a/", "0")
 	s.expectJSON(`{"quotas":[{"prefix":"a/","name_count":1,"bytes":74,"quota_bytes":0}]}`, "quota", "list")
 	testkit.WaitUntil(t, "all members enforce the quota", func() bool {
