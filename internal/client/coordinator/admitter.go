@@ -9,10 +9,15 @@ type admitter struct {
 	groups *groupTable
 	// expiryTime is at most the earliest deadline of calls. No deadline is checked before minExpiryTime.
 	expiryTime, minExpiryTime time.Duration
+	// refusedCount is the last value of Coordinator.refusedCount.
+	refusedCount uint64
 }
 
 // admitCalls queues the operations of calls, or refuses them.
 func (a *admitter) admitCalls(calls []*Call) {
+	if count := a.inbox.coordinator.refusedCount.Load(); count != a.refusedCount {
+		a.refusedCount, a.groups.summary.refusalEndTime = count, a.now+growthSampleDuration
+	}
 	a.groups.prefetchQueues(calls)
 	for index, call := range calls {
 		prefetchCalls(calls, index)
@@ -35,7 +40,8 @@ func (a *admitter) admitCall(call *Call) {
 		current := a.routes.getRoute(operation)
 		operation.SetPlacement(current.placement)
 		g := a.groups.getGroup(current.ownerIndex, operation.IsBulk())
-		if g.queue.queuedBytes >= a.routes.groupLimitBytes {
+		if g.queue.queuedBytes >= a.routes.groupLimitBytes && !a.mayExceedLimit(g, operation) {
+			g.queue.refusalEndTime = a.now + growthSampleDuration
 			g.queue.refuseTask(&admitted, errQueueFull)
 			continue
 		}
@@ -43,4 +49,14 @@ func (a *admitter) admitCall(call *Call) {
 		g.queue.addQueuedBytes(operation, measureQueuedBytes(operation))
 		g.overload.admitTask(&admitted)
 	}
+}
+
+// mayExceedLimit reports whether operation is admitted although the queue of g is full. A group that has stopped
+// answering gets no more of the caller's budget.
+func (a *admitter) mayExceedLimit(g *group, operation *Operation) bool {
+	replyTime := g.overload.windows.store.sampleTime
+	if operation.Kind.IsRead() {
+		replyTime = g.overload.windows.query.sampleTime
+	}
+	return a.config.HasMemoryBudget && replyTime != 0 && a.now-replyTime < maxServingSilence
 }

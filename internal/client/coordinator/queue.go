@@ -22,6 +22,8 @@ type queueSummary struct {
 	inFlightQueryCount int
 	// holding lists the groups with held tasks.
 	holding []*overloadControl
+	// refusalEndTime is taskQueue.refusalEndTime for the operations that were refused before they reached a loop.
+	refusalEndTime time.Duration
 }
 
 // taskQueue holds the tasks of one group that are in no batch, and limits those that are. The limits are per group, so
@@ -48,6 +50,8 @@ type taskQueue struct {
 	resumeTime time.Duration
 	// held has the reads (query) and the writes (store) that overloadControl has not started.
 	held perKind[heldQueue]
+	// refusalEndTime follows the last refusal at the memory limit by growthSampleDuration.
+	refusalEndTime time.Duration
 
 	readLatency, writeLatency LatencyHistogram
 }
@@ -160,8 +164,11 @@ func (q *taskQueue) getUsedBytes(kind wire.Kind) int {
 	return q.queuedBytes - q.held.query.byteCount - q.held.store.byteCount
 }
 
-// isNearlyFull reports whether the memory limit has probably refused operations since the last replies.
-func (q *taskQueue) isNearlyFull() bool { return q.queuedBytes >= q.routes.groupLimitBytes/8*7 }
+// isNearlyFull reports whether the memory limit is refusing operations that would lengthen the backlog. Without a
+// refusal, a queue of that size may belong to a fixed set of callers.
+func (q *taskQueue) isNearlyFull() bool {
+	return q.queuedBytes >= q.routes.groupLimitBytes/8*7 && q.now < max(q.refusalEndTime, q.summary.refusalEndTime)
+}
 
 // listTasks iterates over the lists of the queue.
 func (q *taskQueue) listTasks() iter.Seq[*[]task] {
