@@ -22,6 +22,7 @@ var (
 	factors       = flag.String("factors", "2,10", "offered loads, in multiples of the peak")
 	clientCount   = flag.Int("clients", 1, "Go clients, or connections to the gateway")
 	usesGateway   = flag.Bool("gateway", false, "send the load through one gateway")
+	usesPool      = flag.Bool("pool", false, "with -gateway, send each command on an idle connection, or fail it")
 	nodeCoreCount = flag.Int("node-cores", 2, "cores of the cluster, from 1 to 3")
 	groupCount    = flag.Int("groups", 1, "groups of the cluster")
 	linkMbit      = flag.Int("link-mbit", 0, "bandwidth that all connections of the nodes share; 0 is unlimited")

@@ -19,10 +19,11 @@ const maxPipelineLength = 4096
 
 var (
 	errPipelineFull = errors.New("the pipeline is full")
+	errPoolEmpty    = errors.New("the pool has no idle connection")
 	errReply        = errors.New("the gateway has replied with an error")
 )
 
-// caller is a quoreg.Client or a pipeline.
+// caller is a quoreg.Client, a pipeline or a connectionPool.
 type caller interface {
 	GetAsync(name string, done func(value []byte, err error))
 	PutAsync(name string, value []byte, done func(err error))
@@ -39,10 +40,41 @@ func connectCaller(b *testing.B, cluster *localcluster.Cluster) caller {
 	conn, err := net.Dial("tcp", cluster.Gateways[0].Address)
 	testkit.RequireNoError(b, err)
 	b.Cleanup(func() { _ = conn.Close() })
-	p := &pipeline{unsent: make(chan command, maxPipelineLength), sent: make(chan command, maxPipelineLength)}
-	go p.writeCommands(bufio.NewWriterSize(conn, 64<<10))
-	go p.readReplies(bufio.NewReaderSize(conn, 64<<10))
+	length, bufferBytes := maxPipelineLength, 64<<10
+	if *usesPool { // A pool may have thousands of connections.
+		length, bufferBytes = 1, 8<<10
+	}
+	p := &pipeline{unsent: make(chan command, length), sent: make(chan command, length)}
+	go p.writeCommands(bufio.NewWriterSize(conn, bufferBytes))
+	go p.readReplies(bufio.NewReaderSize(conn, bufferBytes))
 	return p
+}
+
+// connectionPool holds the connections without a command in progress.
+type connectionPool chan caller
+
+func (p connectionPool) GetAsync(name string, done func([]byte, error)) {
+	select {
+	case idle := <-p:
+		idle.GetAsync(name, func(value []byte, err error) {
+			p <- idle
+			done(value, err)
+		})
+	default:
+		done(nil, errPoolEmpty)
+	}
+}
+
+func (p connectionPool) PutAsync(name string, value []byte, done func(error)) {
+	select {
+	case idle := <-p:
+		idle.PutAsync(name, value, func(err error) {
+			p <- idle
+			done(err)
+		})
+	default:
+		done(errPoolEmpty)
+	}
 }
 
 // pipeline is a connection to a gateway.

@@ -62,6 +62,13 @@ func newLoad(b *testing.B, cluster *localcluster.Cluster) *load {
 	for range *clientCount {
 		l.callers = append(l.callers, connectCaller(b, cluster))
 	}
+	if *usesPool {
+		pool := make(connectionPool, len(l.callers))
+		for _, connected := range l.callers {
+			pool <- connected
+		}
+		l.callers = []caller{pool}
+	}
 	for index := range nameCount {
 		l.names, l.values = append(l.names, "name-"+strconv.Itoa(index)), append(l.values, make([]byte, *valueBytes))
 		binary.LittleEndian.PutUint16(l.values[index], uint16(index))
