@@ -61,6 +61,8 @@ func BenchmarkFairness(b *testing.B) {
 		{"LargeGet", "GET", 32, 16, 1, 256 << 10, false},
 		{"LargeMget", "MGET", 32, 1, 50, 256 << 10, false},
 		{"LargeSet", "SET", 32, 1, 1, 1 << 20, false},
+		{"ManyLargeSet", "SET", 128, 1, 1, 1 << 20, false},
+		{"DeepLargeSet", "SET", 8, 1, 1, 1 << 20, true},
 		{"Ping", "PING", 200, 5000, 0, 0, true},
 	} {
 		b.Run(load.name, func(b *testing.B) {
