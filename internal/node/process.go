@@ -22,6 +22,7 @@ type instance interface {
 	Snapshot() *replica.Snapshot
 	Status() wire.NodeStatus
 	GetStoreLatencies() histogram.Snapshot
+	HasCommitBacklog() bool
 	CheckReady() error
 	CheckLive() error
 	Drain()
@@ -140,6 +141,9 @@ func (p *Process) Status() wire.NodeStatus { return p.getInstance().Status() }
 // GetStoreLatencies is Node.GetStoreLatencies. Like the counters of the status, it starts at zero with each Node.
 func (p *Process) GetStoreLatencies() histogram.Snapshot { return p.getInstance().GetStoreLatencies() }
 
+// HasCommitBacklog is Node.HasCommitBacklog.
+func (p *Process) HasCommitBacklog() bool { return p.getInstance().HasCommitBacklog() }
+
 // CheckReady is Node.CheckReady.
 func (p *Process) CheckReady() error { return p.getInstance().CheckReady() }
 
@@ -188,6 +192,8 @@ func (c *closedNode) HandleClose(platform.Conn, error) {}
 func (c *closedNode) Snapshot() *replica.Snapshot { return c.snapshot }
 
 func (c *closedNode) Status() wire.NodeStatus { return c.status }
+
+func (c *closedNode) HasCommitBacklog() bool { return false }
 
 func (c *closedNode) GetStoreLatencies() histogram.Snapshot { return c.storeLatencies }
 

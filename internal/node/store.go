@@ -61,6 +61,9 @@ func (n *Node) handleStore(r request, body []byte) error {
 	return n.replica.Store.Commit(records, pending.callback)
 }
 
+// HasCommitBacklog is storage.Store.HasBacklog.
+func (n *Node) HasCommitBacklog() bool { return n.replica.Store.HasBacklog() }
+
 // selectMatchingRecords returns the records of store whose placement is that of p.snapshot, and notes the others.
 // Those are not stored, because they may depend on a sweep that this node has not applied (R28).
 func (p *pendingStore) selectMatchingRecords(store wire.Store) []byte {

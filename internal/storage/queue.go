@@ -71,6 +71,13 @@ type batchQueue struct {
 	awaitsCycle bool
 }
 
+// HasBacklog reports whether a new request of Commit would wait behind a full batch that is not yet being written.
+func (s *Store) HasBacklog() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.queue.batches) > 1
+}
+
 // hasCommitterWork reports whether the committer can take a batch, now or at its due time.
 func (q *batchQueue) hasCommitterWork() bool {
 	if q.cycleBatch != nil {

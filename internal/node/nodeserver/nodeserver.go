@@ -32,7 +32,8 @@ func Start(listener net.Listener, credentials *security.Credentials, config node
 		return nil, err
 	}
 	tlsConfig := credentials.ServerConfig(tls.RequireAndVerifyClientCert)
-	return &Server{opened, transport.Serve(listener, tlsConfig, opened, config.Logger)}, nil
+	handler := committerPriority{opened, config.Runtime}
+	return &Server{opened, transport.Serve(listener, tlsConfig, handler, config.Logger)}, nil
 }
 
 // Shutdown answers the accepted requests, closes the connections and releases the data directory.
