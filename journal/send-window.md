@@ -47,12 +47,32 @@ which one run cannot tell from noise. An admission compares two more fields.
 200 clients that read 1 MiB did not get a node killed on four cores in these runs, with a limit of 256 MiB and a peak of 155 MiB. The unsent output is bounded
 to 40 MiB, but nodes did not tell the garbage collector of their cgroup's limit. They do now. The kill was not reproduced, so that fix is unconfirmed.
 
+## Stores that starve
+
+With 150 clients and five nodes on one core, almost no write succeeded, with the old client or the new one, even 3 s after the overload. The cause was in the node. Its commit queue
+stayed at its limit of 16 batches. The committer waits for each write in Go's poller, and then behind every connection that is ready. In that time those add far more than the one batch of
+2 MiB that it takes. Queries need no commit, so they kept succeeding and kept the processor busy.
+
+| Twice the peak, each cell one run | Goodput | Writes among it | Failed in the second and third second after the end |
+|---|---|---|---|
+| Before | 36, 45% | 2, 0% | 43, 52% |
+| A connection that has sent a store waits up to 100 ms while two batches are queued | 76, 95% | 39, 40% | 0, 0% |
+| It waits only while the processor is busy (kept) | 84, 70% | 41, 37% | 0, 0% |
+| That on two cores | 93, 104% | 36, 37% | 0, 0% |
+
+The second design would delay queries behind a slow disk. The third first yields, and then sleeps for 1 ms at a time while those sleeps end late. A relay's frames never wait.
+
+## Deadlines that are no evidence
+
+The first run of all checks found two wrong refusals. A large Put with a deadline of 200 ms, which waited behind a burst, got `ErrOverloaded` without its context's error. And in one
+simulator seed, a call with a timeout of 30 s was refused after 30 ms, just after a lossy network had healed. The first is a timeout again, and the second starts next.
+1,500 further seeds then passed.
+
 ## What remains
 
 - Many small clients reach the tight state only after their first timeouts, so their onset takes about 4 s.
-- With 150 clients and five nodes on one core, reads kept the core busy, stores took seconds, and almost no write succeeded: 51% goodput with the old client, and 36 to 59% with
-  the new one. Its windows had taken the draining queue for the route. Waiting for 16 round trips instead of 4 gave 79% in one run, but 56% without writes in the next.
-  Writes still failed 3 s after the end, with both clients. Why the stores starve is not established.
+- With 150 clients on a saturated processor, the admitted operations keep a p99 of 1.8 to 2 s, also after 15 s. Each client judges a queue that it barely affects. A delay
+  that the nodes report would let all of them tighten together, and was not built.
 - With 400 simulated clients, or 150 at ten times the link, that each make less than a call per second, connections time out before any reply. Nothing succeeded for over 30 s.
 - A gateway leaves its backlog unread, where the coordinator cannot refuse it.
 - F136's test pauses a gateway, which then refuses a write by R24. No window changes that.
