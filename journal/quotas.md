@@ -51,6 +51,23 @@ unknown for 300 ms every 5 s. They now retry in the background.
 
 Release 0.4.0 rejects a directory with an unknown kind of register, so a quota has the key of a member of a group that does not exist.
 
+### Independent test
+
+A model that had not written the code tested quotas on real processes, and found two gaps.
+
+The aggregator kept only the latest report of each group. A member that had been paused during the writes then lowered its group's sum, and the other groups
+accepted writes until its repair had ended. The aggregator now takes the median of a group's members. The highest report would let a member that has missed deletions stop the prefix
+everywhere. With three groups, a quota of 40 MB, and one writer that continues for 8 s after the hosts resume:
+
+| Paused hosts | Excess with the latest report | With the median |
+|---|---|---|
+| One, three runs | 13%, 34%, 1.3% | 1.2 to 1.4% |
+| Two, one run | 14% | 1.3% |
+
+Tombstones count toward no quota. A prefix at 0% of its quota wrote and deleted distinct names of 200 bytes, filled a group of 16 MiB in about 3 s, and new names of another
+prefix were refused. Deletes of absent names did the same under a quota of 0. This is documented and not changed: counting tombstones would keep a prefix at its quota for up to
+10 minutes after `delete --prefix`, and bounding them would mean refusing deletes.
+
 ## Cost
 
 Without a quota, a store tests the length of one slice, and a commit takes two uncontended mutexes. Three alternating runs of the benchmarks of

@@ -58,7 +58,11 @@ func writesToPrefix(body []byte, prefixes *prefix.Set) bool {
 }
 
 func (n *Node) handleReportQuotas(call controlCall[wire.QuotaReport, wire.QuotaReport]) error {
-	return call.respond(n.quotas.Exchange(call.message, n.config.Runtime.Now()), nil)
+	others, err := n.quotas.Exchange(call.message, n.config.Runtime.Now())
+	if err != nil {
+		return err
+	}
+	return call.respond(others, nil)
 }
 
 func (n *Node) handleRefreshQuotas(call controlCall[wire.Empty, wire.Empty]) error {

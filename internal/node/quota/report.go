@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,10 +15,10 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// Aggregator sums the latest reports of the groups. Any node can act as one, because all reports are repeated.
+// Aggregator sums the recent reports of the groups. Any node can act as one, because all reports are repeated.
 type Aggregator struct {
 	mutex   sync.Mutex
-	byGroup map[directory.GroupID]receivedReport
+	byGroup map[directory.GroupID]*groupReports
 }
 
 type receivedReport struct {
@@ -25,27 +26,61 @@ type receivedReport struct {
 	time time.Duration
 }
 
+type groupReports struct {
+	byMember [quorum.MemberCount]receivedReport
+	// median is the latest report, with the median bytes of the members that own as many shards. A member that has missed
+	// writes or deletions thus changes no total. Its ShardCount is 0 until a quorum has reported.
+	median receivedReport
+}
+
+func (r *receivedReport) hasPrefixesOf(other wire.QuotaReport) bool {
+	return r.Digest == other.Digest && len(r.Bytes) == len(other.Bytes)
+}
+
+func (g *groupReports) addReport(latest receivedReport, lifetime time.Duration) {
+	g.byMember[latest.MemberIndex], g.median = latest, latest
+	recent := slices.DeleteFunc(slices.Clone(g.byMember[:]), func(other receivedReport) bool {
+		return latest.time-other.time > lifetime || !other.hasPrefixesOf(latest.QuotaReport)
+	})
+	if len(recent) < quorum.Size {
+		g.median.ShardCount = 0
+	}
+	recent = slices.DeleteFunc(recent, func(other receivedReport) bool { return other.ShardCount != latest.ShardCount })
+	g.median.Bytes = make([]int64, len(latest.Bytes))
+	for index := range latest.Bytes {
+		slices.SortFunc(recent, func(a, b receivedReport) int { return cmp.Compare(a.Bytes[index], b.Bytes[index]) })
+		g.median.Bytes[index] = recent[len(recent)/2].Bytes[index]
+	}
+}
+
 // Exchange keeps report, and returns the sum of the recent reports of the other groups for the same prefixes.
-func (a *Aggregator) Exchange(report wire.QuotaReport, now time.Duration) (others wire.QuotaReport) {
+func (a *Aggregator) Exchange(report wire.QuotaReport, now time.Duration) (others wire.QuotaReport, _ error) {
+	if report.MemberIndex < 0 || report.MemberIndex >= quorum.MemberCount {
+		return others, fmt.Errorf("%w: quota report with member index %d", wire.ErrMalformed, report.MemberIndex)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.byGroup == nil {
-		a.byGroup = make(map[directory.GroupID]receivedReport)
+		a.byGroup = make(map[directory.GroupID]*groupReports)
 	}
-	a.byGroup[report.Group], others.Bytes = receivedReport{report, now}, make([]int64, len(report.Bytes))
+	if a.byGroup[report.Group] == nil {
+		a.byGroup[report.Group] = new(groupReports)
+	}
 	lifetime := reportLifetimeFactor * computeReportInterval(len(a.byGroup))
-	for group, other := range a.byGroup {
-		switch {
+	a.byGroup[report.Group].addReport(receivedReport{report, now}, lifetime)
+	others.Bytes = make([]int64, len(report.Bytes))
+	for group, reports := range a.byGroup {
+		switch other := &reports.median; {
 		case now-other.time > lifetime:
 			delete(a.byGroup, group)
-		case group != report.Group && other.Digest == report.Digest && len(other.Bytes) == len(report.Bytes):
+		case group != report.Group && other.hasPrefixesOf(report):
 			others.ShardCount += other.ShardCount
 			for index, byteCount := range other.Bytes {
 				others.Bytes[index] += byteCount
 			}
 		}
 	}
-	return others
+	return others, nil
 }
 
 // Refresh calls done once the quotas in the directory are counted, and a report that began after this call has ended.
@@ -117,6 +152,7 @@ func (r *reporter) sendReport() error {
 		return nil
 	}
 	report.Group, report.ShardCount = current.Target.Group, len(current.Directory.ListOwnedShards(current.Target.Group))
+	report.MemberIndex = current.Target.MemberIndex
 	others := wire.QuotaReport{Bytes: make([]int64, len(report.Bytes))}
 	if len(current.Directory.ListLiveGroups()) > 1 {
 		var err error

@@ -47,7 +47,8 @@ type MeasureReply struct {
 
 // QuotaReport is the usage of the quotas in the shards of one group, or in a reply in those of all others.
 type QuotaReport struct {
-	Group directory.GroupID `json:"group,omitzero"`
+	Group       directory.GroupID `json:"group,omitzero"`
+	MemberIndex int               `json:"member_index,omitzero"`
 	// Digest identifies the list of prefixes, in whose order Bytes is.
 	Digest     uint64  `json:"digest,omitzero"`
 	ShardCount int     `json:"shard_count"`

@@ -173,6 +173,28 @@ func TestR36PausedAggregatorKeepsTheMargin(t *testing.T) {
 	})
 }
 
+func TestR36MemberThatMissedWritesReopensNoQuota(t *testing.T) {
+	for name, memberIndex := range map[string]int{"aggregator": 0, "other member": quorum.MemberCount - 1} {
+		t.Run(name, func(t *testing.T) {
+			runQuotaSchedule(t, newTestConfig(), 3, func(s *schedule, writer *client) {
+				var lagging []*machine
+				for _, group := range s.versions.merged.ListLiveGroups() {
+					lagging = append(lagging, s.listMembers(s.versions.merged, group)[memberIndex])
+				}
+				applyToAll(func(m *machine) { m.host.Pause() }, lagging...)
+				s.RunFor(10 * time.Second)
+				s.fillQuota(writer, testQuotaPrefix+"%d", testQuotaBytes)
+				s.RunFor(quotaSettleDuration)
+				s.holdTransferRequests(lagging...) // The repair of a large table takes that long.
+				applyToAll(func(m *machine) { m.host.Resume() }, lagging...)
+				for endTime := s.Now() + quotaSettleDuration; s.Now() < endTime && !t.Failed(); {
+					s.expectQuotaResult(register.ErrQuotaExceeded, writer)
+				}
+			})
+		})
+	}
+}
+
 func TestR36CommandsTakeEffectBeforeTheyReturn(t *testing.T) {
 	runQuotaSchedule(t, newTestConfig(), 3, func(s *schedule, writer *client) {
 		s.putNames(writer, testQuotaPrefix+"old/", 30, fillValueBytes)
