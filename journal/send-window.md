@@ -68,6 +68,15 @@ The first run of all checks found two wrong refusals. A large Put with a deadlin
 simulator seed, a call with a timeout of 30 s was refused after 30 ms, just after a lossy network had healed. The first is a timeout again, and the second starts next.
 1,500 further seeds then passed.
 
+## A slow disk is no queue
+
+One run of the demo refused every write for 8.5 s, while the few stores that were sent took about 0.7 s. An open loop's use of the window grows with the latency, which looked like a growing load. The window
+then shrank to one call, although a commit takes as long for one store as for thousands. The simulator repeated it with disks that slow down to 200 to 350 ms per write: over half of the calls failed, where the default window
+fails none. A link or a processor delays queries too, and a disk does not, so that now decides whether the window of stores may leave its default. Applying the same test to a window that is already reduced failed: one prompt
+query on a saturated link restored it, and goodput fell to a third.
+
+An independent tester, a model, also found that refusals for overload continued through a later outage. Held calls now prolong them only while a quorum answers.
+
 ## What remains
 
 - Many small clients reach the tight state only after their first timeouts, so their onset takes about 4 s.

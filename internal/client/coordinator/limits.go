@@ -53,6 +53,8 @@ const (
 	storeDelayTolerance = 30 * time.Millisecond
 	// samplePeriodDuration separates two changes of a window.
 	samplePeriodDuration = 25 * time.Millisecond
+	// A queue on a link or a processor delays a store by at most sharedQueueFactor times as much as a query.
+	sharedQueueFactor = 8
 	// idleGrowthFactor multiplies a reduced window with each round trip that meets no queue.
 	idleGrowthFactor = 4
 	// A window is reduced once minRiseCount successive rises have added minQueueDelay to its round trip.

@@ -64,6 +64,14 @@ func (o *overloadControl) hasQueue() bool {
 	return o.isReduced() && o.now-o.queuedReplyTime < 2*DefaultTimeout
 }
 
+// isDiskSlow reports whether stores take roundTrip, within their timeout, for a reason that does not delay queries. All
+// waiting stores share one commit, so a reduced window would refuse writes without making the others faster.
+func (o *overloadControl) isDiskSlow(roundTrip time.Duration) bool {
+	query, maxQueryDelay := &o.windows.query, (roundTrip-o.windows.store.baseline)/sharedQueueFactor
+	return roundTrip < o.config.Timeout*3/4 && query.roundTrip-query.baseline < maxQueryDelay &&
+		!o.isQuorumBehind(wire.KindQuery, query.baseline+maxQueryDelay)
+}
+
 // getHedgeDelay returns the time after which a query is hedged, given that other members have answered it after
 // roundTrip and that it would otherwise be usualDelay. Behind a queue, most hedges would only lengthen that queue.
 func (o *overloadControl) getHedgeDelay(roundTrip, usualDelay time.Duration) time.Duration {
@@ -105,7 +113,11 @@ func (o *overloadControl) recordQuorum(kind wire.Kind, roundTrip time.Duration, 
 	if kind == wire.KindQuery {
 		growingBytes += o.queue.held.query.getGrowingBytes()
 	}
+	wasReduced := window.isReduced()
 	window.endPeriod(o.now, max(o.config.Timeout, DefaultTimeout), o.queue.getUsedBytes(kind), growingBytes)
+	if kind == wire.KindStore && !wasReduced && window.isReduced() && o.isDiskSlow(window.roundTrip) {
+		window.restore()
+	}
 	if window.isReduced() && window.roundTrip > window.computeTarget() {
 		o.queuedReplyTime = o.now
 		o.shedder.prolongOverload(o.now)

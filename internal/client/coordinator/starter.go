@@ -155,7 +155,9 @@ func (o *overloadControl) refuseOldTasks(held *heldQueue) {
 // awaitWindows probes for the pauses that hold calls, and returns the time at which it has to be called again.
 func (o *overloadControl) awaitWindows() (wakeTime time.Duration) {
 	wakeTime = o.now + growthSampleDuration
-	o.shedder.prolongOverload(o.now)
+	if !o.members.hasOutage() {
+		o.shedder.prolongOverload(o.now)
+	}
 	if o.queue.isBulk && o.isOpen(wire.KindQuery) && !o.queue.isAtLimit(abd.PhaseQuery) &&
 		len(o.queue.waiting[abd.PhaseQuery]) > 0 {
 		wakeTime = o.now + minHedgeDelay
