@@ -101,3 +101,9 @@ variant, at half the packets too. In a pause, a pipeline of writes twice needs 9
 
 I kept only *three*, for flushes to over 64 connections, so that a light load keeps its redundancy. That condition did not run on these machines. *Three* takes five lines, removes 55% of the reply bytes, and is the only one that shortens writes. The other three cost a write 10 to 20 ms for about 3 ms of a read and 2 to 4 cores. Their one run without a failed
 operation is too little evidence among this noise.
+
+## 1,000 nodes on one machine
+
+Three runs each of 3c4ecee and b2dec9a on 32 cores of an EPYC, alternately. With under 0.3 stolen cores, both completed the whole load without a failure, on 25 to 26 cores with the generator. The gateways were saturated,
+and started with a backlog: steady read medians were 0.7 to 1.2 s, and write medians 86 to 99 ms. The two first runs, with 0.4 and 2.6 stolen cores, dropped 5% and 38% of the operations. Reads of 500 names were no cliff: with 200 nodes they
+had 3.2 / 7 ms, against 4.2 / 10 for 20 names, on one core less in the gateways.

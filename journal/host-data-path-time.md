@@ -184,6 +184,18 @@ The disk takes 11,900 writes and 401 MB per second, and is 59% busy. The median 
 - **Restarts.** Two runs of the seven faults failed no operation. Write p99 was 20 and 18 ms after `kill`, 30 and 25 after `empty`, 31 and 30 during `roll`, and 11 and 30 after it. In those
   phases the nodes take 2.5 more cores, and `background-work.md` has their profile. The ratio to the steady p99 exceeds 1.25 in eight phases of the second run.
 - **Single stalls.** Two of the six runs above had one, in which the gateways' own stages were slow too, and no disk queue was seen in the one that was monitored. The generator's
-  garbage collection is a suspect; this was not traced.
+  garbage collection is a suspect; this was not traced. [Later traces](#two-causes-of-single-stalls) found two causes.
 - **The shared volume.** In the first of the two long runs, all writes stopped for 1.5 s in the steady phase, while reads continued, so its p99 was 1,460 ms. The deletion of a finished run stops the disk
   for that long with discards, and another job had just ended, but the disk was not monitored then.
+
+## Two causes of single stalls
+
+One steady run of 40 s had a trace of every process's garbage collector and 250 samples per second of every CPU. Two of its seconds had a write p99 above 20 ms.
+
+| Second | Write p99 | What ran |
+|---|---|---|
+| 40 | 34 | A collection in the generator, which took 27 ms and 660 ms of CPU time. Two traces of the fault `lose` show the same. |
+| 14 | 53 | No collection. For about 20 ms, a quarter of all samples were of threads that armed a timer with interrupts disabled, and one CPU took no sample for 23 ms. No time was counted as stolen. I take that for the hypervisor. |
+
+The gateways collected ten times in that run, for 8 to 18 ms each, and the nodes and relays for 1 to 8 ms. None of those showed in a second's p99. A generator without Go clients now lets 2 GiB of garbage
+accumulate at the full load, which is about two minutes. That changes the measurement and not the product, and applies to any server that it measures.
