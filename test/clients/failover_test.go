@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -60,8 +61,15 @@ func (c *dispatchedCity) runDispatcher(trips string) string {
 	return runProgram(c.t, trips, c.getArguments(c.address)...)
 }
 
+// storeValue repeats its write, which a gateway refuses if a busy machine has delayed it.
+func (c *dispatchedCity) storeValue(suffix, value string) {
+	testkit.WaitUntil(c.t, suffix+" is stored", func() bool {
+		return c.client.RunCommand("SET", c.formatName(suffix), value) == resp.OK
+	})
+}
+
 func (c *dispatchedCity) reportPosition(driver int, latitude float64, completedSequence int) {
-	c.client.RunCommand("SET", c.formatName(fmt.Sprint(driver, "/position")), fmt.Sprintf(
+	c.storeValue(fmt.Sprint(driver, "/position"), fmt.Sprintf(
 		`{"latitude": %v, "longitude": 25, "reported_at": %d, "completed_sequence": %d}`,
 		latitude, time.Now().Unix(), completedSequence))
 }
@@ -113,7 +121,7 @@ func TestPausedDispatcherChangesNoAssignmentOfItsSuccessor(t *testing.T) {
 // has assigned that trip and another. It returns false if the dispatcher has fewer steps.
 func (c *dispatchedCity) checkPauseAt(pausedStep int32) bool {
 	t, epoch := c.t, fmt.Sprint(time.Now().Add(-time.Second).UnixMicro())
-	c.client.RunCommand("SET", c.formatName("0/intent/"+epoch+"/crashed"),
+	c.storeValue("0/intent/"+epoch+"/crashed",
 		`{"driver": 0, "assignment": {"trip": "trip-0", "sequence": 1, "timestamp": `+epoch+"}}")
 	c.reportPosition(0, 61, 1)
 	c.reportPosition(1, 60.2, 0)
@@ -162,7 +170,7 @@ func TestDispatcherYieldsToAnotherOfTheSameEpoch(t *testing.T) {
 	runForEachDispatcher(t, func(t *testing.T, newCity func() *dispatchedCity) {
 		c, epoch := newCity(), time.Now().Add(50*time.Second).UnixMicro()
 		c.client.RunCommand(setAtCommand, c.formatName("0/epoch"), fmt.Sprint(epoch), fmt.Sprint(epoch))
-		c.client.RunCommand("SET", c.formatName(fmt.Sprint("0/intent/", epoch+1, "/other")), "")
+		c.storeValue(fmt.Sprint("0/intent/", epoch+1, "/other"), "")
 		command := newCommand(t, c.getArguments(c.address)...)
 		command.Stderr = nil
 		output, err := command.CombinedOutput()
