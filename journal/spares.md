@@ -86,8 +86,9 @@ Reading the code found two more faults: a panic if two nodes of one spare copied
 A model that had not written the code ran about 50 scenarios on real processes, on loopback and tmpfs, with groups of up to 400,000 records. In most, six writers checked every
 read against their acknowledged writes, and all names at the end. Restoring old copies of all disks made that check fail, as it should. The scenarios killed, paused, restarted and
 rolled back the spare at each step, returned the dead host, and ran `replace`, `group add` and `group recover` beside it. None lost a write or erased a disk that had served.
-Partitions and power loss were not tested. Three results follow from the design:
+The only partitions blocked the inbound packets of one host, and power loss was not tested. Four results follow from the design:
 
+- A host that accepts no packets on its ports, but still calls its peers, is not replaced. Its groups stayed at four members for the 22 s of the block, with the reason `not_due`.
 - A host that returns between two joins keeps some members, and the spare takes the others. The spare then has too few nodes for the next host.
 - A spare discards its copy when the group loses its quorum, so `group recover` cannot use those records.
 - `group add` and a spare that compete for the same nodes can each get some. The command then removes its incomplete group, and names the directories to delete.
