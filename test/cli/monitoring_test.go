@@ -91,9 +91,9 @@ func TestMetricsFollowTheClusterAndMatchTheirUsers(t *testing.T) {
 	}
 
 	maps.Copy(samples, scrapeMetrics(t, startStorageHost(newShell(t), "host", "zone", 1).monitor))
-	documented := findMetricNames(t, "docs/monitoring.md")
-	for _, name := range slices.Concat(documented, findMetricNames(t, "deploy/prometheus/alerts.yml"),
-		findMetricNames(t, "deploy/grafana/dashboard.json")) {
+	documented := findMetricNames(t, "docs/internals/metrics.md")
+	for _, name := range slices.Concat(documented, findMetricNames(t, "docs/monitoring.md"),
+		findMetricNames(t, "deploy/prometheus/alerts.yml"), findMetricNames(t, "deploy/grafana/dashboard.json")) {
 		if _, exists := samples[name]; !exists && samples[name+"_count"] == 0 {
 			t.Errorf("the manual, the alerts or the dashboard refer to %s, which no process exports", name)
 		}
@@ -103,7 +103,7 @@ func TestMetricsFollowTheClusterAndMatchTheirUsers(t *testing.T) {
 			return strings.HasPrefix(series, name)
 		})
 		if strings.Contains(series, "private") || strings.HasPrefix(series, "quoreg_") && !isDocumented {
-			t.Errorf("series %s exposes data or is missing from docs/monitoring.md", series)
+			t.Errorf("series %s exposes data or is missing from docs/internals/metrics.md", series)
 		}
 	}
 
