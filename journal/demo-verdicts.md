@@ -23,5 +23,6 @@ the watch lacks after 30 s is one.
 Six runs with the default flags, on four cores of a machine with a load average of about 45 and one shared disk. The highest p99 was 168 ms, failed,
 148, 330, 53 and 16.2 ms. The README shows the last. The slow phase differed each time. One run before the change had 79 ms. The watch added about 2 s to 78 s of CPU time.
 
-In the second run, write latency rose to 700 ms within 2 s, and the client then refused all writes as overloaded for 8.5 s. The disk was not measured.
+In the second run, write latency rose to 700 ms within 2 s, and the client then refused all writes as overloaded for 8.5 s. The simulator reproduced that
+with slow disks, and [the send window](send-window.md) no longer takes them for an overload.
 No run had a wrong answer. An expiry reached the watch after 0.02 to 3.2 s, the latter when its first member was down.
