@@ -260,6 +260,10 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 	if c.compactor.needsSelection(&c.usage, c.isRemovingDamage) {
 		c.compactor.selectPass(store.table, &c.usage, c.isRemovingDamage, c.allowsGaps(addedBytes > 0))
 	}
+	if !c.reserveGapStep(len(current.buffer)) {
+		// The reserve is for the oldest segment, with which compaction has to continue after a drop, and may after a start.
+		c.compactor.selectPass(store.table, &c.usage, c.isRemovingDamage, false)
+	}
 	c.compactor.addDebt(addedBytes, &c.usage, c.isRemovingDamage)
 	if c.lacksCompactionSpace(0) {
 		c.compactor.narrowPass()
@@ -293,7 +297,13 @@ func (c *committer) releaseSegments(compacted []*segment, hasRequests bool) {
 	}
 	store := c.store
 	isUrgent := compacted[0].isUntrusted || c.usage.isOversized(compacted[0].fileBytes)
+	full := c.compactor.full
+	leavesGap := len(full) > 0 && full[0].ordinal < compacted[len(compacted)-1].ordinal
 	store.updateState(func() {
+		if leavesGap {
+			store.usage.pendingGapBytes += sumFileBytes(compacted)
+			c.usage.pendingGapBytes = store.usage.pendingGapBytes
+		}
 		store.compacted = append(store.compacted, compacted...)
 		store.usage.writtenBytes = c.computeWrittenBytes()
 	})

@@ -116,6 +116,15 @@ func (c *compactor) startPass(selected []*segment) {
 	}
 }
 
+// computeGapStepBytes returns a bound on the copies of one step if the current pass leaves a gap, and otherwise 0.
+func (c *compactor) computeGapStepBytes(usage *usage) int {
+	lastIndex := len(c.selected) - 1
+	if lastIndex < 0 || c.selected[lastIndex] == c.full[lastIndex] {
+		return 0
+	}
+	return int(min(sumLiveBytes(c.selected)*5/4, bulkSliceBytes+usage.largestRecordBytes))
+}
+
 // narrowPass reduces the current pass to its oldest segment, which then needs only the space for its own copies.
 func (c *compactor) narrowPass() {
 	if len(c.selected) > 1 {

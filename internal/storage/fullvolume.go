@@ -47,13 +47,17 @@ func (c *committer) lacksCompactionSpace(batchBytes int) bool {
 	return unusedBytes < c.usage.computeCompactionReserveBytes()+c.usage.computeEvacuationBytes(0)
 }
 
-// waitForSpareFiles waits while the maintainer allocates the space that a batch of batchBytes lacks. It reports false
-// if the volume is too full for that.
+// waitForSpareFiles waits while the maintainer allocates or frees the space that a batch of batchBytes lacks. It reports
+// false if the volume is too full for that.
 func (c *committer) waitForSpareFiles(batchBytes int) (hasSpace bool) {
 	store := c.store
 	store.waitUntil(func() bool {
 		store.usage.writtenBytes = c.computeWrittenBytes() + int64(vfs.RoundUpToBlock(batchBytes))
 		c.usage = store.usage
+		if gapBytes := int(c.usage.pendingGapBytes); gapBytes > 0 && c.lacksCompactionSpace(batchBytes+gapBytes) {
+			store.maintainer.signal.Notify()
+			return store.Err() != nil
+		}
 		if !c.usage.needsSpareFile() {
 			return true
 		}
@@ -61,6 +65,17 @@ func (c *committer) waitForSpareFiles(batchBytes int) (hasSpace bool) {
 		return (!c.lacksCompactionSpace(batchBytes) && c.usage.canCopyRecords(batchBytes)) || store.Err() != nil
 	})
 	return !c.usage.isVolumeFull || !c.lacksCompactionSpace(batchBytes)
+}
+
+// reserveGapStep reports whether a step of the current pass fits beside a batch of batchBytes and the reserve, or need
+// not because that pass leaves no gap or copies nothing. It may wait for a spare file.
+func (c *committer) reserveGapStep(batchBytes int) bool {
+	stepBytes := c.compactor.computeGapStepBytes(&c.usage)
+	if stepBytes == 0 || !c.lacksCompactionSpace(batchBytes+stepBytes+int(c.usage.pendingGapBytes)) {
+		return true
+	}
+	c.waitForSpareFiles(batchBytes + stepBytes)
+	return !c.lacksCompactionSpace(batchBytes + stepBytes)
 }
 
 // admitsGrowth reports whether records may add data. A store without a segment can only wait for one.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -539,6 +540,28 @@ func TestLoggedRecordsFitInTheSegmentsOfAFullVolume(t *testing.T) {
 					node.store.Start()
 					node.requireSuccess(node.commitWithTimeout(node.makeRecord("name/0", 0, 4000)))
 				})
+			}
+		})
+	}
+}
+
+// A start does not know which segments were being compacted. After a drop, it has to begin with the oldest one.
+func TestRestartDuringCompactionOfAFullVolumeBlocksNoOverwrite(t *testing.T) {
+	for recordCount := 300; recordCount < 500 && !t.Failed(); recordCount += 25 {
+		runOnHost(t, 1, func(host *testHost) {
+			node := host.nodes[0]
+			node.fillVolumeAfter(recordCount)
+			for index := range 400 {
+				if index%20 == 0 {
+					host.losePower()
+					host.stopRelay()
+					node.requireSuccess(node.open())
+					if index%100 == 80 {
+						node.store.Table().DropRange(register.HashRange{Last: math.MaxUint64}, 1)
+					}
+					node.store.Start()
+				}
+				node.requireSuccess(node.commitWithTimeout(node.makeRecord(fmt.Sprint("name/", index%10), 0, 4000)))
 			}
 		})
 	}

@@ -212,7 +212,10 @@ func (m *maintainer) publishSegments(segmentBytes int64) error {
 	if err := m.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	store.updateState(func() { store.hasDamagedSegments = len(m.listed) > 0 && m.listed[0].isUntrusted })
+	store.updateState(func() {
+		store.hasDamagedSegments = len(m.listed) > 0 && m.listed[0].isUntrusted
+		store.usage.pendingGapBytes = min(store.usage.pendingGapBytes, sumFileBytes(store.compacted))
+	})
 	return m.measureDisk()
 }
 

@@ -22,7 +22,7 @@ func (c *compactor) needsSelection(usage *usage, isRemovingDamage bool) bool {
 		c.fullBytes >= usage.compactionThresholdBytes() || c.hasCleanup(usage, isRemovingDamage))
 }
 
-// selectPass starts a pass if one is due.
+// selectPass starts a pass if one is due, in place of the current one.
 func (c *compactor) selectPass(source *table.Table, usage *usage, isRemovingDamage, allowsGaps bool) {
 	for _, full := range c.full {
 		full.liveBytes = source.EstimateGenerationBytes(full.tableGeneration)
@@ -33,14 +33,16 @@ func (c *compactor) selectPass(source *table.Table, usage *usage, isRemovingDama
 	}
 	maxBytes := min(max(excessBytes, usage.computeScanBytes()), c.fullBytes/maxPassFraction)
 	selected := takeSegments(c.full, maxBytes)
-	c.isOverduePass = false
-	switch {
+	c.selected, c.isOverduePass = nil, false
+	switch dead := c.selectDead(allowsGaps); {
 	case excessBytes < 0:
 		if nearlyDead := c.selectNearlyDead(usage, allowsGaps); len(nearlyDead) > 0 || !c.isOldestOverdue(usage) {
 			selected = nearlyDead
 		} else {
 			c.isOverduePass = true
 		}
+	case len(dead) > 0: // They need no space, and after a start they may hold the reserve.
+		selected = dead
 	case allowsGaps && !c.mustCompactOldest(isRemovingDamage) && !usage.isOversized(c.full[0].preparedBytes) &&
 		!c.isOldestOverdue(usage):
 		// The oldest segments leave no gap, so they are preferred unless others are clearly cheaper.
@@ -83,6 +85,11 @@ func (c *compactor) selectNearlyDead(usage *usage, allowsGaps bool) []*segment {
 	if len(nearlyDead) > 0 && (nearlyDead[0] == c.full[0] || sumFileBytes(nearlyDead) >= usage.computeScanBytes()) {
 		return nearlyDead
 	}
+	return c.selectDead(allowsGaps)
+}
+
+// selectDead returns the segments that may leave without a copy.
+func (c *compactor) selectDead(allowsGaps bool) []*segment {
 	return c.selectRemovable(allowsGaps, func(full *segment) bool { return full.liveBytes == 0 })
 }
 
@@ -125,10 +132,13 @@ func takeSegments(segments []*segment, maxBytes int64) (taken []*segment) {
 	return taken
 }
 
-func computeLivePercent(segments ...*segment) float64 {
-	var liveBytes int64
+func sumLiveBytes(segments []*segment) (liveBytes int64) {
 	for _, counted := range segments {
 		liveBytes += counted.liveBytes
 	}
-	return 100 * float64(liveBytes) / float64(max(sumFileBytes(segments), 1))
+	return liveBytes
+}
+
+func computeLivePercent(segments ...*segment) float64 {
+	return 100 * float64(sumLiveBytes(segments)) / float64(max(sumFileBytes(segments), 1))
 }

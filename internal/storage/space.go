@@ -32,6 +32,9 @@ type usage struct {
 	enlargementBackoff enlargementBackoff
 	// writtenBytes is the part of diskBytes that is in use once the current batch has been written.
 	writtenBytes int64
+	// pendingGapBytes bounds the compacted segments that the durable manifest still lists after an older one. A start
+	// may be unable to free them first, so the reserve of compaction must not depend on them.
+	pendingGapBytes int64
 	// droppedBytes is the result of table.CountDroppedBytes.
 	droppedBytes int64
 	// loggedBytes is an upper bound on the records that only the host log holds. isAttached is set if more may follow.
