@@ -103,3 +103,9 @@ What remains is one task that merges at 320 ns per record, against 1 s for the d
   Probes of 16 ranges were a sixth of such a table, and now have 4.
 - **I suspected discards** for the stalls, because the disk had 120 to 240 per second then. Slower removals lowered those of `roll` alone from up to 130 to up to 26 per second, but not its tail, and were not kept.
   Neither of these two runs had a stall during `roll`.
+
+## Independent test
+
+The tester was a model that had not written the change. After each restart, wipe, copy and rollback under load, it read the member's own table as soon as that served, and compared it with the writes
+that had been acknowledged before the start. None was missing, also with hash tags, host logs and peers of 0.4.0. A build that ignores the remainder failed at the first restart.
+A member that restarts while a cycle marks values can miss marks. Up to 7,000 of its 84,000 names were then void until repair, for about a second, and quorum reads were right (R28).

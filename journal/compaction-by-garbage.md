@@ -58,6 +58,24 @@ The 440 ms are one of eight stalls of over 100 ms in that run. The quiet repetit
 
 An ordinary commit has no new work: segments are selected once per rotation or pass.
 
+## Independent test, and a blocked full volume
+
+The tester was a model that had not written the change. On real processes it killed, paused, wiped, damaged and rolled back members under load, also with host logs and with
+release 0.4.0, and compared each replay with the table before it. No record was lost or returned, every damaged segment was detected, and cold records outlasted 63,000 segments.
+
+`TestLoggedRecordsFitInTheSegmentsOfAFullVolume` failed in about one run of ten, which was a real defect. The reserve holds the copies of one segment, and in-order compaction resumes
+with the segment that has used it. Now a newer segment could use it, and a start then began with the oldest, which did not fit. Every commit waited for free space.
+
+| Change | Runs of the new test that fail without it |
+|---|---|
+| All three; the test did not drop records yet | 10 of 10 |
+| A segment without live records leaves first | 1 of 6 |
+| A pass that leaves a gap keeps the reserve. It waits for a spare file, or else yields to the oldest segment. | 2 of 36 |
+| Such a segment counts as free only once the manifest omits it, because a drop after a start would pin it | 6 of 39 |
+
+Two attempts failed. Waking the maintainer at once left its retry interval of 50 ms as a window. Yielding without waiting for a spare file copied cold segments on volumes with free space.
+The defect did not appear in 54 restarts of a real node on a full volume.
+
 ## What remains
 
 A cycle of reclamation rewrites every value, so all old segments die in its last second. A node that has its disk to itself still removes the surplus files at once.
