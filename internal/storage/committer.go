@@ -261,7 +261,7 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		c.compactor.selectPass(store.table, &c.usage, c.isRemovingDamage, c.allowsGaps(addedBytes > 0))
 	}
 	if !c.reserveGapStep(len(current.buffer)) {
-		// The reserve is for the oldest segment, with which compaction has to continue after a drop, and may after a start.
+		// The reserve is for the oldest segment, which has to be next after a drop, and may be after a start.
 		c.compactor.selectPass(store.table, &c.usage, c.isRemovingDamage, false)
 	}
 	c.compactor.addDebt(addedBytes, &c.usage, c.isRemovingDamage)

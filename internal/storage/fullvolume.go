@@ -47,8 +47,8 @@ func (c *committer) lacksCompactionSpace(batchBytes int) bool {
 	return unusedBytes < c.usage.computeCompactionReserveBytes()+c.usage.computeEvacuationBytes(0)
 }
 
-// waitForSpareFiles waits while the maintainer allocates or frees the space that a batch of batchBytes lacks. It reports
-// false if the volume is too full for that.
+// waitForSpareFiles waits while the maintainer allocates or frees the space that a batch of batchBytes lacks.
+// It reports false if the volume is too full for that.
 func (c *committer) waitForSpareFiles(batchBytes int) (hasSpace bool) {
 	store := c.store
 	store.waitUntil(func() bool {
