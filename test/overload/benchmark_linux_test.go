@@ -19,16 +19,17 @@ import (
 )
 
 var (
-	factors       = flag.String("factors", "2,10", "offered loads, in multiples of the peak")
-	clientCount   = flag.Int("clients", 1, "Go clients, or connections to the gateway")
-	usesGateway   = flag.Bool("gateway", false, "send the load through one gateway")
-	usesPool      = flag.Bool("pool", false, "with -gateway, send each command on an idle connection, or fail it")
-	nodeCoreCount = flag.Int("node-cores", 2, "cores of the cluster, from 1 to 3")
-	groupCount    = flag.Int("groups", 1, "groups of the cluster")
-	linkMbit      = flag.Int("link-mbit", 0, "bandwidth that all connections of the nodes share; 0 is unlimited")
-	valueBytes    = flag.Int("value-bytes", 4096, "size of each value")
-	writePercent  = flag.Int("write-percent", 50, "share of the writes")
-	duration      = flag.Duration("overload-duration", 8*time.Second, "duration of each overload")
+	factors        = flag.String("factors", "2,10", "offered loads, in multiples of the peak")
+	clientCount    = flag.Int("clients", 1, "Go clients, or connections to the gateway")
+	usesGateway    = flag.Bool("gateway", false, "send the load through one gateway")
+	usesPool       = flag.Bool("pool", false, "with -gateway, send each command on an idle connection, or fail it")
+	pipelineLength = flag.Int("pipeline-length", 4096, "unanswered commands at which a connection fails further ones")
+	nodeCoreCount  = flag.Int("node-cores", 2, "cores of the cluster, from 1 to 3")
+	groupCount     = flag.Int("groups", 1, "groups of the cluster")
+	linkMbit       = flag.Int("link-mbit", 0, "bandwidth that all connections of the nodes share; 0 is unlimited")
+	valueBytes     = flag.Int("value-bytes", 4096, "size of each value")
+	writePercent   = flag.Int("write-percent", 50, "share of the writes")
+	duration       = flag.Duration("overload-duration", 8*time.Second, "duration of each overload")
 )
 
 const (

@@ -14,9 +14,6 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-// maxPipelineLength bounds the unanswered commands of a connection, as the pool of a client library does.
-const maxPipelineLength = 4096
-
 var (
 	errPipelineFull = errors.New("the pipeline is full")
 	errPoolEmpty    = errors.New("the pool has no idle connection")
@@ -40,7 +37,7 @@ func connectCaller(b *testing.B, cluster *localcluster.Cluster) caller {
 	conn, err := net.Dial("tcp", cluster.Gateways[0].Address)
 	testkit.RequireNoError(b, err)
 	b.Cleanup(func() { _ = conn.Close() })
-	length, bufferBytes := maxPipelineLength, 64<<10
+	length, bufferBytes := *pipelineLength, 64<<10
 	if *usesPool { // A pool may have thousands of connections.
 		length, bufferBytes = 1, 8<<10
 	}
@@ -96,7 +93,7 @@ func (p *pipeline) PutAsync(name string, value []byte, done func(error)) {
 }
 
 func (p *pipeline) submit(submitted command) {
-	if len(p.unsent)+len(p.sent) >= maxPipelineLength-1 {
+	if len(p.unsent)+len(p.sent) >= *pipelineLength-1 {
 		submitted.done(nil, errPipelineFull)
 		return
 	}
