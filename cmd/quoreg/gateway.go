@@ -123,8 +123,8 @@ func (c *gatewayCommand) startBackend(
 	}
 	dialer := transport.Dialer{TLS: credentials.ClientConfig()}
 	config := coordinator.Config{
-		HasMemoryBudget: true,
-		Runtime:         runtime, Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval,
+		HasAdmissionControl: true,
+		Runtime:             runtime, Seeds: c.Seeds, Zone: c.Zone, Timeout: c.Timeout, BatchInterval: c.BatchInterval,
 		Logger: logger,
 	}
 	if reactor.IsSupported {

@@ -64,7 +64,7 @@ func (a *admission) coversCommand(size *commandSize) bool {
 }
 
 // requestLease gets the lease of a new batch that starts with a command of size. Its results are those of
-// batchBuilder.reserveCommand. Only a connection without unanswered batches is refused.
+// batchBuilder.reserveCommand. Only a connection without unanswered batches is refused, and no lone bulk load.
 func (a *admission) requestLease(size *commandSize, hasBatches bool) (mustWait bool, err error) {
 	request := fairshare.Request{
 		FirstCost: size.cost, TotalCost: size.cost, HasNames: size.nameCount > 0,
@@ -76,6 +76,9 @@ func (a *admission) requestLease(size *commandSize, hasBatches bool) (mustWait b
 	a.account = a.session.account
 	if a.waitStartTime != 0 && a.hasWaitExpired() {
 		a.client.BypassIdleLane(a.waitStartTime, a.clock.now)
+		if a.client.IsWaitingInLoneLoad(a.clock.now) {
+			a.endWait() // tryRequest starts another wait, at the same position in the lane.
+		}
 	}
 	switch {
 	case a.tryRequest(request, &a.lease):

@@ -189,3 +189,15 @@ func TestPostponedConnectionIsFirstInTheNextIteration(t *testing.T) {
 		t.Errorf("ready connections = %p, expected %p and then %p", ready, bulk, other)
 	}
 }
+
+func TestLoneBulkLoadWaitsForALeaseBeyondTheTimeout(t *testing.T) {
+	users := parseUsers(t, "user greedy on >password ~* +@all\n")
+	server := startServer(t, Config{Users: users, Timeout: 100 * time.Millisecond})
+	server.dispatcher.limiter.RecordIteration(platform.System{}.Now()+24*time.Hour, true) // No lease expires.
+	release := fillBulkLane(t, server, true)
+	client := connectUser(t, server, "greedy")
+	client.SendBytes("MGET" + strings.Repeat(" a", bulkLength) + "\n")
+	waitUntil(t, "a wait has expired", func() bool { return server.Stats().Users["greedy"].WaitTime > 0 })
+	release()
+	client.ExpectReplies(fmt.Sprintf("*%d\r\n", bulkLength))
+}

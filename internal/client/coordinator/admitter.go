@@ -58,5 +58,5 @@ func (a *admitter) mayExceedLimit(g *group, operation *Operation) bool {
 	if operation.Kind.IsRead() {
 		replyTime = g.overload.windows.query.sampleTime
 	}
-	return a.config.HasMemoryBudget && replyTime != 0 && a.now-replyTime < maxServingSilence
+	return a.config.HasAdmissionControl && replyTime != 0 && a.now-replyTime < maxServingSilence
 }

@@ -44,9 +44,9 @@ type Config struct {
 	// IsBackground sets wire.FlagBulk on every store, so that nodes commit it at a lower priority and leave it out of
 	// wire.TransferReply.StoreDelay.
 	IsBackground bool
-	// HasMemoryBudget declares that the caller bounds the memory of its pending calls. The queue of a group then has
-	// no limit while that group answers.
-	HasMemoryBudget bool
+	// HasAdmissionControl declares that the caller bounds its pending calls, and keeps any further backlog itself. The
+	// queue of a group then has no limit while that group answers, and is served oldest first until a call times out.
+	HasAdmissionControl bool
 	// Pacing defaults to pacing.DefaultParameters.
 	Pacing pacing.Parameters
 	// Logger, if set, gets a record when a member becomes slow or recovers.

@@ -67,6 +67,8 @@ func (t *groupTable) addGroup(routingIndex int, isBulk bool) *group {
 	g.queue = taskQueue{
 		loopContext: t.loopContext, summary: &t.summary, calls: t.calls, position: position, isBulk: isBulk,
 	}
+	held := heldQueue{isBounded: t.config.HasAdmissionControl}
+	g.queue.held = perKind[heldQueue]{query: held, store: held}
 	g.members = memberTable{loopContext: t.loopContext, isBulk: isBulk, timed: timed}
 	g.overload = newOverloadControl(t.loopContext, &g.queue, &g.members)
 	g.members.delays.store = pacing.MovingAverage(2 * minHedgeDelay)

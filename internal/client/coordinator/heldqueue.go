@@ -11,6 +11,8 @@ type heldQueue struct {
 	tasks, starting []task
 	// byteCount is the sum of measureQueuedBytes of the operations with IsHeld.
 	byteCount int
+	// isBounded is Config.HasAdmissionControl. Such a backlog grows only up to the caller's limit.
+	isBounded bool
 
 	// The counts are of the operations since sampleTime.
 	sampleTime                 time.Duration
@@ -66,7 +68,9 @@ func (h *heldQueue) getGrowingBytes() int {
 	return 0
 }
 
-func (h *heldQueue) isNewestFirst() bool { return h.isGrowing || !h.isSampled || h.isShedding }
+func (h *heldQueue) isNewestFirst() bool {
+	return h.isShedding || (!h.isBounded && (h.isGrowing || !h.isSampled))
+}
 
 // getNext returns the task that starts next, or nil.
 func (h *heldQueue) getNext() *task {

@@ -21,7 +21,7 @@ const (
 	minGroupQueuedBytes    = 8 << 20
 	maxGroupQueuedBytes    = 32 << 20
 	operationOverheadBytes = 256
-	// With Config.HasMemoryBudget, that limit applies once no quorum has answered for maxServingSilence.
+	// With Config.HasAdmissionControl, that limit applies once no quorum has answered for maxServingSilence.
 	maxServingSilence = 250 * time.Millisecond
 	// maxInboxOperationCount bounds the operations that a loop has not yet put into a queue.
 	maxInboxOperationCount = maxQueuedBytes / operationOverheadBytes

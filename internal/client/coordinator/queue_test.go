@@ -39,9 +39,9 @@ func TestFixedSetOfCallersThatFillsTheQueueIsNotRefused(t *testing.T) {
 	})
 }
 
-func TestCallerWithMemoryBudgetExceedsTheQueueLimitOnlyWhileTheGroupAnswers(t *testing.T) {
-	for _, hasMemoryBudget := range []bool{false, true} {
-		runScript(t, Config{HasMemoryBudget: hasMemoryBudget}, func(t *testing.T, n *scriptedNetwork) {
+func TestBoundedCallerExceedsTheQueueLimitOnlyWhileTheGroupAnswers(t *testing.T) {
+	for _, hasAdmissionControl := range []bool{false, true} {
+		runScript(t, Config{HasAdmissionControl: hasAdmissionControl}, func(t *testing.T, n *scriptedNetwork) {
 			answered := n.submitCall(KindGet, 1, nil)
 			time.Sleep(time.Millisecond)
 			n.answerAll(wire.KindQuery)
@@ -58,8 +58,9 @@ func TestCallerWithMemoryBudgetExceedsTheQueueLimitOnlyWhileTheGroupAnswers(t *t
 				return n.coordinator.Stats().OverloadCount - previousCount
 			}
 			actual := submitReads(n.coordinator.routes.Load().groupLimitBytes / operationOverheadBytes)
-			if (actual == 0) != hasMemoryBudget {
-				t.Errorf("%d refusals with HasMemoryBudget = %t, expected none only with it", actual, hasMemoryBudget)
+			if (actual == 0) != hasAdmissionControl {
+				t.Errorf("%d refusals with HasAdmissionControl = %t, expected none only with it",
+					actual, hasAdmissionControl)
 			}
 			time.Sleep(maxServingSilence)
 			if actual = submitReads(2); actual != 2 {
@@ -67,4 +68,22 @@ func TestCallerWithMemoryBudgetExceedsTheQueueLimitOnlyWhileTheGroupAnswers(t *t
 			}
 		})
 	}
+}
+
+func TestHeldCallsOfBoundedCallerStartOldestFirst(t *testing.T) {
+	runScript(t, Config{HasAdmissionControl: true}, func(t *testing.T, n *scriptedNetwork) {
+		value := make([]byte, register.MaxValueBytes)
+		var calls []*scriptedCall
+		for range 2 * defaultWindowBytes / len(value) {
+			calls = append(calls, n.submitCall(KindPut, 1, value))
+		}
+		for index, call := range calls {
+			time.Sleep(time.Millisecond)
+			n.answerAll(wire.KindQuery)
+			n.answerAll(wire.KindStore)
+			if call.doneCount.Load() == 0 {
+				t.Fatalf("call %d is pending after %d round trips, expected it to precede later ones", index, index+1)
+			}
+		}
+	})
 }

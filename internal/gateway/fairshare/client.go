@@ -110,6 +110,14 @@ func (c *Client) BypassIdleLane(startTime, now time.Duration) {
 	}
 }
 
+// IsWaitingInLoneLoad reports whether c waits in a bulk lane that is not restricted. Only its own load delays it.
+func (c *Client) IsWaitingInLoneLoad(now time.Duration) bool {
+	l := c.Limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return c.isWaiting.Load() && c.waiter.lane.class >= classBulk && now >= l.contentionEndTime
+}
+
 // SetCost replaces the estimate of lease with the cost of the commands that it covers.
 func (c *Client) SetCost(lease *Lease, commandCost int) {
 	if deltaCost := BatchCost + commandCost - lease.cost; deltaCost != 0 {
