@@ -47,6 +47,22 @@ func (s *schedule) deleteAndReclaim(caller *client) {
 }
 
 func TestF79DisksThatMissedCycleKeepTheirValues(t *testing.T) {
+	checkDisksThatMissedCycle(t, func(s *schedule, d *machine, swept *directory.Directory) {
+		s.sendDirectory(swept, []*machine{d})
+		s.waitUntil("D to learn of the sweep of its shard", func() bool {
+			return d.snapshot.Directory.GetPlacement(0).Sweep > 0
+		})
+	})
+}
+
+func TestF79DisksThatMissedCycleKeepTheirValuesAfterGossip(t *testing.T) {
+	checkDisksThatMissedCycle(t, func(s *schedule, d *machine, _ *directory.Directory) {
+		s.waitUntil("D to learn of any sweep", func() bool { return d.snapshot.Directory.GetHighestSweep() > 0 })
+	})
+}
+
+// checkDisksThatMissedCycle rebuilds a group from two disks, after deliverSweep has told D of their missed cycle.
+func checkDisksThatMissedCycle(t *testing.T, deliverSweep func(s *schedule, d *machine, swept *directory.Directory)) {
 	for name, outage := range outages {
 		t.Run(name, func(t *testing.T) {
 			runSchedule(t, 2, func(s *schedule) {
@@ -63,10 +79,7 @@ func TestF79DisksThatMissedCycleKeepTheirValues(t *testing.T) {
 				applyToAll(outage.end, d, e)
 				s.RunFor(time.Second)
 				caller.startOperation(coordinator.KindGet, s.listNamesOfShard(0, 1)[0])
-				s.sendDirectory(swept, []*machine{d})
-				s.waitUntil("D to learn of the sweep of its shard", func() bool {
-					return d.snapshot.Directory.GetPlacement(0).Sweep > 0
-				})
+				deliverSweep(s, d, swept)
 				s.RunFor(heartbeatDuration)
 				d.restart()
 				s.RunFor(time.Second)
