@@ -1,24 +1,59 @@
-# Are the tests as strict as at 25c1f7f?
+# Review of changed tests, and of the determinism of new ones
 
-A model that wrote none of these changes compared them with 25c1f7f.
+A model that wrote none of these changes reviewed every test, mutation and documented promise that was changed or deleted since 3c4ecee. A replacement
+must be as strict as its original, and a removed known issue must be gone.
 
-| Change | Verdict | Action |
-|---|---|---|
-| `pacing_test.go`: the tests of commit turns, and of pauses without a queue, are gone. | Those mechanisms are gone. | None |
-| A shared disk need no longer be idle for 10% of the time. It is now busy for 97%. | A store pauses only for a standing queue, by design. | None |
-| That test tells the stores how many share the disk. | Loosened: separate `node` processes do not know it. | A second test has the 10 ms limit without it. A sync then takes 2.8 ms instead of 0.9, so such nodes hardly pause. |
-| `flush_test.go`: a minimum interval of 1.1 ms instead of 1.8 | The interval is 1.2 ms instead of 2. | None |
-| Its idle period is 1 s instead of 40 ms. | Loosened: the lifetime of 20 ms has only moved to another package. | Restored |
-| `latency_test.go` has a learning phase. | F64 requires it for a usual latency of 20 ms, but not of 1 ms. | The cases of 1 ms have none again. |
-| The test of `status --summary` ignores lines with "slow". | It is newer than 25c1f7f, and F69 requires those rows. | It ignores only such a row. A unit test checks that a healthy node has none. |
+## Strictness
 
-With the go-redis setting that 25c1f7f documents, the test of F52 fails in cluster mode. With that release's examples
-and binary, two tests of F53 fail, one of them only for lack of a flag. The third passed, because those examples use other
-names and it checked only an absence. It now also requires the name to exist after a later report.
+| Change | Verdict |
+|---|---|
+| F199, first burst | **Loosened, and repaired.** See below. |
+| F214 | Stricter: 10 s instead of 30. With routes of 0.7, 0.8 and 0.9 s, refusals now end within 8 s; before, they lasted 40 s, and over 70 s on the longer two. The test gained the route of 0.7 s. |
+| F95, F201, F135 | The former expected failures kept their loads and limits, and pass. What remains of F95 and F135 is in the known issues. |
+| F136 | Still an expected failure and a known issue. |
+| F18, F49 | They follow the new allowance of a full group. F18 tests the first byte above it. |
+| F88 | Equal: it fills both budgets that a command can use. |
+| No pause detection in the gateway's unit tests | Accepted. A new test has the exact threshold, and `test/gateway` pauses real processes. |
+| Spacing of a recovery's chunks | It follows the new rule, which the protocol states, with more cases. |
+| The simulator's `requireReplacement` | Accepted. It omits only the cluster ID, which a rebuild changes, and still needs the same refusal. |
+| Partitions, quotas and spares in the simulator | They change the schedules of seeds, and add faults and checks. No check was removed. |
+| Three ported mutations | They break the same rules, and are caught. |
+| Promises | None is weaker without a statement. The changelog names the slower moves, the wait at a silent relay, and what 0.4.0 misses after a rollback. |
+| `TestF79DisksThatMissedCycleKeepTheirValues` (489a3b2) | Right: its mutation is caught. The change had dropped the case in which only gossip brings a sweep, so that is a second test now. |
+| `TestBackgroundRecordJoinsTheNextCycle` (9b2d620) | Right: only the wait before the measurement is longer. It fails if a background record advances the progress, and if it is not stored. |
 
-## Clock steps in the simulator
+### F199
 
-One forward step per run, among other faults, exposed the earlier choice of F (the clock minus the minimum age) in 1 of
-250 seeds. More forward steps there would fail a correct system: a member that cannot sample between two of them sees
-one long step. Three further steps after the faults, 8 s apart, expose it in 37 of 250 seeds; a third of the seeds have
-short steps. A first version started its `reclaim` twice as late, mostly after the step, and reached 8 of 120.
+The expected failure became an ordinary test, but its helper changed too: it kept the load running for 4.5 s after the disks had recovered, which lets the window grow.
+With the original helper the test still failed, with 634 of 1,000 calls refused, and 11 of 100 seeds had refusals. The test that bounded the refused bursts was deleted.
+
+The original helper was wrong as well. It sent the burst after the first successful write, while syncs that had begun on the slow disks were still running. In the failing seed,
+the burst's stores took 0.3 and 1.7 s. When the burst follows the end of the last slow sync at once, none of 100 seeds has a refusal, whether or not calls precede it.
+The test now does that on eight seeds, with and without load. The original scenario is back, with a bound of one burst instead of two.
+
+## Determinism
+
+| Finding | Fix |
+|---|---|
+| The test of a quota's rollback never ran in CI, because its name did not match `.ci/compatibility`. | Renamed |
+| It repeated a put of one name until that was refused. If the first attempt precedes the members' count, no later one is refused. | A new name per attempt |
+| The CLI test of quotas grew a value that two members could lack, and that of `usage` read lagging members without repetition. | They wait for the members. |
+| The failover tests ignored the replies to their `SET`s, which a gateway refuses after a stall of 200 ms. | They repeat them. |
+| The rollback test of gaps had 2 s for each of hundreds of writes to a shared disk. | The usual minute |
+
+The races were found by reading; none showed in a run. The runs were on four cores, beside busy loops or other tests:
+
+- Two runs of the simulator's package had equal digests in all 4,016 schedules and sampled seeds, so its tests and mutations do not depend on chance.
+- The new tests with real processes passed 1 to 13 times each. Those of the CLI and the dispatchers also passed while all their processes were stopped for 0.4 to 1.5 s every few seconds.
+  Five of them passed with nodes that had the race detector.
+
+So few runs exclude only frequent failures.
+
+## Controls
+
+| Injected fault | Failure |
+|---|---|
+| `status --check` needs only a quorum | `TestStatusCheckNeedsFiveServingMembersInEveryGroup` |
+| The check of the third zone ignores its answers | `TestMemberOfAThirdZoneMustServeBeforeAFault`. It calls the check itself, so nothing fails if the schedule omits it. |
+| `status` omits why a spare waits | `TestStatusAndMetricsExplainWhyAHostIsNotReplaced` |
+| Transfers store no records | `TestSoakOfLostHosts`, with 450 of 594 records |
