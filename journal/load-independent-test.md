@@ -21,6 +21,11 @@ three or four cores of a busy machine, with data in tmpfs unless a row says othe
 
 Loss came from firewall rules. The kernel had no `netem`, so nothing ran with added delay, and the ranking of distant members is untested here.
 
+A fourth history, after a gateway began to start its held calls in order, had 63,617 operations and no wrong answer, and none of 1,982 further abandoned writes replaced a newer one.
+But **three reads and a scan failed while a quorum was reachable**. One host had lost all its large outgoing packets for 7 s, and 0.8 s later two others began to reject
+connections. Probably the first host's end of the connections was still in TCP's backoff, which a client's check of its own end cannot see. That was not
+reproduced, nor tried on the old build.
+
 ## Regressions
 
 **Newest first fails a closed loop near its timeout.** 3,500 goroutines of one client write and read 8 KiB in one group, over 800 Mbit/s. Writes take 1.5 s.
