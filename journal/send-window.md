@@ -83,5 +83,5 @@ An independent tester, a model, also found that refusals for overload continued 
 - With 150 clients on a saturated processor, the admitted operations keep a p99 of 1.8 to 2 s, also after 15 s. Each client judges a queue that it barely affects. A delay
   that the nodes report would let all of them tighten together, and was not built.
 - With 400 simulated clients, or 150 at ten times the link, that each make less than a call per second, connections time out before any reply. Nothing succeeded for over 30 s.
-- A gateway leaves its backlog unread, where the coordinator cannot refuse it.
+- A gateway leaves its backlog unread, where the coordinator cannot refuse it ([analysis](gateway-overload.md)).
 - F136's test pauses a gateway, which then refuses a write by R24. No window changes that.
