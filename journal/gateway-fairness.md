@@ -61,3 +61,20 @@ gateways 5.5, **5.5** and 5.7 cores. A batch takes one uncontended mutex twice, 
 | One queue in virtual time | Behind 1,000 waiting connections, an `MGET` of 20 names would still follow about 40 batches. |
 | Reading less ahead | R24 needs the socket empty to see a close. The slice only changes the order of turns. |
 | Dividing an `MGET` among leases | It would need a round trip per part, and a new meaning of its timeout. |
+
+## The cost at twice the main job's load
+
+The fault `double` saturates the gateways of 32 EPYC cores. Three alternating runs completed 3.0, 2.9 and 3.5 million operations per second before the leases (1fd7ba6), and 2.5, 2.7 and 3.0 million with them (4d55b48).
+The steady phases were equal. With one user, the window protects nobody, and its batches are smaller. 1bca09c gives such a user four windows. Its runs met up to 11 stolen cores or other jobs, and the same build
+varied from 3.1 to 4.3 million, so they show no gain. It is not in the product, and is the first thing to measure on a quiet machine.
+
+## Three further runs of each build
+
+The first commit with all of the work on overload, spares, quotas and compaction (caf3569) ran alternately with its base (3c4ecee) on that machine. The base's first run lost 8 cores, and is left out. Cells are write p99 in ms.
+
+| | Steady | Paused | After | `roll` | Gateway cores | Million operations/s in `double` |
+|---|---|---|---|---|---|---|
+| Before | 27, 20 | 23, 24 | 37, 49 | 136, 136 | 6.1, 6.0 | 3.2, 3.4 |
+| After | 26, 22, 24 | 25, 24, 26 | 34, 30, 33 | 495, 345, 160 | 6.1, 6.1, 6.2 | 2.9, 3.0, 2.9 |
+
+The tail of `roll` is worse, although its medians were lower in two runs. Its cause is not established. The gateways are saturated for part of it, so the leases may apply.
