@@ -76,6 +76,9 @@ with the segment that has used it. Now a newer segment could use it, and a start
 Two attempts failed. Waking the maintainer at once left its retry interval of 50 ms as a window. Yielding without waiting for a spare file copied cold segments on volumes with free space.
 The defect did not appear in 54 restarts of a real node on a full volume.
 
+A second model reviewed the fix, and killed real nodes on a full tmpfs 417 times under hot and cold overwrites, 27 times while they were attached to a host log. In the 296 restarts that it
+checked, the node committed again and held every acknowledged write. Both tests of a full volume passed over 100 runs beside other load, 12 of them with `-race`.
+
 ## What remains
 
 A cycle of reclamation rewrites every value, so all old segments die in its last second. A node that has its disk to itself still removes the surplus files at once.

@@ -50,6 +50,10 @@ depending on the queue that was left. With 1,000 pipelines, 4% failed.
 **Cost.** A slow proxy that forwards only whole commands, at least 512 bytes at a time, delivers the same bytes as a busy client. An abandoned write behind it was refused for 10 s of a backlog, and now is for
 250 ms, as it already was with smaller reads. That is F130's case, and no rule can end one backlog and not the other.
 
+**Independent test.** A model that had not written the change started a backlog with a pause of 1 s, while half-closed clients had 1.5 MB of `SET`s each behind a link of 3 Mbit/s.
+On direct connections and through HAProxy, with and without TLS, none of 1,760 abandoned writes replaced a newer one. Where HAProxy terminated TLS, 311 and 340 of 440 did, and none
+with the old build: each write of the client is one record, and such a proxy forwards whole records.
+
 ## Latency during an overload
 
 The goal was a p99 of 100 ms at twice the capacity. A producer that pipes commands at twice the capacity for 8 s and waits for all replies sends exactly the bytes of that overload. With reads only, the gateway answers
