@@ -35,7 +35,7 @@ Beside the probes, the 128 connections had 5 refusals, whose cause was not recor
 The overload fills the input budget, which starts a backlog (R24). Any read of 512 bytes then counted as a sender that its link limits, so the backlog of a busy connection
 lasted for the full 10 s of `maxSlowLinkWaitTime`. Each write of a name that another connection had written since its start was refused.
 
-A backlog now ends after the usual 250 ms of waiting once 16 consecutive reads have ended with a write of the client. Each must empty the socket, end with a line, and be no multiple of the MSS
+A change, since reverted, ended a backlog after the usual 250 ms of waiting once 16 consecutive reads have ended with a write of the client. Each must empty the socket, end with a line, and be no multiple of the MSS
 or of 512 bytes. The sender's buffer was then empty, so a close would have arrived.
 
 With 32 pipelines, 97% of the `SET`s failed in the second and third second after the overload. In three runs with the change, 16, 0 and 0 did, and p99 was 49, 599 and 5 ms,
@@ -47,12 +47,14 @@ depending on the queue that was left. With 1,000 pipelines, 4% failed.
 | Only the ends of lines | Equal commands can divide the MSS or a proxy's buffer. TLS returns only whole records. |
 | The greatest common divisor of the sizes | Equal commands of 4 KiB would keep the defect. |
 
-**Cost.** A slow proxy that forwards only whole commands, at least 512 bytes at a time, delivers the same bytes as a busy client. An abandoned write behind it was refused for 10 s of a backlog, and now is for
+**Cost.** A slow proxy that forwards only whole commands, at least 512 bytes at a time, delivers the same bytes as a busy client. An abandoned write behind it was refused for 10 s of a backlog, and with the change for
 250 ms, as it already was with smaller reads. That is F130's case, and no rule can end one backlog and not the other.
 
 **Independent test.** A model that had not written the change started a backlog with a pause of 1 s, while half-closed clients had 1.5 MB of `SET`s each behind a link of 3 Mbit/s.
 On direct connections and through HAProxy, with and without TLS, none of 1,760 abandoned writes replaced a newer one. Where HAProxy terminated TLS, 311 and 340 of 440 did, and none
 with the old build: each write of the client is one record, and such a proxy forwards whole records.
+
+The change was therefore reverted, because a lost write costs more than a refused one. The figures below were measured with it, so they understate the refusals in the 10 s after an overload.
 
 ## Latency during an overload
 

@@ -63,35 +63,22 @@ func (m *catchUpMeter) hasCaughtUp(roundTrip time.Duration) bool {
 type backlogMeter struct {
 	catchUpMeter
 	lastFullReadTime time.Duration // lastFullReadTime is the time of the last read of at least minFullSegmentBytes.
-	receivedBytes    uint64        // receivedBytes is the kernel's count at the last read.
-	// wholeWriteCount counts the consecutive reads that ended with a write of the client, up to minWholeWriteCount.
-	wholeWriteCount int
 }
 
 func newBacklogMeter() backlogMeter {
 	return backlogMeter{catchUpMeter: catchUpMeter{mayHaveBlocked: true}}
 }
 
-// recordRead accounts for a read of data, which sample follows.
-func (m *backlogMeter) recordRead(data []byte, isDrained bool, sample segmentCounters, now time.Duration) {
-	m.catchUpMeter.recordRead(len(data), isDrained, now)
-	if len(data) >= minFullSegmentBytes {
+func (m *backlogMeter) recordRead(byteCount int, isDrained bool, now time.Duration) {
+	m.catchUpMeter.recordRead(byteCount, isDrained, now)
+	if byteCount >= minFullSegmentBytes {
 		m.lastFullReadTime = now
-	}
-	addedBytes := sample.receivedBytes - m.receivedBytes
-	m.receivedBytes = sample.receivedBytes
-	switch {
-	case m.wholeWriteCount == minWholeWriteCount, addedBytes == 0 && len(data) == 0:
-	case isDrained && sample.endsWithWholeWrite(addedBytes, data):
-		m.wholeWriteCount++
-	default:
-		m.wholeWriteCount = 0
 	}
 }
 
 func (m *backlogMeter) hasCaughtUp(roundTrip time.Duration) bool {
 	mayBeLimitedByLink := m.waitStartTime-m.lastFullReadTime < catchUpTime &&
-		m.wholeWriteCount < minWholeWriteCount && m.totalWaitTime < maxSlowLinkWaitTime && m.byteCount <= maxDelayedBytes
+		m.totalWaitTime < maxSlowLinkWaitTime && m.byteCount <= maxDelayedBytes
 	return m.catchUpMeter.hasCaughtUp(roundTrip) && !mayBeLimitedByLink
 }
 

@@ -170,11 +170,6 @@ const (
 	// maxSlowLinkWaitTime, a link of 3.4 Mbit/s carries 4 MiB.
 	minFullSegmentBytes = 512
 	maxSlowLinkWaitTime = 10 * time.Second
-	// minWholeWriteCount consecutive reads that end with a line show a sender that its link does not limit. For the
-	// shortest SETs, that has a probability of 4e-10 if the reads end at random.
-	minWholeWriteCount = 16
-	// proxyUnitBytes divides the usual sizes of a proxy's buffer and of a full TLS record.
-	proxyUnitBytes = 512
 	// maxEthernetSegmentBytes is the MSS for an MTU of 1,500 bytes, which tunnels reduce.
 	maxEthernetSegmentBytes = 1460
 	// maxShortSampleCount is the longest run of reads with a short segment that a growing receive window causes.

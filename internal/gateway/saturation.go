@@ -24,15 +24,6 @@ func (c segmentCounters) hasOnlyFullSegments(addedBytes uint64, data []byte) boo
 		(c.receiveMSS <= maxEthernetSegmentBytes && isMultipleOf(c.receiveMSS) && !endsWithNewline(data))
 }
 
-// endsWithWholeWrite reports whether the client itself has probably ended the last addedBytes, whose read returned
-// data. A link or a proxy divides a longer stream without regard to its lines. Where equal commands divide its unit,
-// the size shows that unit. So it does for TLS, which returns only whole records.
-func (c segmentCounters) endsWithWholeWrite(addedBytes uint64, data []byte) bool {
-	mayHavePartialRecord := addedBytes != uint64(len(data))
-	return endsWithNewline(data) && len(data)%proxyUnitBytes != 0 && !c.hasOnlyFullSegments(addedBytes, data) &&
-		(!mayHavePartialRecord || !c.hasOnlyFullSegments(addedBytes, nil))
-}
-
 func endsWithNewline(data []byte) bool { return bytes.HasSuffix(data, []byte{'\n'}) }
 
 // inputBurst is the input from one read with a short segment to the next.

@@ -185,9 +185,8 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 		segment.arrival, segment.origin = r.recordArrival(byteCount, isDrained)
 	}
 	if r.socket.hasBacklog.Load() {
-		sample := readSegmentCounters(r.socket.descriptor)
-		r.backlogMeter.recordRead(segment.data, isDrained, sample, r.clock.now)
-		r.socket.hasBacklog.Store(!r.backlogMeter.hasCaughtUp(sample.roundTrip))
+		r.backlogMeter.recordRead(byteCount, isDrained, r.clock.now)
+		r.socket.hasBacklog.Store(!r.backlogMeter.hasCaughtUp(getRoundTrip(r.socket.descriptor)))
 	}
 	return segment
 }
