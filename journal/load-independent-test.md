@@ -39,6 +39,7 @@ While the readers turn into waiting writers, the backlog grows, so it is served 
 | Always oldest first | 0 of 2 |
 
 The last row was not adopted: by calculation, twice the capacity would then take 4 s instead of 2 s to cause the timeout that starts the refusals.
+A [later change](send-window.md#growth-that-is-no-overload) addresses this case, and did not reproduce the next.
 
 **Saturated `GetMany` is a quarter slower.** With 16 callers, 500 names and 25 nodes, the new client completed 2,300 to 3,100 calls per second, and the old one 3,100 to 4,300, in eight
 runs each. The difference follows the client, with either build of the servers. Its cause is unknown. For 2,000 callers of `Put`, the ranges overlap: 152,000 to 217,000 and 175,000 to 204,000.

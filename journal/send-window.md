@@ -77,6 +77,28 @@ query on a saturated link restored it, and goodput fell to a third.
 
 An independent tester, a model, also found that refusals for overload continued through a later outage. Held calls now prolong them only while a quorum answers.
 
+## Growth that is no overload
+
+**A closed loop that moves between queues.** An [independent test](load-independent-test.md#regressions) failed 3,500 goroutines whose writes take 1.5 s. As readers turn into waiting writers, the held writes grow,
+so they were served newest first and the oldest timed out. That order now also requires a new peak of the pending operations, which a fixed set of callers cannot cause.
+
+| Rule | Clients with failures, each 4 s |
+|---|---|
+| The held calls grow | 4 of 8 |
+| The pending operations of the queue grow too. Callers still move from the queue for large values to the other. | 3 of 12 |
+| Those of the whole loop grow too | 2 of 10, with latencies of 1.8 s |
+| That, with the next change (kept) | 0 of 10 |
+
+The machine's other load varied between the rows, so the last two may differ by chance. Calls that wait for over three quarters of their timeout can still be refused. In the simulator, 1,800 and 1,900 such callers
+had over 40,000 failures, and have none now. At twice a link of 200 Mbit/s, one run each of `test/overload` had an onset with a p99 of 612 ms before and 573 ms after, and then 73 and 85 ms.
+
+**Requests that travel together.** Behind one queue, the requests of a few clients form one cluster per round trip. They are sent while the use is low and answered while it is twice as high, which
+tightened one client's window at 120% of the link, and starved that client. The use must now also have grown since an earlier reply. Of 16 simulated bursts (3, 4, 5 and 8 clients at 118 to 130%, with 1.2 s of excess), five had failures before.
+One still has: 4 clients at 130%. Raising the required growth to 1.7 did not help.
+
+**`GetMany` of 500 names.** The same test found it a quarter slower. That did not reproduce with both clients on the same servers: in five alternating runs of 3 s, the old client completed 3,070 to 4,220 calls per second
+(mean 3,610), and the new one 3,540 to 3,840 (mean 3,700). One profile of each showed the same CPU time per call, and no function of the window among the most expensive. Nothing was changed for it.
+
 ## What remains
 
 - Many small clients reach the tight state only after their first timeouts, so their onset takes about 4 s.

@@ -4,8 +4,9 @@ import "time"
 
 // heldQueue holds the reads or the writes of a group that its windows have not started, and chooses their order.
 //
-// A backlog that does not grow is a burst, or belongs to callers that wait for their results. It is served oldest
-// first, so that all of it succeeds. One that grows is served newest first, so that those calls have a short latency.
+// A backlog is served newest first while it grows together with the loop's pending operations, so that those calls
+// have a short latency. Any other is a burst, or belongs to callers that wait for their results. It is served oldest
+// first, so that all of it succeeds.
 type heldQueue struct {
 	// tasks are in the order of their arrival. starting holds the rest of the call that is being started.
 	tasks, starting []task
@@ -20,6 +21,10 @@ type heldQueue struct {
 	// isGrowing is the result of the last sample, and isGrowthSustained that of the last two. isSampled is false until
 	// the first sample of this backlog.
 	isGrowing, isGrowthSustained, isSampled bool
+	// peakPendingCount is the highest queueSummary.pendingCount in the samples of this backlog. isLoadGrowing reports
+	// that the last sample raised it. A fixed set of callers cannot, even while it moves here from faster queues.
+	peakPendingCount int
+	isLoadGrowing    bool
 	// isShedding is the last result of loadShedder.isShedding.
 	isShedding bool
 	// Calls have been started from progressTime to startTime, without a stall in between.
@@ -32,6 +37,7 @@ func (h *heldQueue) addTask(t *task, now time.Duration) {
 	if h.isEmpty() && now-h.startTime > growthSampleDuration {
 		h.sampleTime, h.arrivedCount, h.startedCount = now, 0, 0
 		h.isGrowing, h.isGrowthSustained, h.isSampled = false, false, false
+		h.peakPendingCount, h.isLoadGrowing = 0, false
 	}
 	t.operation.IsHeld = true
 	h.tasks = append(h.tasks, *t)
@@ -46,7 +52,7 @@ func (h *heldQueue) releaseOperation(operation *Operation) {
 }
 
 // sampleGrowth compares the arrivals with the starts. isFull reports that the memory limit hides further arrivals.
-func (h *heldQueue) sampleGrowth(now time.Duration, isFull bool) {
+func (h *heldQueue) sampleGrowth(now time.Duration, pendingCount int, isFull bool) {
 	elapsed, eventCount := now-h.sampleTime, h.arrivedCount+h.startedCount
 	if elapsed < growthSampleDuration || (eventCount < minGrowthSampleCount && elapsed < 4*growthSampleDuration) {
 		return
@@ -56,6 +62,8 @@ func (h *heldQueue) sampleGrowth(now time.Duration, isFull bool) {
 		toleratedCount = h.startedCount + h.startedCount/16
 	}
 	isGrowing := isFull || h.arrivedCount > toleratedCount
+	h.isLoadGrowing = isFull || (isGrowing && h.isSampled && pendingCount > h.peakPendingCount+h.startedCount/16)
+	h.peakPendingCount = max(h.peakPendingCount, pendingCount)
 	h.isGrowing, h.isGrowthSustained, h.isSampled = isGrowing, isGrowing && h.isGrowing, true
 	h.sampleTime, h.arrivedCount, h.startedCount = now, 0, 0
 }
@@ -69,7 +77,7 @@ func (h *heldQueue) getGrowingBytes() int {
 }
 
 func (h *heldQueue) isNewestFirst() bool {
-	return h.isShedding || (!h.isBounded && (h.isGrowing || !h.isSampled))
+	return h.isShedding || (!h.isBounded && h.isLoadGrowing)
 }
 
 // getNext returns the task that starts next, or nil.

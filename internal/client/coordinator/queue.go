@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -16,8 +17,8 @@ type queueSummary struct {
 	readySets []uint32
 	// hasUrgentQueue reports that a ready group would gain nothing from waiting for the next flush.
 	hasUrgentQueue bool
-	// queuedBytes is the sum of taskQueue.queuedBytes.
-	queuedBytes int
+	// queuedBytes is the sum of taskQueue.queuedBytes, and pendingCount the number of its operations.
+	queuedBytes, pendingCount int
 	// inFlightQueryCount is the number of undecided sections of abd.PhaseQuery.
 	inFlightQueryCount int
 	// holding lists the groups with held tasks.
@@ -56,12 +57,14 @@ type taskQueue struct {
 	readLatency, writeLatency LatencyHistogram
 }
 
+// addQueuedBytes adds operation to the queue's totals, or removes it if deltaBytes is negative.
 func (q *taskQueue) addQueuedBytes(operation *Operation, deltaBytes int) {
 	q.queuedBytes += deltaBytes
 	if !operation.Kind.IsRead() {
 		q.queuedWriteBytes += deltaBytes
 	}
 	q.summary.queuedBytes += deltaBytes
+	q.summary.pendingCount += cmp.Compare(deltaBytes, 0)
 }
 
 // addTask queues a task for the next batch of its phase.

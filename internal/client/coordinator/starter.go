@@ -47,8 +47,8 @@ func (o *overloadControl) isOpen(kind wire.Kind) bool {
 func (o *overloadControl) startHeldTasks() {
 	reads, writes, isFull := &o.queue.held.query, &o.queue.held.store, o.queue.isNearlyFull()
 	o.holdTime = o.now
-	reads.sampleGrowth(o.now, isFull)
-	writes.sampleGrowth(o.now, isFull)
+	reads.sampleGrowth(o.now, o.queue.summary.pendingCount, isFull)
+	writes.sampleGrowth(o.now, o.queue.summary.pendingCount, isFull)
 	if reads.isGrowthSustained || writes.isGrowthSustained {
 		o.shedder.endSuspension(o.now)
 	}

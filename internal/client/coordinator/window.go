@@ -21,6 +21,7 @@ type sendWindow struct {
 	roundTrip time.Duration
 	period    samplePeriod
 	trend     delayTrend
+	history   useHistory
 	// reference is the first of the periods above the target whose round trips are about equal.
 	reference samplePeriod
 	// The reduction began at reductionTime. It last held a call, or the round trip exceeded the target, at neededTime.
@@ -65,6 +66,19 @@ func (t *delayTrend) recordRoundTrip(roundTrip, now time.Duration) {
 		return
 	}
 	t.roundTrip, t.changeTime = roundTrip, now
+}
+
+// useHistory holds the use of a window at two replies that are at least a round trip apart. Requests that travel
+// together are sent while the use is low and answered while it is high, which is no growth.
+type useHistory struct {
+	olderBytes, newerBytes int
+	newerTime              time.Duration
+}
+
+func (h *useHistory) recordUse(usedBytes int, roundTrip, now time.Duration) {
+	if now-h.newerTime >= roundTrip {
+		h.olderBytes, h.newerBytes, h.newerTime = h.newerBytes, usedBytes, now
+	}
 }
 
 func newSendWindow(defaultBytes int, tolerance time.Duration) sendWindow {
@@ -113,9 +127,11 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 	isQueued, isUseless := ended.minRoundTrip > target, ended.minRoundTrip > timeout
 	isRising := isQueued && w.trend.riseCount >= minRiseCount && ended.minRoundTrip > w.baseline+minQueueDelay
 	loadGrowth := float64(usedBytes) / float64(max(ended.getMeanUsedBytes(), 1))
+	w.history.recordUse(usedBytes, ended.minRoundTrip, now)
+	hasGrown := loadGrowth >= minLoadGrowth && float64(usedBytes) >= minLoadGrowth*float64(w.history.olderBytes)
 	switch {
 	case isQueued && growingBytes > w.limitBytes/2,
-		isRising && ended.getMeanUsedBytes() >= minTightenedBytes && loadGrowth >= minLoadGrowth:
+		isRising && ended.getMeanUsedBytes() >= minTightenedBytes && hasGrown:
 		w.raiseState(windowTight, now)
 	case isRising && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), isUseless && wasUseless:
 		w.raiseState(windowLoose, now)

@@ -13,7 +13,8 @@ import (
 // linkLoad sends Puts over a link that carries capacity of them per second.
 type linkLoad struct {
 	*schedule
-	callers []*client
+	callers    []*client
+	valueBytes int
 	// latencies are those of the successes since the last measure.
 	latencies    []time.Duration
 	failureCount int
@@ -26,7 +27,11 @@ const (
 
 // newLinkLoad limits the link of clientCount clients to what it measures for linkCapacity single Puts.
 func (s *schedule) newLinkLoad(clientCount int) *linkLoad {
-	l := &linkLoad{schedule: s}
+	return s.newLinkLoadOfSize(clientCount, linkValueBytes)
+}
+
+func (s *schedule) newLinkLoadOfSize(clientCount, valueBytes int) *linkLoad {
+	l := &linkLoad{schedule: s, valueBytes: valueBytes}
 	for range clientCount {
 		l.callers = append(l.callers, s.connectClient())
 	}
@@ -44,7 +49,7 @@ func (s *schedule) newLinkLoad(clientCount int) *linkLoad {
 
 func (l *linkLoad) startPut(done func()) {
 	operation := coordinator.Operation{
-		Kind: coordinator.KindPut, Name: fmt.Sprint("name-", l.Random.IntN(1000)), Value: make([]byte, linkValueBytes),
+		Kind: coordinator.KindPut, Name: fmt.Sprint("name-", l.Random.IntN(1000)), Value: make([]byte, l.valueBytes),
 	}
 	call, startTime := &coordinator.Call{Operations: []coordinator.Operation{operation}}, l.Now()
 	call.Done = func() {
@@ -111,7 +116,7 @@ func TestOverloadKeepsGoodputAndLatency(t *testing.T) {
 }
 
 func TestBurstThatFitsItsTimeoutIsServed(t *testing.T) {
-	for _, clientCount := range []int{1, 4, 32} {
+	for _, clientCount := range []int{1, 3, 4, 32} {
 		for _, loadPercent := range []int{120, 200, 1000, 50_000} {
 			t.Run(fmt.Sprintf("clients=%d/load=%d", clientCount, loadPercent), func(t *testing.T) {
 				runOneSeed(t, 1, func(s *schedule) {
@@ -176,6 +181,36 @@ func TestWindowHoldsNoCallOnALongerRouteOrAfterAStall(t *testing.T) {
 				l.offerLoad(100, 4*time.Second)
 				l.expectResults("after the delay began", 3*linkCapacity, 7*delay/2)
 				l.expectNoFailure("after the delay began")
+			})
+		})
+	}
+}
+
+// Reads are faster, so readers turn into waiting writers. The held writes grow, although the calls in total do not.
+func TestCallersThatAlternateReadsAndWritesAreAllServed(t *testing.T) {
+	for _, callerCount := range []int{1800, 1900} {
+		t.Run(fmt.Sprint("callers=", callerCount), func(t *testing.T) {
+			runOneSeed(t, 1, func(s *schedule) {
+				l := s.newLinkLoadOfSize(1, 8<<10)
+				var repeatCall func()
+				startGet := func() {
+					call := &coordinator.Call{Operations: []coordinator.Operation{{Kind: coordinator.KindGet, Name: "absent"}}}
+					call.Done = func() {
+						if call.Operations[0].Err != nil {
+							l.failureCount++
+						}
+						repeatCall()
+					}
+					l.callers[0].coordinator.Submit(call)
+				}
+				startPut := func() { l.startPut(repeatCall) }
+				repeatCall = func() { l.Schedule(time.Millisecond, drawElement(l.Scheduler, startGet, startPut)) }
+				for range callerCount {
+					repeatCall()
+				}
+				s.RunFor(6 * time.Second)
+				l.expectResults("in the closed loop", 6*linkCapacity*3/4, 2*time.Second)
+				l.expectNoFailure("in the closed loop")
 			})
 		})
 	}
