@@ -84,7 +84,7 @@ so they were served newest first and the oldest timed out. That order now also r
 
 | Rule | Clients with failures, each 4 s |
 |---|---|
-| The held calls grow | 4 of 8 |
+| The held calls grow | 5 of 8 |
 | The pending operations of the queue grow too. Callers still move from the queue for large values to the other. | 3 of 12 |
 | Those of the whole loop grow too | 2 of 10, with latencies of 1.8 s |
 | That, with the next change (kept) | 0 of 10 |
