@@ -68,6 +68,21 @@ The first run of all checks found two wrong refusals. A large Put with a deadlin
 simulator seed, a call with a timeout of 30 s was refused after 30 ms, just after a lossy network had healed. The first is a timeout again, and the second starts next.
 1,500 further seeds then passed.
 
+## Batches that imitate growth
+
+A change to storage shifted the simulator's schedules, and a burst at 1.2 times a link then failed 566 calls. It had passed by chance: 8 of 32 runs failed. With one batch per round trip, the use at a
+request's start is always about half of the current one, so one client tightened its window and starved beside the others.
+
+| Further condition for the tight state | Seeds that fail |
+|---|---|
+| That growth in two or three periods in a row | 5 of 32 |
+| The round trip's slope since its first rise is at least 1/4 | 7 of 32 |
+| Its slope since the last period at the target | 1 of 32 |
+| Its slope since the last two such periods (kept) | 0 of 64, of which 32 were new |
+
+f2e1fa5 had meanwhile compared the use at two replies, as [described below](#growth-that-is-no-overload). In 48 runs of six other bursts, 12 failed with that rule, and none with the slope or with
+both. The slope therefore replaced it.
+
 ## A slow disk is no queue
 
 One run of the demo refused every write for 8.5 s, while the few stores that were sent took about 0.7 s. An open loop's use of the window grows with the latency, which looked like a growing load. The window

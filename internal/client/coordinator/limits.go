@@ -62,7 +62,10 @@ const (
 	minQueueDelay = 100 * time.Millisecond
 	// It is tightened at once if its use has grown by minLoadGrowth within that round trip, from minTightenedBytes.
 	// Fewer calls vary as much by chance.
-	minLoadGrowth     = 1.5
+	minLoadGrowth = 1.5
+	// Batches can imitate that growth, so the round trip must also rise by 1/minSlopeDivisor of the elapsed time. It
+	// does that at 4/3 of the capacity.
+	minSlopeDivisor   = 4
 	minTightenedBytes = 128 << 10
 	// The reduction ends when it has been unnecessary for reductionMemory, when the round trip has been constant for
 	// maxFlatRoundTripCount round trips, or after maxSilenceDuration without a reply.

@@ -21,7 +21,8 @@ type sendWindow struct {
 	roundTrip time.Duration
 	period    samplePeriod
 	trend     delayTrend
-	history   useHistory
+	// queueStartTime is the last end of two periods whose means met the target. One request can pass a queue.
+	queueStartTime time.Duration
 	// reference is the first of the periods above the target whose round trips are about equal.
 	reference samplePeriod
 	// The reduction began at reductionTime. It last held a call, or the round trip exceeded the target, at neededTime.
@@ -68,19 +69,6 @@ func (t *delayTrend) recordRoundTrip(roundTrip, now time.Duration) {
 	t.roundTrip, t.changeTime = roundTrip, now
 }
 
-// useHistory holds the use of a window at two replies that are at least a round trip apart. Requests that travel
-// together are sent while the use is low and answered while it is high, which is no growth.
-type useHistory struct {
-	olderBytes, newerBytes int
-	newerTime              time.Duration
-}
-
-func (h *useHistory) recordUse(usedBytes int, roundTrip, now time.Duration) {
-	if now-h.newerTime >= roundTrip {
-		h.olderBytes, h.newerBytes, h.newerTime = h.newerBytes, usedBytes, now
-	}
-}
-
 func newSendWindow(defaultBytes int, tolerance time.Duration) sendWindow {
 	return sendWindow{limitBytes: defaultBytes, defaultBytes: defaultBytes, tolerance: tolerance}
 }
@@ -121,17 +109,20 @@ func (w *sendWindow) addSample(now, roundTrip time.Duration, usedBytes int) (end
 // growing, and otherwise 0.
 func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingBytes int) {
 	ended, target, wasUseless := w.period, w.computeTarget(), w.trend.roundTrip > timeout
+	previousRoundTrip := w.roundTrip
 	w.period, w.roundTrip = samplePeriod{startTime: now}, ended.roundTripSum/time.Duration(ended.sampleCount)
 	w.trend.recordRoundTrip(ended.minRoundTrip, now)
 	w.plateau -= max(w.plateau-w.roundTrip, 0) / 8
 	isQueued, isUseless := ended.minRoundTrip > target, ended.minRoundTrip > timeout
 	isRising := isQueued && w.trend.riseCount >= minRiseCount && ended.minRoundTrip > w.baseline+minQueueDelay
 	loadGrowth := float64(usedBytes) / float64(max(ended.getMeanUsedBytes(), 1))
-	w.history.recordUse(usedBytes, ended.minRoundTrip, now)
-	hasGrown := loadGrowth >= minLoadGrowth && float64(usedBytes) >= minLoadGrowth*float64(w.history.olderBytes)
+	if max(w.roundTrip, previousRoundTrip) <= target {
+		w.queueStartTime = now
+	}
+	isSteep := minSlopeDivisor*(w.roundTrip-w.baseline) >= now-w.queueStartTime
 	switch {
 	case isQueued && growingBytes > w.limitBytes/2,
-		isRising && ended.getMeanUsedBytes() >= minTightenedBytes && hasGrown:
+		isRising && isSteep && ended.getMeanUsedBytes() >= minTightenedBytes && loadGrowth >= minLoadGrowth:
 		w.raiseState(windowTight, now)
 	case isRising && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), isUseless && wasUseless:
 		w.raiseState(windowLoose, now)

@@ -98,3 +98,17 @@ func (s *schedule) startOverload(caller *client) *openLoad {
 	}
 	return running
 }
+
+// Whether batches imitate a steep growth depends on the schedule.
+func TestSlowlyGrowingQueueTightensNoWindow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		runSeed(t, seed, newTestConfig(), func(s *schedule) {
+			s.formCluster(1)
+			l := s.newLinkLoad(4)
+			l.offerLoad(120, 6*time.Second)
+			s.RunFor(2 * time.Second)
+			l.expectNoFailure("in the burst")
+		})
+	}
+}
