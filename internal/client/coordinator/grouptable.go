@@ -53,17 +53,21 @@ func (t *groupTable) getGroup(routingIndex int, isBulk bool) *group {
 
 // addGroup creates a group, and adds it to the hostSet of its hosts.
 func (t *groupTable) addGroup(routingIndex int, isBulk bool) *group {
+	g := &group{routingIndex: routingIndex}
+	timed := &g.members
+	if isBulk {
+		timed = &t.getGroup(routingIndex, false).members
+	}
 	description := t.routes.groups[routingIndex]
 	hostNames, memberIndexes := description.sortMembersByHost()
 	setIndex := t.selectSet(hostNames, isBulk)
 	set := t.sets[setIndex]
 	position := groupPosition{setIndex: uint32(setIndex), sectionIndex: uint8(len(set.groups))}
 
-	g := &group{routingIndex: routingIndex}
 	g.queue = taskQueue{
 		loopContext: t.loopContext, summary: &t.summary, calls: t.calls, position: position, isBulk: isBulk,
 	}
-	g.members = memberTable{loopContext: t.loopContext, isBulk: isBulk}
+	g.members = memberTable{loopContext: t.loopContext, isBulk: isBulk, timed: timed}
 	g.overload = overloadControl{loopContext: t.loopContext, queue: &g.queue, members: &g.members}
 	g.members.delays.store = pacing.MovingAverage(2 * minHedgeDelay)
 	if len(t.all) > 0 { // The first requests would otherwise be overdue on any network with a longer round trip.

@@ -94,6 +94,8 @@ const (
 	relayedBacklogTolerance = 20 * time.Millisecond
 	// minRoundTripTolerance covers the order in which a flush writes to the hosts.
 	minRoundTripTolerance = 500 * time.Microsecond
+	// maxRoundTripTolerance is the most that a query loses by a member which counts as near.
+	maxRoundTripTolerance = 2 * time.Millisecond
 	// A member is later than the others once it exceeds their round trip by 1/hedgeMarginDivisor, or by maxHedgeMargin.
 	hedgeMarginDivisor = 8
 	maxHedgeMargin     = 50 * time.Millisecond

@@ -38,6 +38,8 @@ type memberTable struct {
 	delays  phaseDelays
 	health  health.Group
 	byIndex [quorum.MemberCount]member
+	// timed is the table of the same group for small values, whose round trips do not include the time for their bytes.
+	timed *memberTable
 }
 
 // setDescription applies a later description of the group, or the first.
@@ -77,14 +79,17 @@ func (t *memberTable) isRelayable(bodyBytes int) bool {
 
 // selectQueried returns the destination of a first query, and its subset that returns values.
 //
-// That is normally the three healthiest members. While all are healthy, every coordinator selects the same three, so
-// only those wake up for queries. Different groups start at different members, which spreads the load over the zones.
+// That is normally the three healthiest members. While all are healthy and equally near, the coordinators of one zone
+// select the same three, so only those wake up for queries. Different groups start at different members, which spreads
+// the load over the zones.
 //
 // In a cluster with relays, a call would wait for the slowest of many hosts. A query with isRedundant therefore goes to
-// every member without a backlog, also a late one, and three return values, so that any quorum decides it
-// (journal/store-phase.md).
+// every member without a backlog, also a late one, and any quorum of the healthy ones includes one that returns values
+// (journal/store-phase.md). With Config.Zone only one does, because bytes across zones cost more than that tail.
 func (t *memberTable) selectQueried(isRedundant bool) (queried, valueSources quorum.Set) {
 	order, availableCount := t.health.Rank(t.now, t.delays.getExpectedDelay(), t.description.firstMemberIndex)
+	healthyCount := t.countHealthy(order[:availableCount])
+	t.sortByDistance(order[:healthyCount])
 	// A backlog drains only if new queries avoid it. Their hedges would otherwise take the capacity that it needs.
 	var backlogAges [quorum.MemberCount]time.Duration
 	toleratedAge := t.delays.getHedgeDelay(abd.PhaseQuery) + backlogTolerance
@@ -105,20 +110,31 @@ func (t *memberTable) selectQueried(isRedundant bool) (queried, valueSources quo
 	}
 	queriedCount, sourceCount := quorum.Size, 1
 	if isRedundant {
-		queriedCount, sourceCount = max(currentCount, quorum.Size), quorum.Size
-	}
-	zone := t.config.Zone
-	for position, memberIndex := range order[:queriedCount] {
-		queried |= quorum.SetOf(memberIndex)
-		if zone != "" && zone == t.description.Members[memberIndex].Zone && backlogAges[memberIndex] == 0 {
-			order[0], order[position] = memberIndex, order[0]
+		queriedCount = max(currentCount, quorum.Size)
+		if t.config.Zone == "" {
+			sourceCount = max(min(healthyCount, currentCount)-quorum.Size+1, 1)
 		}
+	}
+	for _, memberIndex := range order[:queriedCount] {
+		queried |= quorum.SetOf(memberIndex)
 	}
 	for _, memberIndex := range order[:sourceCount] {
 		valueSources |= quorum.SetOf(memberIndex)
 	}
 	return queried, valueSources
 }
+
+// countHealthy returns the number of members at the start of order that are neither overdue nor avoided.
+func (t *memberTable) countHealthy(order []int) int {
+	for position, memberIndex := range order {
+		if !t.byIndex[memberIndex].isHealthy() {
+			return position
+		}
+	}
+	return len(order)
+}
+
+func (m *member) isHealthy() bool { return m.isResponsive() && !m.health.IsAvoided(m.now) }
 
 func (t *memberTable) filter(isIncluded func(*member) bool) (members quorum.Set) {
 	for memberIndex := range t.byIndex {

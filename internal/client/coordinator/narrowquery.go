@@ -31,19 +31,23 @@ func (h *hostSet) planNarrowQuery(b *batch) (plan narrowQuery) {
 		return plan
 	}
 	h.largeQueryCount++
-	firstIndex, fastest := h.largeQueryCount*quorum.Size%quorum.MemberCount, never
+	firstIndex := h.largeQueryCount * quorum.Size % quorum.MemberCount
+	roundTrips := make([]time.Duration, 0, quorum.MemberCount)
 	for index := range h.hosts {
 		sample := h.hosts[index].members[firstSection]
-		fastest = min(fastest, sample.roundTrip.average)
-		if zone := members.config.Zone; zone != "" && zone == members.description.Members[sample.index].Zone {
+		if sample.isHealthy() {
+			roundTrips = append(roundTrips, sample.roundTrip.average)
+		}
+		if members.isInOwnZone(sample.index) {
 			firstIndex = index
 		}
 	}
+	nearLimit := computeNearLimit(roundTrips)
 	for position := range plan.hosts {
 		candidate := &h.hosts[(firstIndex+position)%quorum.MemberCount]
 		plan.hosts[position] = candidate
 		switch {
-		case isNear(candidate.members[firstSection].roundTrip.average, fastest):
+		case candidate.members[firstSection].roundTrip.average <= nearLimit:
 			// The mirror of a paused node answers in time, but misses its stores.
 			plan.usable[position] = b.present &^
 				candidate.backlogs.query.getLateSections(members.delays.getHedgeDelay(abd.PhaseQuery), members.now) &^
@@ -55,10 +59,6 @@ func (h *hostSet) planNarrowQuery(b *batch) (plan narrowQuery) {
 	return plan
 }
 
-func isNear(roundTrip, fastest time.Duration) bool {
-	return roundTrip <= fastest+max(fastest/2, minRoundTripTolerance)
-}
-
 // selectMembers returns the receivers of s and the one that returns values, or no member if fewer than three qualify.
 func (q *narrowQuery) selectMembers(s *section) (queried, valueSource quorum.Set) {
 	position := &s.group.queue.position
@@ -67,7 +67,7 @@ func (q *narrowQuery) selectMembers(s *section) (queried, valueSource quorum.Set
 			continue
 		}
 		receiver := candidate.members[position.sectionIndex]
-		if !receiver.isResponsive() || receiver.health.IsAvoided(receiver.now) {
+		if !receiver.isHealthy() {
 			continue
 		}
 		if queried |= quorum.SetOf(receiver.index); valueSource == 0 {

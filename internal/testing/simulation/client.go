@@ -36,7 +36,7 @@ func (c *cluster) startClient(timeout time.Duration) *client {
 	started := &client{Host: c.newHost(platform.RoleClient), cluster: c, timeout: timeout}
 	started.id = c.processCount
 	config := coordinator.Config{
-		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout,
+		Runtime: started, Network: started, Seeds: c.seeds, Timeout: timeout, Zone: c.config.clientZone,
 		MinLoopCount:            drawElement(c.Scheduler, 1, 1, 3),
 		BatchInterval:           c.config.batchInterval,
 		Pacing:                  drawPacing(c.Scheduler),

@@ -9,6 +9,7 @@ import (
 	"github.com/korimo/quoreg/internal/node"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
+	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/testing/simulation/network"
@@ -28,6 +29,8 @@ type clusterConfig struct {
 	relayCount int
 	// minNarrowOperationCount is that of coordinator.Config, whose default exceeds the batches of most runs.
 	minNarrowOperationCount int
+	// clientZone is coordinator.Config.Zone. If it is set, the machines have the zones of getZone.
+	clientZone string
 	// lacksRings makes the relays reach their nodes through sockets.
 	lacksRings bool
 	log        logConfig
@@ -96,6 +99,8 @@ func (c *cluster) addMachines(count int) []*machine {
 	}
 	return slices.Clip(c.machines[len(c.machines)-count:])
 }
+
+func getZone(machineIndex int) string { return fmt.Sprint("zone-", machineIndex%quorum.MemberCount) }
 
 func listAddresses(machines []*machine) (addresses []string) {
 	for _, listed := range machines {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -60,6 +61,9 @@ func (m *machine) start() {
 	config.Storage.MaxDiskBytes = cmp.Or(m.limits.diskBytes, config.Storage.MaxDiskBytes)
 	config.Relay = m.newRelayConfig()
 	m.mountLog(&config.Storage)
+	if c.config.clientZone != "" {
+		config.Zone = getZone(slices.Index(c.machines, m))
+	}
 	config.Host = m.address // The members of a group may share a relay here.
 	config.Seeds, config.Reclamation = m.seeds, c.config.reclamation
 	if c.config.awaitsEveryPeer {

@@ -47,6 +47,8 @@ type Network struct {
 	IsSilent func(address string) bool
 	// SelectLink, if set, returns the Link that a frame needs, or nil for an unlimited bandwidth.
 	SelectLink func(*Packet) *Link
+	// GetDistance, if set, returns a delay that adds to Conditions.Latency.
+	GetDistance func(*Packet) time.Duration
 	// OnArrival, if set, is called for each packet that reaches its destination.
 	OnArrival func(*Packet)
 
@@ -84,6 +86,9 @@ func (n *Network) transmit(packet *Packet) {
 func (n *Network) propagatePacket(packet *Packet) {
 	events, conditions, sender := n.scheduler, &n.Conditions, packet.sender
 	delay := events.DrawJitter(conditions.Latency)
+	if n.GetDistance != nil {
+		delay += n.GetDistance(packet)
+	}
 	drawExtraDelay := func() time.Duration { return events.DrawDuration(conditions.Latency, conditions.MaxDelay) }
 	switch {
 	case packet.Frame == nil:
