@@ -82,6 +82,8 @@ type Node struct {
 	storeLatency          latencyMeter
 	recoveryReceivedBytes atomic.Uint64
 
+	heldReplies heldReplies
+
 	queryFrameCount, queryCount, storeFrameCount, storeCount atomic.Uint64
 	refusalCount, queueDropCount, repairedRecordCount        atomic.Uint64
 }
@@ -104,6 +106,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.discovery.seeds = make([]seedState, len(config.Seeds))
 	n.pool.IdleTimeout, n.pool.OnRebuilt = peerIdleTimeout, n.handleSuccessor
+	n.heldReplies.runtime = runtime
 	n.openMirror()
 	n.link, n.subscriptions = n.newRelayLink(), subscription.NewService(runtime, n.checkServing)
 	config.Storage.Logger, config.Storage.AfterCallbacks = config.Logger, n.finishCommit

@@ -115,7 +115,7 @@ func (p *pendingStore) finish(err error) {
 func (n *Node) flushStoreReplies() {
 	now := n.config.Runtime.Now()
 	for _, finished := range n.finishedStores {
-		finished.conn.Flush()
+		n.heldReplies.flushOrHold(finished.conn, &finished.header, now)
 		if finished.header.Flags&wire.FlagBulk == 0 {
 			n.storeLatency.record(finished.arrivalTime, now)
 		}

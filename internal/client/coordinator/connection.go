@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"slices"
+	"time"
+
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -11,6 +14,8 @@ type connection struct {
 	peer *rpc.Peer
 	// isUnflushed reports that the connection is in outbox.unflushed.
 	isUnflushed bool
+	// deferralEndTime is the time at which the queued frames are written if no other is, or 0.
+	deferralEndTime time.Duration
 }
 
 // replySource passes the events of one connection to the inbox. It implements rpc.Listener.
@@ -45,7 +50,11 @@ func (c *connection) sendWithTable(header wire.RequestHeader, table, bodies []by
 		return false
 	}
 	c.stats.FrameCount++
-	c.outbox.addConnection(c)
+	if c.outbox.isDeferring {
+		c.outbox.deferConnection(c)
+	} else {
+		c.outbox.addConnection(c)
+	}
 	return true
 }
 
@@ -54,6 +63,31 @@ type outbox struct {
 	unflushed []*connection
 	// bypassCount is the number of those that only bypass a silent relay.
 	bypassCount int
+	isDeferring bool
+	deferred    []*connection
+}
+
+func (o *outbox) deferConnection(added *connection) {
+	if added.deferralEndTime == 0 {
+		// The random part spreads the writes over the flushes.
+		added.deferralEndTime = added.now + added.deferralDuration*time.Duration(2+added.config.Runtime.Random()%5)/4
+		o.deferred = append(o.deferred, added)
+	}
+}
+
+// addDeferred adds the deferred connections that are due at dueTime, and returns the time at which the next one is.
+func (o *outbox) addDeferred(dueTime time.Duration) (nextTime time.Duration) {
+	nextTime = never
+	o.deferred = slices.DeleteFunc(o.deferred, func(deferred *connection) bool {
+		if deferred.deferralEndTime > dueTime {
+			nextTime = min(nextTime, deferred.deferralEndTime)
+			return false
+		}
+		deferred.deferralEndTime = 0
+		o.addConnection(deferred)
+		return true
+	})
+	return nextTime
 }
 
 func (o *outbox) addConnection(added *connection) {

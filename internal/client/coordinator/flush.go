@@ -64,6 +64,13 @@ func (f *flusher) flushQueues(pendingCallCount, completionCount int) (flushTime 
 		f.sendBatches(scopeUrgent)
 	}
 	summary.hasUrgentQueue = false
+	deferralTime := never
+	if len(summary.readySets) == 0 && len(f.outbox.deferred) > 0 {
+		deferralTime = f.outbox.addDeferred(f.now - f.deferralDuration)
+		if deferralTime != never {
+			deferralTime += f.deferralDuration
+		}
+	}
 	f.outbox.flushConnections()
 
 	flushTime = never
@@ -73,7 +80,7 @@ func (f *flusher) flushQueues(pendingCallCount, completionCount int) (flushTime 
 		flushTime = f.getNextFlushTime()
 	}
 	f.inbox.publishFlushSchedule(flushTime == f.getNextFlushTime() && isLoaded)
-	return flushTime
+	return min(flushTime, deferralTime)
 }
 
 func (f *flusher) getNextFlushTime() time.Duration {
@@ -91,7 +98,8 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 		f.sendBatches(scopeDue)
 	}
 	f.delayPhase(abd.PhaseQuery, f.config.BatchInterval)
-	f.delayPhase(abd.PhaseStore, f.policy.StoreInterval(f.usesRelays()))
+	f.delayPhase(abd.PhaseStore, max(f.policy.StoreInterval(f.usesRelays()), f.policy.Scale(pacing.XStore)))
+	f.outbox.addDeferred(f.now)
 	if len(f.outbox.unflushed) > 0 {
 		// The bypasses of a short stall would multiply the wait for its queue, long after they have ended.
 		connectionCount := max(len(f.outbox.unflushed)-f.outbox.bypassCount, 1)
@@ -108,6 +116,7 @@ func (f *flusher) flushAllQueues(isOnlyCall bool) {
 			flush.Utilization = task.GetUtilization()
 		}
 		f.policy.RecordFlush(flush)
+		f.holdDuration, f.deferralDuration = f.policy.Scale(pacing.XHold), f.policy.Scale(pacing.XLazy)
 	}
 }
 

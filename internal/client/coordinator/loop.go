@@ -50,10 +50,11 @@ type loop struct {
 
 // loopContext is the state that all parts of a loop share. Each part embeds a pointer to it.
 type loopContext struct {
-	config *Config
-	client *cluster.Client
-	inbox  *inbox
-	outbox outbox
+	config                         *Config
+	client                         *cluster.Client
+	inbox                          *inbox
+	outbox                         outbox
+	holdDuration, deferralDuration time.Duration
 
 	// now is the start of the current iteration, and wallClock is the same time in Unix microseconds.
 	now       time.Duration

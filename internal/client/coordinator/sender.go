@@ -3,8 +3,10 @@ package coordinator
 import (
 	"cmp"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
+	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // sender transmits the sections of batches, for the first time and again.
@@ -21,6 +23,19 @@ func (x *sender) startBatch(set *hostSet, b *batch) {
 	for sectionIndex := range b.present.All() {
 		s := b.getSection(sectionIndex)
 		receivers := s.selectReceivers(&narrow)
+		if b.phase == abd.PhaseStore && (x.holdDuration > 0 || x.deferralDuration > 0) && s.isRelayable() && s.getMember(0).route.relay == nil {
+			preferred, _ := s.group.members.selectQueried(false)
+			x.outbox.isDeferring = x.deferralDuration > 0
+			x.transmit(s, receivers&^preferred)
+			x.outbox.isDeferring = false
+			if x.holdDuration > 0 {
+				s.flags |= wire.FlagMayHoldReply
+				s.writeBytes = uint32(x.holdDuration.Microseconds())
+			}
+			x.transmit(s, receivers&preferred)
+			s.flags &^= wire.FlagMayHoldReply
+			continue
+		}
 		x.startSection(b, s, receivers&s.valueSources)
 		x.startSection(b, s, receivers&^s.valueSources)
 	}
@@ -43,8 +58,8 @@ func (s *section) selectReceivers(narrow *narrowQuery) (receivers quorum.Set) {
 	members := &s.group.members
 	switch s.phase {
 	case abd.PhaseQuery:
-		if receivers, s.valueSources = narrow.selectMembers(s); receivers == 0 || !s.isRelayable() {
-			receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount)
+		if receivers, s.valueSources = narrow.selectMembers(s); receivers == 0 || pacing.XWide > 0 || pacing.XNarrow > 0 || !s.isRelayable() {
+			receivers, s.valueSources = members.selectQueried(pacing.XNarrow == 0 && s.isRelayable() && s.entryCount <= maxRedundantEntryCount)
 		}
 		if receivers != quorum.AllMembers && s.group.overload.permitsExtraQueries() {
 			probed := members.getUnmeasured(quorum.AllMembers &^ receivers)

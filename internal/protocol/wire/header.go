@@ -56,8 +56,9 @@ const (
 	FlagNearLimit
 	// FlagExpectedStamp, in a reply, replaces a stamp whose hash is RequestHeader.StampHash.
 	FlagExpectedStamp
-	// Coordinators of release 0.2.0 may set this flag, and it has no effect.
-	_
+	// FlagMayHoldReply, in a store, lets the reply wait for the next one on its connection. RequestHeader.WriteBytes is
+	// then the longest wait in microseconds. Release 0.4.0 ignores both.
+	FlagMayHoldReply
 	// FlagFlushEnd marks a frame for the relay itself, which gets no reply. See AppendFlushEnd.
 	FlagFlushEnd
 	// FlagHasCapacity qualifies FlagNearLimit: the replica has nevertheless reserved RequestHeader.WriteBytes within
