@@ -161,7 +161,11 @@ func (l *Limiter) computeLimit(current *lane, now time.Duration) (limit int, isR
 	if current.waiters.Len() == 0 {
 		laneCount++
 	}
-	return max(l.window.getLimit()/(userCount*laneCount), 1), true
+	limit = l.window.getLimit()
+	if current.class < classBulk && now >= l.sharingEndTime && !l.window.isProbing {
+		limit *= unsharedFactor
+	}
+	return max(limit/(userCount*laneCount), 1), true
 }
 
 // computeQuantum returns Lease.MaxCost.

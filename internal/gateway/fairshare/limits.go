@@ -26,6 +26,9 @@ const (
 	// the most that one connection can pipeline: 8 batches of 2,048 writes.
 	relaxedFactor   = 2
 	minRelaxedLimit = 32 << 10
+	// The small requests of a single user may have unsharedFactor windows. One window makes the batches of a saturated
+	// gateway so small that it loses a seventh of its throughput, and only that user would gain the shorter queue.
+	unsharedFactor = 4
 	// minIdleLargeLimit replaces that for classIdleLarge, because idle clients can start together.
 	minIdleLargeLimit = minRelaxedLimit / 4
 	// A restricted lane divides its limit into quantaPerLimit leases of at least minQuantum, so that the gateway, the
