@@ -199,3 +199,22 @@ One steady run of 40 s had a trace of every process's garbage collector and 250 
 
 The gateways collected ten times in that run, for 8 to 18 ms each, and the nodes and relays for 1 to 8 ms. None of those showed in a second's p99. A generator without Go clients now lets 2 GiB of garbage
 accumulate at the full load, which is about two minutes. That changes the measurement and not the product, and applies to any server that it measures.
+
+## With the send window, fair sharing, spares and quotas
+
+The same Xeon at cffb7871, with no other job and no stolen core. The stages are those of the steady phase of one run of eight faults.
+
+| Kind | Total | Input | Batching | Query | Store | Of which commit | Reply |
+|---|---|---|---|---|---|---|---|
+| Read | **2.1 / 4.2** | 0.2 / 0.9 | 0.6 / 1.7 | 0.6 / 1.7 | 0 / 0 | | 0.2 / 0.6 |
+| Write | **9.7 / 13** | 0.2 / 0.9 | 0.6 / 1.7 | 0.6 / 1.4 | 7.5 / 10 | 3.4 / 4.8 | 0.1 / 0.6 |
+
+Nodes took 2.7 user and 0.7 kernel cores, relays 3.1 and 1.7, and gateways 3.7 and 1.8. The disk was 59% busy. All of that is within 6% of the previous table, so the same things stand in the way. The generator's
+own cores, which show the machine's speed, went from 2.6 to 3.5 within that run.
+
+| Alternately, three runs each | Read p50 | Write p50 | Highest p99 of the three phases | Server cores |
+|---|---|---|---|---|
+| cffb7871 | 1.8, 2.3, 2.4 | 9, 10, 10 | 15, 30, 22 | 12.9, 13.7, 13.7 |
+| The prototype | 1.7, 2.0, 1.7 | 8.3, 8.7, 8.2 | 10.6, 14.2, 10.6 | 10.1, 12.5, 9.4 |
+
+The generator's rarer collections thus did not remove the phases above 20 ms. In the long run, the phase after `lose` had 42 ms. It began after two minutes, when a collection was due, but was not traced.
