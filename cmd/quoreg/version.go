@@ -9,7 +9,7 @@ import (
 )
 
 // sourceVersion is the release that this source tree is, or will become.
-const sourceVersion = "v0.4.0"
+const sourceVersion = "v0.5.0"
 
 // releaseVersion is set by the linker in release archives.
 var releaseVersion string

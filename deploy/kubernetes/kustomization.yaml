@@ -4,4 +4,4 @@ resources: [nodes.yaml, init.yaml, gateway.yaml]
 images:
   - name: quoreg
     newName: quoreg # The repository to which you pushed the image.
-    newTag: v0.4.0
+    newTag: v0.5.0
