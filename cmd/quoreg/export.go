@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/korimo/quoreg/internal/admin/redissource"
 )
@@ -25,6 +26,7 @@ type exportResult struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	printPatternHint(os.Stderr, string(c.Prefix))
 	options := redissource.Options{Prefix: string(c.Prefix), AllowIncompleteInfo: c.AllowIncompleteInfo}
 	if c.DeleteExpiring && !c.DeleteMissing {
 		return newUsageError("--delete-expiring needs --delete-missing")

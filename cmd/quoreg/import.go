@@ -43,6 +43,7 @@ type importResult struct {
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
+	printPatternHint(os.Stderr, string(c.Prefix))
 	importSource := c.importFile
 	if strings.Contains(c.Source, "://") {
 		importSource = c.importRedis

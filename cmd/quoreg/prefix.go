@@ -47,6 +47,6 @@ func (p jsonPrefix) getText() string {
 // printPatternHint addresses users who expect the patterns of Redis.
 func printPatternHint(output io.Writer, text string) {
 	if strings.HasSuffix(text, "*") {
-		fmt.Fprintln(output, "The * is part of that prefix, and no wildcard.")
+		fmt.Fprintf(output, "The * in %q is a literal character, not a wildcard.\n", text)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/admin"
@@ -28,6 +29,7 @@ type restoreResult struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
+	printPatternHint(os.Stderr, string(c.Prefix))
 	file, err := backup.Open(ctx, c.Path)
 	if err != nil {
 		printInvalidLine(c.Print)

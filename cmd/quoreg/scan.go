@@ -32,6 +32,7 @@ func (*scanCommand) Help() string {
 }
 
 func (c *scanCommand) Run(ctx context.Context) error {
+	printPatternHint(os.Stderr, string(c.Prefix))
 	cluster, err := c.connectCoordinator(ctx, c.Timeout, c.Zone)
 	if err != nil {
 		printInvalidLine(c.JSON)

@@ -74,6 +74,9 @@ func removeCoveredSelectors(selectors []watch.Selector) []watch.Selector {
 }
 
 func (c *watchCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	for _, key := range c.listSelectors() {
+		printPatternHint(os.Stderr, key.Name)
+	}
 	cluster, err := c.connectCoordinator(ctx, c.Timeout, c.Zone)
 	if err != nil {
 		return err

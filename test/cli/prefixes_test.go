@@ -133,3 +133,20 @@ func TestQuotaRefusesWritesThroughEachInterface(t *testing.T) {
 	s.expectExit(4, "has no quota", "quota", "remove", "a/")
 	testkit.WaitUntil(t, "a new name is accepted", func() bool { return client.Put(t.Context(), "a/new", nil) == nil })
 }
+
+// Such a command selects nothing and succeeds, so "import --verify" would seem to confirm a migration.
+func TestCommandsSayThatAnAsteriskIsNoWildcard(t *testing.T) {
+	t.Parallel()
+	const hint = `The * in "driver/*" is a literal character, not a wildcard.`
+	_, s, _ := startPrefixCluster(t, localcluster.Options{})
+	s.expectOutput("", "put", "driver/*/literal", "kept")
+	s.expectExit(0, "", "backup", "cluster.backup")
+	if output := s.expectExit(0, hint, "scan", "driver/*"); output != "driver/*/literal\tkept\n" {
+		t.Errorf("scan printed %q, expected only the name with a literal asterisk", output)
+	}
+	s.expectExit(0, hint, "restore", "cluster.backup", "--prefix", "driver/*")
+	s.expectExit(0, hint, "import", "-", "--prefix", "driver/*")
+	s.expectExit(2, hint, "export", "invalid://", "--prefix", "driver/*")
+	s.expectExit(2, hint, "watch", "driver/*", "--timeout=0s")
+	s.expectExit(2, hint, "watch", "--prefix", "driver/*", "--timeout=0s")
+}
