@@ -29,6 +29,7 @@ import (
 
 const (
 	magic            = "QUOREGBK"
+	gzipMagic        = "\x1f\x8b"
 	timeBytes        = 8
 	entryHeaderBytes = 6
 	bufferBytes      = 256 << 10
@@ -248,6 +249,9 @@ func readHeader(input io.Reader) (Format, error) {
 	header := make([]byte, len(magic)+4)
 	if err := readFull(input, header); err != nil {
 		return 0, err
+	}
+	if string(header[:len(gzipMagic)]) == gzipMagic {
+		return 0, fmt.Errorf(`%w: the file is compressed; use "gunzip -c FILE | quoreg restore -"`, ErrInvalid)
 	}
 	if string(header[:len(magic)]) != magic {
 		return 0, fmt.Errorf("%w: the file does not begin with %q", ErrInvalid, magic)

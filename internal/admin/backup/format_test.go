@@ -2,9 +2,11 @@ package backup
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/korimo/quoreg/internal/admin/bulk"
@@ -98,5 +100,18 @@ func TestEveryTruncationAndBitFlipIsRefused(t *testing.T) {
 		if _, _, err := decodeEntries(damaged); !errors.Is(err, ErrInvalid) {
 			t.Errorf("decode(%x) = %v, expected ErrInvalid", damaged, err)
 		}
+	}
+}
+
+func TestErrorForACompressedBackupSaysHowToRestoreIt(t *testing.T) {
+	file, _ := encodeEntries(t, Format3, smallEntries)
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	if _, err := writer.Write(file); errors.Join(err, writer.Close()) != nil {
+		t.Fatal("gzip failed:", err)
+	}
+	_, _, err := decodeEntries(compressed.Bytes())
+	if !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "gunzip") {
+		t.Errorf("decode = %v, expected ErrInvalid with a gunzip command", err)
 	}
 }
