@@ -12,7 +12,6 @@ import (
 
 	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
 // dialTimeout bounds the TCP handshake with one address. Callers that need an earlier retry close the connection.
@@ -30,7 +29,7 @@ type Dialer struct {
 func (d Dialer) Dial(address string, handler platform.Handler) platform.Conn {
 	c := newConn(context.Background())
 	c.isDialed = true
-	go func() { c.finish(handler, explainError(d.run(c, address, handler))) }()
+	go func() { c.finish(handler, d.explainError(d.run(c, address, handler))) }()
 	return c
 }
 
@@ -68,14 +67,16 @@ func (d Dialer) run(c *conn, address string, handler platform.Handler) error {
 	return c.exchangeFrames(handler)
 }
 
-func explainError(err error) error {
+func (d Dialer) explainError(err error) error {
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return platform.ErrConnectionRefused
 	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET):
-		// A node of release 0.1.0 closes the connection without a reply when it receives a frame of another version.
-		return fmt.Errorf("connection closed by a process that stopped, is not a node, has different TLS settings "+
-			"or runs release 0.1.0 (wire protocol version 1, expected %d): %w", wire.Version, err)
+		mismatch := "requires TLS"
+		if d.TLS != nil {
+			mismatch = "has no or other TLS settings"
+		}
+		return fmt.Errorf("connection closed by a process that stopped, is not a node, or %s: %w", mismatch, err)
 	}
 	return err
 }
