@@ -3,7 +3,7 @@
 ## Problem
 
 A host died beside an empty machine, and nothing happened. Its groups stayed at four members until an operator ran `replace`. The store has no leader and
-should get no controller, so the empty machine has to decide. [R35](../docs/internals/protocol.md#spares) has the resulting rules.
+should get no controller, so the empty machine has to decide. [R35](../docs/internals/spares.md) has the resulting rules.
 
 ## Where the decision runs
 

@@ -25,7 +25,7 @@ cores including the generator's, and the stolen cores in parentheses. No operati
 | `--clients 8`: Go clients, single Puts | 83 / 130, 19 (0) | 3% failed (0.4) | 9% failed (4.6) |
 | The same on tmpfs | 16 / 30, 16 (0) | 26 / 34, 25 (0.2) | 2% failed (4.0) |
 
-The disk limits writes: one commit per node and [flush cycle](../docs/internals/protocol.md#flushing) would be 40,000 syncs per second, so
+The disk limits writes: one commit per node and [flush cycle](../docs/internals/pacing.md#flushes) would be 40,000 syncs per second, so
 each node commits in every third cycle. On one machine, 80 processes that exit or resume together also take the CPU from
 the others. On the quiet host with tmpfs, nine of the ten seconds with two members killed had a p99 of at most 12 / 20,
 and five of the ten with two members paused.
