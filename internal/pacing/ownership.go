@@ -26,8 +26,9 @@ const (
 	maxOwnedLargeValueRate = 64 << 20
 )
 
-// OwnershipPolicy decides whether one goroutine, the owner, runs all stages of a server. Separate goroutines take more
-// CPU time, and are faster only if the owner is saturated or handles large values.
+// OwnershipPolicy decides whether one goroutine, the owner, runs all stages of a gateway: reading commands, the
+// coordinator's event loop, and reading the replies of nodes. Separate goroutines wake each other for every batch,
+// which takes more CPU time. They are faster only if the owner is saturated or handles large values.
 type OwnershipPolicy struct {
 	// windowCount is the number of consecutive windows that have called for a change.
 	windowCount int

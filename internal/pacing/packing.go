@@ -16,15 +16,16 @@ const (
 	// nodesPerStartCPU. That suffices for the rate of starts, and no other thread has to wait behind a replay.
 	minOtherLoadShare = 0.25
 	nodesPerStartCPU  = 10
-	// The nodes leave their CPUs after starvedWindowCount windows in which those were idle for under maxStarvedIdleShare,
-	// and the others for over minFreeIdleShare. Their own CPU time falls when other processes take those CPUs.
+	// The nodes return to all CPUs after starvedWindowCount windows in which their own were idle for under
+	// maxStarvedIdleShare, and the others for over minFreeIdleShare.
 	starvedWindowCount  = 2
 	maxStarvedIdleShare = 0.15
 	minFreeIdleShare    = 0.4
 )
 
-// PackingPolicy decides how many CPUs the nodes of a host may use. The kernel wakes each node on any idle CPU, whose
-// cache holds another process. On a few CPUs of their own, they take a fifth less time (journal/cpu-packing.md).
+// PackingPolicy decides how many CPUs the nodes of a host may use. Behind a relay, a node runs only briefly in each
+// cycle. The kernel wakes it on any idle CPU, whose cache holds another process, so most of that time goes to cache
+// misses. Nodes that are packed onto a few CPUs find their data still cached (journal/cpu-packing.md).
 type PackingPolicy struct {
 	// lowWindowCount is the number of consecutive windows in which fewer CPUs, at most lowCPUCount, would have sufficed.
 	lowWindowCount, lowCPUCount int
@@ -49,12 +50,15 @@ func (l PackedLoad) IsShared() bool {
 	return l.CoreCount+l.IdleCoreCount+l.OtherIdleCoreCount < (1-minOtherLoadShare)*float64(l.MaxCPUCount)
 }
 
+// isStarved reports whether other processes fill the nodes' CPUs while the remaining CPUs are idle. The CPU time of the
+// nodes then falls, which alone would look like a lower load and keep them there.
 func (l PackedLoad) isStarved() bool {
 	return l.IdleCoreCount < maxStarvedIdleShare*float64(l.CPUCount) && l.CoreCount <= maxPackedLoad*float64(l.CPUCount) &&
 		l.OtherIdleCoreCount > minFreeIdleShare*float64(l.MaxCPUCount-l.CPUCount)
 }
 
-// ChooseCPUCount returns the number of CPUs for the next window.
+// ChooseCPUCount returns the number of CPUs for the next window. It raises the number after one busy window, and lowers
+// it only after windowSampleCount windows in which fewer would have sufficed.
 func (p *PackingPolicy) ChooseCPUCount(load PackedLoad) int {
 	maxPackedCount := min(load.MaxCPUCount/2, load.NodeCount/minNodesPerPackedCPU)
 	startCount := max(load.NodeCount/nodesPerStartCPU, minPackedCPUCount)

@@ -12,8 +12,9 @@ import (
 	"github.com/korimo/quoreg/internal/storage/vfs"
 )
 
-// logPhase is the state of a store's attachment to the host log (R32). The phases follow each other in a cycle, and
-// any of them may lead to logDetaching.
+// logPhase is the state of a store's attachment to the host log. A store is attached while its manifest says that some
+// of its records are in that log (docs/internals/host-log.md). The phases follow each other in this order and then
+// start again. Any of them may lead directly to logDetaching.
 type logPhase int
 
 const (
@@ -202,7 +203,8 @@ func (c *committer) requestSlot(now time.Duration, groupKey uint64) bool {
 	return true
 }
 
-// takeSlot makes the manifest name the log once the marker has the node's slot, so that a missing slot is damage.
+// takeSlot makes the manifest name the log once the relay has made the node's slot durable. In the other order, a crash
+// between the two would leave a manifest without a slot, and replay could not tell that from a lost log.
 func (c *committer) takeSlot(now time.Duration) {
 	store, log, a := c.store, &c.store.log, &c.attacher
 	switch isDurable, isAnswered := log.staging.TakeAnswer(); {
@@ -217,8 +219,11 @@ func (c *committer) takeSlot(now time.Duration) {
 	}
 }
 
-// finishAttaching lets the first entry follow a batch. A disk from before it then has a lower CommitSequence, and a later
-// one a known LogSequence (R18).
+// finishAttaching commits an empty batch to the segments before the first entry, so that peers can detect any rollback
+// (R18). Otherwise:
+//  1. The node attaches, and acknowledges stores from the log. Its CommitSequence does not change.
+//  2. The volume is rolled back to before the attachment.
+//  3. The node starts with the CommitSequence that its peers know, and with no LogSequence to compare.
 func (c *committer) finishAttaching() {
 	store, log, a := c.store, &c.store.log, &c.attacher
 	switch {
@@ -231,7 +236,8 @@ func (c *committer) finishAttaching() {
 	}
 }
 
-// runLogTick is the timer of an attached store, because arming one for each batch would cost more than the batch.
+// runLogTick is the periodic check of an attached store. It takes a batch back from a relay that is late, detaches an
+// idle store, and schedules markers and evacuations. A timer for each batch would cost more than the batch.
 func (c *committer) runLogTick(tickDelay time.Duration) {
 	store, log, queue, a := c.store, &c.store.log, &c.store.queue, &c.attacher
 	a.activeTime += logTickInterval + min(tickDelay, logTickInterval)
@@ -255,14 +261,16 @@ func (c *committer) runLogTick(tickDelay time.Duration) {
 	c.scheduleEvacuation(now)
 }
 
-// continueDetaching takes the next step of logDetaching. The caller holds the mutex of the store.
+// continueDetaching takes the next step of logDetaching. It evacuates all entries, removes the generation from the
+// commit marker, and then from the manifest. The caller holds the mutex of the store.
 func (c *committer) continueDetaching() {
 	store, log, a := c.store, &c.store.log, &c.attacher
 	switch {
 	case len(log.spans) > 0 || store.queue.cycleBatch != nil:
 		c.startEvacuation(len(log.spans))
 	case a.durableMark != logMark{} || log.mark.sequence > 0:
-		// A current commit marker that names a generation is evidence against a manifest that does not.
+		// The marker is cleared first. After a crash, replay would take a marker with a generation that the manifest
+		// lacks for evidence of an outdated manifest.
 		log.mark, a.needsMark = logMark{}, true
 	case a.needsMark || log.durable != log.next:
 	case log.next != logReference{}:
@@ -328,7 +336,8 @@ func (c *committer) detach() error {
 // hasLogWork reports whether the host log needs a batch, even without requests.
 func (c *committer) hasLogWork() bool { return c.evacuation.spanCount > 0 || c.attacher.needsMark }
 
-// publishLogReference follows the manifest with durable. Only then may the relay reuse the released entries.
+// publishLogReference runs once the manifest with durable is on the disk. Only then may the relay reuse the released
+// entries. If it did so earlier and the node crashed, replay would miss entries that the old manifest requires.
 func (m *maintainer) publishLogReference(durable logReference) {
 	store, log := m.store, &m.store.log
 	store.mutex.Lock()

@@ -31,8 +31,11 @@ type compactor struct {
 	lastCleanupOrdinal uint64
 	// forcedGeneration is the newest segment that cleanup compacts however little garbage there is.
 	forcedGeneration uint64
-	// droppedGeneration is the newest segment that may hold a dropped record. The segments through it are pinned: they
-	// leave in order, or a replay could load an older record of that name in its place.
+	// droppedGeneration is the newest segment that may hold a record which a move or a sweep has dropped from the
+	// table. The segments through it are pinned: they leave only in order. Otherwise:
+	//  1. Segment 1 holds a value, and segment 2 the tombstone of that name.
+	//  2. A sweep drops the tombstone. Segment 2 is now all garbage, and leaves.
+	//  3. A replay loads the deleted value. It is void, but a rebuild would merge it.
 	droppedGeneration uint64
 	// isSelectionEmpty is set from a selection without a result until another segment is full.
 	isSelectionEmpty bool
@@ -78,13 +81,13 @@ func (c *compactor) hasCleanup(usage *usage, isRemovingDamage bool) bool {
 // isBehind reports whether the debt is too large to leave to the next request.
 func (c *compactor) isBehind() bool { return c.debtBytes > compactionSpeedFactor*bulkSliceBytes }
 
-// stallsRequests reports whether the debt must be paid before the next request is written.
+// stallsRequests reports whether compaction must catch up before the next request is written.
 func (c *compactor) stallsRequests(usage *usage) bool {
 	maxDebtBytes := max(maxLagSegmentCount*usage.segmentBytes, compactionSpeedFactor*maxBatchBytes)
 	return c.debtBytes > maxDebtBytes || (c.debtBytes > 0 && c.fullBytes > usage.computeThreshold(stallPercent))
 }
 
-// addDebt accounts for a batch with requestBytes of requests.
+// addDebt adds the compaction that is due for a batch with requestBytes of requests.
 func (c *compactor) addDebt(requestBytes int, usage *usage, isRemovingDamage bool) {
 	paddedBytes := int64(vfs.RoundUpToBlock(requestBytes))
 	switch {

@@ -5,9 +5,12 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
-// The requests of a store take one of two paths: the committer writes them to the segments, or RunCycle stages them
-// for the host log. While one path has a batch that is not yet applied, the other takes none. Batches are therefore
-// merged in order, and each is checked against a table that holds all earlier ones (R1, R28).
+// The requests of a store take one of two paths: the committer writes them to the segments, or RunCycle stages them for
+// the host log. While one path has a batch that is not yet applied, the other takes none. Each batch is thus compared
+// with a table that holds all earlier ones, and includes the records that combine the two (R28). Otherwise:
+//  1. One batch raises the mark of a value to 9, and the other has a newer value with the mark 7.
+//  2. The table combines them into the newer value with the mark 9, which no file holds.
+//  3. The sweep rises to 8, and the node restarts. The newer value is void, and the older one returns.
 
 // cyclePhase is the state of batchQueue.cycleBatch.
 type cyclePhase int
@@ -60,7 +63,8 @@ func (s *Store) takeLogAnswer() (durable writtenBatch) {
 		queue.withdrawCycleBatch()
 	default:
 		queue.cyclePhase = cycleApplying
-		// Otherwise the members of an idle group would keep recording each other's progress.
+		// Only stores count as progress. If the record of a peer's progress did, the members of an idle group would
+		// keep recording each other's records.
 		if len(queue.cycleBatch.records()) > queue.cycleBatch.backgroundBytes {
 			log.mark.sequence = log.stagedSequence
 			s.progress.logSequence.Store(log.stagedSequence)
@@ -91,7 +95,8 @@ func (s *Store) stageQueuedBatch() (unchanged writtenBatch) {
 		queue.awaitsCycle = false
 		return writtenBatch{}
 	}
-	// Leaving the batch to a busy committer would keep it busy, for as long as its syncs outlast a cycle.
+	// The batch waits for a later cycle. If the busy committer took it, that would still be busy at the next cycle
+	// whenever a sync outlasts one, and the store would never return to the log.
 	if queue.takenBatchCount > 0 {
 		return writtenBatch{}
 	}
@@ -161,7 +166,9 @@ func changesTable(source *table.Table, records []byte) (isChanged bool) {
 	return isChanged
 }
 
-// withdrawCycleBatch passes cycleBatch to the committer, which adds its combined records again.
+// withdrawCycleBatch passes cycleBatch to the committer, which adds its combined records again. The committer must not
+// refuse it, even on a full volume: the relay may still write it, and a replay would then load stores that the node had
+// never applied.
 func (q *batchQueue) withdrawCycleBatch() {
 	withdrawn := q.cycleBatch
 	withdrawn.buffer = withdrawn.buffer[:batchHeaderBytes+withdrawn.requestEnds[len(withdrawn.requestEnds)-1]]

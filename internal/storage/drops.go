@@ -22,8 +22,9 @@ func (c *committer) trackDrops() {
 }
 
 // allowsGaps reports whether compaction may remove a segment before an older one. hasRecords tells that the active
-// segment is about to receive a batch. It needs one, because a start continues in the last segment that has one, which
-// must not precede a gap.
+// segment is about to receive a batch. It needs one: a start continues in the last segment that has a batch, and would
+// reuse the sequences of the gap if that segment preceded it. A drop that trackDrops has not seen yet also forbids a
+// gap, because its segments are not pinned yet.
 func (c *committer) allowsGaps(hasRecords bool) bool {
 	full := c.compactor.full
 	return (hasRecords || c.active.appendOffset > segmentHeaderBytes) && len(full) > 0 && !full[0].isUntrusted &&

@@ -10,12 +10,15 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
-// The host log is the young generation of a store. An evacuation copies the records that are still live in its oldest
-// entries to the segments, and the next manifest then releases those entries (R22). A record that is rewritten within
-// HostLogOptions.Retention is written only once. Like compaction, an evacuation scans the table and reads no file. It
-// merges nothing, so cycles continue during its commits.
+// An evacuation copies the records that are still live in a store's oldest entries of the host log to its segments. The
+// next manifest then releases those entries, so that the relay can reuse their files. A record that is overwritten
+// within HostLogOptions.Retention is never copied, and so reaches the disk only once.
+//
+// Like compaction, an evacuation scans the table and reads no file. It changes no record, so cycles continue during its
+// commits.
 
-// logSpan is a range of consecutive entries, whose records have one table generation.
+// logSpan is a range of consecutive entries, usually those of about a second. The table labels each record with the
+// table.Generation of the span or segment that holds it, so a scan of the table finds the live records of a span.
 type logSpan struct {
 	generation   table.Generation
 	lastSequence uint64
@@ -233,7 +236,10 @@ func (u *usage) computeEvacuationBytes(stagedBytes int64) int64 {
 }
 
 // canEvacuate reports whether the allocated files can take all records in the log and stagedBytes more, besides the
-// reserve of compaction. Otherwise a full volume would block overwrites, a clean stop and the next start.
+// reserve of compaction. Without that condition:
+//  1. The node acknowledges more stores from the log than its files can hold.
+//  2. Another program fills the volume.
+//  3. The node cannot evacuate, which blocks overwrites, a clean stop and the next start.
 func (u *usage) canEvacuate(stagedBytes int64) bool {
 	return !u.isVolumeFull && u.smallestFileBytes >= computeFileBytes(maxLoggedRecordBytes) &&
 		u.diskBytes-u.writtenBytes >= u.computeCompactionReserveBytes()+u.computeEvacuationBytes(stagedBytes)

@@ -5,9 +5,12 @@ import (
 	"sync/atomic"
 )
 
-// Only peers can notice a rollback of the whole volume. They record what this file reports, and compare it with what the
-// disk holds at its next start (R18). Batches of the host log leave CommitSequence alone, because release 0.4.0 must
-// accept the directory, so LogSequence counts them.
+// A volume that is restored from a snapshot is consistent in itself, so only peers can notice that it lacks
+// acknowledged stores. They record the sequences that this file reports, and compare them with what the disk holds at
+// its next start (R18).
+//
+// CommitSequence counts the batches in the segments, and LogSequence those in the host log. With a single sequence, a
+// return to release 0.4.0, which reads only the segments, would look like a rollback of all five disks.
 
 // progressState is safe for concurrent use.
 type progressState struct {
@@ -21,8 +24,11 @@ type progressState struct {
 // unknown. It continues across attachments and restarts.
 func (s *Store) LogSequence() uint64 { return s.progress.logSequence.Load() }
 
-// StartSequence returns the CommitSequence that Open found. It omits the batches by which earlier starts have only copied
-// the host log, because those could hide a rollback.
+// StartSequence returns the CommitSequence that Open found, without the batches by which earlier starts have only
+// copied the host log. Otherwise:
+//  1. The volume is rolled back by a few batches.
+//  2. A start copies the log in as many batches, and crashes before it has asked its peers.
+//  3. The next start has the sequence that the peers expect, and trusts the disk.
 func (s *Store) StartSequence() uint64 { return s.progress.startSequence }
 
 // MarkedSequence returns the lowest CommitSequence that implies the LogSequence of the last commit marker, or 0 if that

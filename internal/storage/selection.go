@@ -7,8 +7,10 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
-// Compaction selects the segments with the most garbage, so records that are not rewritten stay where they are. Replay
-// does not depend on the order of records (R28), and the manifest lists the gaps in the sequences of the batches (R18).
+// Compaction selects the segments with the most garbage, so records that are not rewritten stay where they are. A
+// segment can therefore leave before older ones, which leaves a gap in the sequences of the batches. The manifest lists
+// those gaps, because replay takes any other missing batch for damage (R18). The result of replay does not depend on
+// the order of the records.
 
 // computeScanBytes returns the size of the segments or spans that is worth a scan of the table.
 func (u *usage) computeScanBytes() int64 {
@@ -22,7 +24,9 @@ func (c *compactor) needsSelection(usage *usage, isRemovingDamage bool) bool {
 		c.fullBytes >= usage.compactionThresholdBytes() || c.hasCleanup(usage, isRemovingDamage))
 }
 
-// selectPass starts a pass if one is due, in place of the current one.
+// selectPass starts a pass if one is due, in place of the current one. Below the threshold of compaction, it takes only
+// nearly dead segments, or else the oldest ones if they are overdue. Above it, it prefers segments without live
+// records, and then the oldest ones, unless others have clearly more garbage.
 func (c *compactor) selectPass(source *table.Table, usage *usage, isRemovingDamage, allowsGaps bool) {
 	for _, full := range c.full {
 		full.liveBytes = source.EstimateGenerationBytes(full.tableGeneration)

@@ -12,8 +12,9 @@ func (c QueryCounts) computeGain() int64 {
 	return int64(c.QueryCount) - newNameCost*int64(c.NewNameCount)
 }
 
-// demand decides whether a mirror is worth its upkeep. A node without relayed load has none, and neither has one whose
-// load is mostly new names, as in an import.
+// demand decides whether a mirror saves more work than it costs. Each query that a relay could answer is a gain. Each
+// new name is a loss, because it needs a cell and eventually a larger copy. A node without relayed queries thus has no
+// mirror, and neither has one that mostly receives new names, as in an import.
 type demand struct {
 	isRequested bool
 	// balance is the recent gain. It is never negative.
@@ -23,7 +24,7 @@ type demand struct {
 	answeredGain, checkedRecordCount int64
 }
 
-// addGain requests a mirror after a small gain, and gives it up only after a loss that equals the cost of a new copy.
+// addGain requests a mirror after a small gain, and frees it only after a loss that equals the cost of a new copy.
 func (d *demand) addGain(gain, recordCount int64) {
 	maxBalance := recordCount + minToleratedLoss
 	d.balance = min(max(d.balance+gain, 0), maxBalance)

@@ -25,7 +25,7 @@ type Usage struct {
 	MaxBytes int64
 }
 
-// bankSet holds the banks of a Writer, and what decides about them.
+// bankSet holds the banks of a Writer, and the state that decides when to fill or free one.
 type bankSet struct {
 	// current is the bank of the Readers, and has every record. next has those with a hash below nextHash, and all that
 	// have changed since it was created. Either may be nil.
@@ -53,7 +53,7 @@ func (s *bankSet) countBytes() int64 {
 // SetTable precedes the first call of SetUsage.
 func (w *Writer) SetTable(source Table) { w.withLock(func() { w.banks.table = source }) }
 
-// SetUsage follows each commit. It gives up the banks that exceed usage.MaxBytes, and starts the work that is due.
+// SetUsage follows each commit. It retires the banks that exceed usage.MaxBytes, and starts the work that is due.
 func (w *Writer) SetUsage(usage Usage) {
 	w.withLock(func() {
 		w.banks.usage = usage

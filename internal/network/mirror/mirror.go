@@ -1,11 +1,17 @@
-// Package mirror keeps a complete copy of a node's table in shared memory, from which its relay answers queries (R31).
+// Package mirror keeps a complete copy of a node's table in shared memory, from which its relay answers queries without
+// waking the node. The node has the Writer, and the relay a Reader. docs/internals/relay.md has the rules (R31).
 //
-// The node is the only writer of entries. It changes an entry under the table lock that hides the change from its own
-// queries, so the relay can give only an answer that the node would give at the same instant.
+// Each answer must be one that the node could give at the same instant. The node therefore changes an entry while its
+// table lock hides that change from its own queries, and so before it acknowledges the store. Otherwise a read that
+// begins after a completed write could get the old value from the mirrors of the members that acknowledged it.
 //
-// A region is sparse. It consists of a header and two banks. Readers use one bank, and the node fills the other when
-// it needs an index of another size or has too many free cells. A bank consists of an index with linear probing, and
-// of cells that are whole cache lines:
+// The two processes share no mutex, because either may be paused or killed. The header and each cell have a sequence
+// lock instead: the Writer increments a counter before and after a change. A Reader discards what it has read unless
+// that counter was even and is unchanged.
+//
+// A region is sparse. It consists of a header and two banks, each of which can hold a complete copy. Readers use one
+// bank, and the node fills the other when it needs an index of another size or has too many free cells. A bank consists
+// of an index with linear probing, and of one cell of whole cache lines per record:
 //
 //	slot: bits of the name's hash | offset of the cell in lines
 //	cell: cellState (8) | name | wire.Answer, with its value if that fits
@@ -110,7 +116,8 @@ func (c *cell) getAnswer(state cellState) []byte {
 	return c[cellStateBytes+state.getNameBytes():][:state.getAnswerBytes()]
 }
 
-// A slot never becomes empty again, so a probe passes every name that remains in the index meanwhile.
+// A removed name leaves removedSlot, and not emptySlot. A probe ends at an empty slot, so it would otherwise report the
+// names behind that one as absent.
 const (
 	emptySlot   = 0
 	removedSlot = 1

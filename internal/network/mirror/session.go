@@ -149,7 +149,8 @@ func (s *Session) parseRequest(requestIndex int) {
 	s.lookups = lookups
 }
 
-// answerRequest appends the answers to current, and reports whether they are valid.
+// answerRequest appends the answers to current, and reports whether they are valid. It reads the cells first, and only
+// then checks that the header is unchanged and the node is alive, so that both have held during all reads.
 func (s *Session) answerRequest(current *request) bool {
 	// replacedBytes is the size of the records of the queries that need no value, as those of writes do not.
 	var replacedBytes, largestReplacedBytes int
@@ -180,7 +181,10 @@ func (s *Session) answerRequest(current *request) bool {
 		}
 	}
 	orderLoads()
-	// The owner's exit does not change its mirror, and a new incarnation can then acknowledge stores.
+	// The exit of the node does not change its mirror. Without the check of the owner:
+	//  1. Member A is killed, restarts, and recovers with B and C while D and E are cut off.
+	//  2. A write completes at the new A, B and C.
+	//  3. A read asks the old mirror of A, and D and E. None of them knows of the restart, or of the write.
 	if shared.sequence.Load() != current.sequence || !current.reader.region.HasOwner() {
 		return false
 	}

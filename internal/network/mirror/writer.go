@@ -89,7 +89,11 @@ func (w *Writer) changeState(change func()) {
 	w.header.sequence.Add(1)
 }
 
-// Suspend precedes a change of the node's state, stamp or directory. Readers answer nothing until Resume.
+// Suspend precedes a change of the node's state, incarnations or directory. Readers answer nothing until Resume, and
+// discard the answers that they have begun. Otherwise:
+//  1. A Reader finds that the node has the placement that a query expects.
+//  2. The node learns that the shard has moved, and drops its records.
+//  3. The Reader looks the name up, and answers that it is absent.
 func (w *Writer) Suspend() {
 	w.withLock(func() { w.changeState(func() { w.stampHash = 0 }) })
 }
@@ -143,8 +147,9 @@ func (w *Writer) Prefetch(hashes []uint64) {
 	}
 }
 
-// Update follows a change of the table to records, whose names have hashes. The caller hides the change from the
-// node's own queries during the call.
+// Update follows a change of the table to records, whose names have hashes. The caller hides the change from the node's
+// own queries during the call. If the current bank has no space for a record, Update withdraws that bank, because
+// Readers would report the name as absent.
 func (w *Writer) Update(records []register.Record, hashes []uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -168,8 +173,9 @@ func (w *Writer) Remove(name []byte, hash uint64) {
 	}
 }
 
-// RenewReservation lets Readers answer the queries of writes that enlarge the table by byteCount in total, if they have
-// granted over half of that and reserve accepts the difference. reserve runs without a lock.
+// RenewReservation refills the growth of the table, up to byteCount, that Readers may grant. The answer to the query of
+// a write promises space for it, so a Reader gives that answer only from space that the node has reserved. Nothing
+// happens until over half of byteCount is used, or if reserve refuses the difference. reserve runs without a lock.
 func (w *Writer) RenewReservation(byteCount int64, reserve func(growthBytes int64) bool) {
 	var missingBytes int64
 	w.withLock(func() {

@@ -9,15 +9,19 @@ import (
 )
 
 // findMirror returns the mirror that may answer for node, or nil. node may be nil.
+//
+// The mirror of a paused node would still be correct, but it misses every new store. If it kept answering, coordinators
+// would keep querying that member, and reads of recently written names would need a second round trip. They prefer
+// other members once its queries go unanswered.
 func findMirror(node *nodeConn, now time.Duration) *mirror.Reader {
-	// The mirror of a paused node misses its stores. Coordinators do better to find that member silent.
 	if node == nil || node.isSilent(now) {
 		return nil
 	}
 	return node.mirror.Load()
 }
 
-// answerFromMirror queues the reply of node to a query, if its mirror can give it (R31).
+// answerFromMirror queues the reply of node to an ordinary query frame, if the node's mirror can give it. It leaves
+// expiring records to the node if the sender runs release 0.4.0, which would drop their deadlines (R33).
 func (r senderHandler) answerFromMirror(
 	sender *senderConn, node *nodeConn, request *wire.RequestHeader, body []byte,
 ) (isAnswered bool) {

@@ -102,7 +102,8 @@ func splitChannel(content []byte) (header *channelHeader, requests, replies []by
 	return (*channelHeader)(unsafe.Pointer(&content[0])), rings[:len(rings)/2], rings[len(rings)/2:]
 }
 
-// stepCounter is the region of a relay. It lets only the last node of a step wake the relay.
+// stepCounter is shared by a relay and all its nodes. Each node decrements it when it has finished a step, and only the
+// one that reaches 0 wakes the relay. The relay is thus woken once per step instead of once per node.
 type stepCounter struct {
 	_ uint64 // regionAddress.ID
 	// state is the number of the current step, followed by the number of the nodes that it awaits. It is 0 between steps.
@@ -128,7 +129,8 @@ func (c *stepCounter) isComplete() bool { return c.state.Load()&awaitedCountMask
 // end makes each node that finishes later wake the relay by itself.
 func (c *stepCounter) end() { c.state.Store(0) }
 
-// finish counts a node that has handled finished, and reports whether the step still awaits another node.
+// finish counts a node that has handled the wakeup finished, and reports whether that step still awaits another node. A
+// node that is late for its step leaves the counter alone, because it would otherwise end a later step early.
 func (c *stepCounter) finish(finished wakeup) (awaitsOthers bool) {
 	for finished&awaitedBit != 0 {
 		state := c.state.Load()

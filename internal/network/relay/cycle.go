@@ -9,17 +9,19 @@ import (
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-// cycle decides when the relay wakes its nodes and commits its log. A *step* wakes some nodes together, and ends when
-// they have all answered. A *cycle* is a step followed by a commit:
+// cycle decides when the relay wakes its nodes and writes its log. A step wakes some nodes together, and ends when they
+// have all answered. A cycle is a step followed by a commit of the log, so a store needs two cycles:
+//  1. The relay wakes the node, which checks the store and stages it: it copies its batch to shared memory.
+//  2. The relay commits the staged batches of all nodes.
+//  3. In the next cycle, the node applies that batch, acknowledges the store and stages its next batch.
+//  4. The relay returns the acknowledgement, and meanwhile commits again.
 //
-//  1. The relay wakes each node that has requests, or whose batch the last commit has made durable.
-//  2. Each node acknowledges that batch, checks its new stores and stages them as its next batch.
-//  3. The relay returns the replies, and meanwhile commits all staged batches.
+// A query must not wait for a slow disk. Between two cycles, further steps therefore wake only the nodes that have an
+// urgent request. A step ends at its deadline even if a node has not answered, and no later step awaits that node until
+// it has caught up. A paused node thus delays one step, and not each one.
 //
-// Between two cycles, further steps wake only the nodes with urgent requests. No step awaits a node that has yet to
-// finish an earlier one, or any node beyond its deadline, so a paused node delays one step.
-//
-// Whichever task causes an event runs what is due after it, which saves an idle host one wakeup per event.
+// The cycle has no task of its own for events. The task that causes an event runs what is due after it, which saves an
+// idle host one wakeup per event.
 type cycle struct {
 	relay *Relay
 	// address is the regionAddress of region. It, region and listener are nil without shared memory, and log is nil
@@ -100,7 +102,8 @@ func (c *cycle) changeNodes(change func()) {
 	c.advance()
 }
 
-// advance runs what is due. If another task is doing that, it leaves the work to that task and returns at once.
+// advance runs the work that is due. If another task holds c.mutex, advance returns at once. No event is lost, because
+// that task checks hasEvent again after it has unlocked.
 func (c *cycle) advance() {
 	c.hasEvent.Store(true)
 	for c.hasEvent.Load() && c.mutex.TryLock() {
@@ -162,7 +165,9 @@ func (c *cycle) runDueWork() (wakeTime time.Duration) {
 	}
 }
 
-// computeStepTimes returns the start of the next cycle and that of the next urgent step. Either may be never.
+// computeStepTimes returns the start of the next cycle and that of the next urgent step. Either may be never. A cycle
+// normally follows the end of the current commit. After maxCommitWait it starts anyway, so that a stalled log does not
+// keep the stores from nodes that could commit them to their own segments.
 func (c *cycle) computeStepTimes() (cycleTime, urgentTime time.Duration) {
 	cycleTime, urgentTime = never, never
 	pending := c.pending.Load()
@@ -211,6 +216,7 @@ func (c *cycle) startStep(now time.Duration, policy *pacing.StepPolicy, level ur
 	c.woken = c.woken[:0]
 }
 
+// endStep starts the commit of the staged batches before it returns the replies, so that the two overlap.
 func (c *cycle) endStep(now time.Duration) {
 	if !c.counter.isComplete() {
 		c.steps.lateCount.Add(1)

@@ -13,7 +13,8 @@ import (
 // never is the time of a timer that is not set.
 const never = platform.NoTimeout
 
-// output is a connection to which a flusher sends.
+// output is a connection to which a flusher sends. While the network has a queue, its sender can ask for a hold: the
+// acknowledgements of stores then wait for the relay's answers to that sender's next queries, and share their packet.
 type output struct {
 	conn platform.Conn
 	// isPending reports that a flush of conn will start later.
@@ -77,7 +78,10 @@ func (f *flusher) extendHold(destination *output) (isHeld bool) {
 	return isHeld
 }
 
-// endHold precedes the reply to a query. Its sender would take a hold of that for a queue, and lengthen the next hold.
+// endHold sends the held replies of destination, because the reply to a query follows. Otherwise:
+//  1. The reply to the query waits until the end of the hold.
+//  2. The sender takes that delay for a queue in the network, and asks for a longer hold.
+//  3. The next query waits longer still.
 func (f *flusher) endHold(destination *output) {
 	if destination.holdEndTime.Load() != 0 {
 		destination.holdEndTime.Store(0)

@@ -1,10 +1,17 @@
-// Package relay carries the frames of all nodes of one host on one connection per coordinator.
+// Package relay lets a coordinator reach all nodes of one host through one connection. docs/internals/relay.md
+// describes the design.
 //
 //	coordinators ==(TCP, TLS)==> Relay <==(two rings and a Unix socket per node)== Link --> the node's handler
 //
-// The relay keeps no register state. It may lose or delay frames, as a network does, and merge stores. It answers a
-// query if the node's mirror has all the answers (R31). For other frames, nodes check the target (R14) and the sender's
-// role. It also runs the commit cycle, in which all nodes of the host share the writes of one Log.
+// A Relay runs in a process of its own, and each node has a Link to it. A coordinator's connection is called a sender.
+// The relay treats a request in one of three ways:
+//   - It answers a query itself if the node's mirror, a copy of its table in shared memory, has all the answers.
+//   - It merges a store with the others for the same node, and passes them on in the next commit cycle. In each cycle,
+//     all nodes of the host share one write of the Log.
+//   - It forwards any other frame unchanged.
+//
+// The relay keeps no register state, and may lose or delay frames as a network does. Nodes check the target and the
+// sender's role of a forwarded frame as they do for a direct one.
 package relay
 
 import (

@@ -51,7 +51,9 @@ func (b *replyBatch) findSender(id senderID) *senderConn {
 	return nil
 }
 
-// splitStoreReply gives each part of a merged store the reply that it would have received by itself.
+// splitStoreReply gives each part of a merged store the reply that it would have received by itself. The plain
+// acknowledgements for the sections of one host frame are collected, also across nodes, and leave as one combined
+// reply.
 func (b *replyBatch) splitStoreReply(node *nodeConn, frame []byte) error {
 	reply := &b.header
 	body, err := reply.Parse(frame)

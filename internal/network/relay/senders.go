@@ -83,7 +83,8 @@ func (r senderHandler) forwardRequest(sender *senderConn, node *nodeConn, header
 	sender.batchFrameCount++
 }
 
-// forwardStore validates body, because a malformed store would spoil those that it is merged with.
+// forwardStore validates body before it is merged, because a truncated record would absorb the bytes of the next
+// sender.
 func (r senderHandler) forwardStore(node *nodeConn, header *wire.RequestHeader, body []byte, part storePart) error {
 	store, err := wire.ParseStore(body)
 	if err != nil {

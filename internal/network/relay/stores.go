@@ -37,8 +37,13 @@ type mergedStore struct {
 	publicationTime time.Duration
 }
 
-// storeMerger joins the consecutive stores for one node that have the same header into one request. A node thus
-// handles one store per cycle, however many coordinators there are. Its reply applies to each part.
+// storeMerger joins the consecutive stores for one node into one request, whose reply applies to each part. A node thus
+// handles one store per cycle, however many coordinators there are.
+//
+// Only stores with the same header are merged, which includes the incarnations that their senders expect. Otherwise:
+//  1. Member B acknowledges a store of coordinator X, loses its disk, and recovers without that store.
+//  2. For member A, the store is merged into one of a coordinator that knows the new incarnation of B.
+//  3. A replies that its incarnations are the expected ones. X still counts B, and completes with two copies (R15).
 type storeMerger struct {
 	// header, open, fingerprints and records describe the request that has not been sent.
 	header                wire.RequestHeader
@@ -79,8 +84,8 @@ func (n *nodeConn) queueStore(
 	return n.addPending(level)
 }
 
-// queueFrame queues any other frame behind the earlier stores, as a barrier requires. It returns the urgency that
-// this adds to the node.
+// queueFrame queues a frame that is not a store, and returns the urgency that this adds to the node. It first ends the
+// open merged store, so the node receives the frames of each sender in their order.
 func (n *nodeConn) queueFrame(header, body []byte, counts *directionCounts) (added urgency) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -130,7 +135,9 @@ func (m *storeMerger) recordPublication(now time.Duration) (minID uint64) {
 	return 0
 }
 
-// isExpiredStore reports whether frame is a merged store with an ID below minID, and no barrier.
+// isExpiredStore reports whether frame is a merged store with an ID below minID, which a resumed node drops. It is
+// false for a barrier, the empty store whose reply tells a coordinator to repeat the stores that were dropped before
+// it.
 func isExpiredStore(frame []byte, minID uint64) bool {
 	request, isMerged := bytes.CutPrefix(frame, mergerEnvelope)
 	header, body, err := wire.ParseRequest(request)

@@ -1,5 +1,8 @@
-// Package ring carries frames from one process to another through shared memory. Like a socket, a ring is a stream of
-// bytes in which each frame follows its length (4 bytes), so a frame may be larger than the ring. It wakes nobody.
+// Package ring carries frames from one process to another through shared memory, without a system call.
+//
+// Like a socket, a ring is a stream of bytes in which each frame follows its length (4 bytes), so a frame may be larger
+// than the ring. The Reader sees the frames of Writer.Send only after Writer.Publish. A ring wakes nobody: its users
+// notify each other by other means.
 package ring
 
 import (
@@ -121,7 +124,8 @@ func (w *Writer) CountUnpublishedBytes() int { return int(w.head-w.publishedHead
 // Publish makes the queued frames visible as far as the ring has space, and reports whether that added any bytes.
 func (w *Writer) Publish() (hasPublished bool) {
 	if len(w.backlog) > 0 {
-		// The flag precedes the reading of the tail, so a Reader that frees space too late for this call sees it.
+		// The flag is set before the tail is read. In the other order, the Reader could free the whole ring between the
+		// two, find no flag, and never ask for the backlog.
 		w.setBlocked(true)
 		w.reclaimSpace()
 	}

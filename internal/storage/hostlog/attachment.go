@@ -22,8 +22,9 @@ type attachment struct {
 	discardTime time.Duration
 }
 
-// pin keeps a file from being reused until the node has released lastSequence. A silent node thus keeps only the files
-// that it had written to, and the log continues in others.
+// pin keeps a file from being reused until the node has released lastSequence. A paused or crashed node thus keeps only
+// the files that it had written to, and the log continues in others. The writer does not copy such entries to a newer
+// file, because the node may be replaying them.
 type pin struct {
 	file         *logFile
 	lastSequence uint64
@@ -113,7 +114,8 @@ func (l *openLog) addAttachment(node *Node, generation, groupKey uint64) (isAdde
 	return true
 }
 
-// encodeMarker returns the marker in buffer, or in a larger one. A slot never moves, because a write may be torn.
+// encodeMarker returns the marker in buffer, or in a larger one. A slot never changes its index: if it moved to another
+// sector, a torn write could leave it in neither, which replay would take for damage.
 func (l *openLog) encodeMarker(buffer []byte) []byte {
 	markerBytes := vfs.RoundUpToBlock(len(l.attachments) * slotBytes)
 	if markerBytes > cap(buffer) {

@@ -1,9 +1,16 @@
-// Package hostlog is the log that the nodes of one host share, so that a host pays two syncs per commit cycle rather
-// than two per node (R32). docs/internals/storage.md describes the format and the rules.
+// Package hostlog is the log that the nodes of one host share, so that a host needs two syncs per commit cycle instead
+// of two per node. docs/internals/host-log.md describes the rules (R32), and docs/internals/storage.md the format.
 //
-// A node puts a batch into its Staging area in shared memory. The Writer, in the relay, appends the staged batches of
-// all nodes as entries with one write, and then overwrites the marker, which has a slot for each attached node. A slot
-// locates the node's last entry and each entry the previous one, so Replay reads only the entries of one node.
+// A commit has three steps:
+//  1. A node copies a batch into its Staging area, which is shared memory.
+//  2. The Writer, in the relay, appends the staged batches of all nodes with one write. Each becomes an entry.
+//  3. The Writer overwrites the marker, a file with one slot per node that locates the node's last entry.
+//
+// Each entry locates the previous one of its node, so Replay reads only the entries of one node.
+//
+// A node is attached while it has a slot. A random generation identifies each attachment. The node releases its old
+// entries once it has copied their live records to its own files, and the Writer reuses a file when all of its entries
+// are released.
 package hostlog
 
 import (

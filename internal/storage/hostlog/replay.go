@@ -18,7 +18,8 @@ import (
 // scanBytes is the size of one read of a scan. Each such part of a file's written range holds an entry header.
 const scanBytes = MaxBatchBytes + 4*vfs.BlockBytes
 
-// errDamaged is matched by the errors that are evidence under R18. Any other error may be transient.
+// errDamaged is matched by the errors which show that an acknowledged entry may be lost, and so make the disk untrusted
+// (R18). Any other error may be transient.
 var errDamaged = errors.New("is missing or corrupt")
 
 // ReplayRequest selects the entries of one attachment.
@@ -107,9 +108,13 @@ func (r *replayer) findSlot() (found slot, info vfs.FileInfo, err error) {
 	return found, info, fmt.Errorf("the node's slot in file %q %w", path, errDamaged)
 }
 
-// replayChain visits the entries from the newest one back to the last that was released.
+// replayChain visits the entries from the newest one back to the last that was released. A corrupt entry is damage,
+// with one exception: the newest one, if neither the marker nor the node has recorded it. A power loss can have torn
+// that write, and nobody has acknowledged it.
 func (r *replayer) replayChain(marked slot) error {
-	// The marker may be old. An entry is written only after its predecessor is durable, so even a torn one proves that.
+	// The marker may be older than the files, so the search for the newest entry continues behind it. An entry is
+	// written only after its predecessor is durable, so even the header of a torn one proves that the predecessor
+	// existed.
 	newest := entryHeader{location: marked.last}
 	err := r.scanFiles(func(header fileHeader) (offset int64, isSelected bool) {
 		if header.ordinal == marked.tail.ordinal {
@@ -156,8 +161,9 @@ func (r *replayer) salvageEntries() error {
 	return err
 }
 
-// visitEntry passes the records at expected to Visit, and returns the location of the previous entry. An entry with a
-// marker is durable, so an intact copy in the page cache serves as well. Only a direct read is evidence (R21).
+// visitEntry passes the records at expected to Visit, and returns the location of the previous entry. An entry that the
+// marker covers is durable, so an intact copy in the page cache serves as well as the disk. The writer bypasses that
+// cache, so a page may be stale, and only a failed direct read counts as damage.
 func (r *replayer) visitEntry(expected location) (previous location, err error) {
 	if expected.sequence <= r.markedSequence {
 		if previous, err = r.readEntry(&r.cache, expected); err == nil {

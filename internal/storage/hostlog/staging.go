@@ -11,8 +11,11 @@ import (
 )
 
 // stagingHeader starts a staging area, and the records of the request follow it. The area has at most one request
-// without an answer. The node changes the request only while there is none, even after it has stopped waiting, so the
-// writer never reads a part of two requests.
+// without an answer. The node changes the request only while there is none, even after it has stopped waiting.
+// Otherwise:
+//  1. The writer is paused while it copies a batch.
+//  2. The node commits that batch itself, and stages the next one.
+//  3. The writer resumes, and logs an entry with parts of both.
 type stagingHeader struct {
 	// The node writes these fields. requestSequence publishes the five after it.
 	token           atomic.Uint64

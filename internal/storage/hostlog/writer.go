@@ -119,8 +119,9 @@ func (w *Writer) Stats() Stats {
 	return stats
 }
 
-// Commit answers every staged request. It writes the batches with one write, and then the marker, so replay can tell
-// damage to an acknowledged entry from a torn write (R18). Calls must not overlap.
+// Commit answers every staged request. It writes the batches with one write, and then the marker. Without the marker,
+// replay would take damage to the last acknowledged entry for a torn write, and trust the disk (R18). Calls must not
+// overlap.
 func (w *Writer) Commit() {
 	for hasMore := true; hasMore; {
 		var write pendingWrite
@@ -284,7 +285,9 @@ func (w *Writer) answerRequests(write pendingWrite, err error, syncDuration time
 	}
 }
 
-// failLog ends all writes to log (R21), unless err is nil. The nodes detach from memory. The caller holds mutex.
+// failLog ends all writes to log, unless err is nil. A failed write is not repeated, because the second attempt can
+// succeed although data of the first is lost (R21). The nodes detach by copying their records from their tables, so
+// they need not read the log. The caller holds mutex.
 func (w *Writer) failLog(log *openLog, err error) {
 	if err != nil && log.failure == nil {
 		log.failure = err
