@@ -36,7 +36,7 @@ func newBoundReport(nodes []wire.NodeStatus, minAge time.Duration) (report bound
 }
 
 func (b boundReport) explainMissingBound(minAge time.Duration) error {
-	advice := "none reports a sample, so upgrade the nodes if they run release 0.2"
+	advice := "none reports a sample yet, so repeat the command"
 	if b.oldestSampleAge > 0 {
 		advice = fmt.Sprintf("samples begin when a node starts, so repeat the command in %v or lower --min-age",
 			(minAge - b.oldestSampleAge + time.Second).Truncate(time.Second))

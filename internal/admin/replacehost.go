@@ -69,7 +69,9 @@ func (c *Client) waitForMembersAt(ctx context.Context, current *directory.Direct
 	members := slices.DeleteFunc(listMembers(current), func(member memberEntry) bool {
 		return !slices.Contains(addresses, member.Address)
 	})
-	return c.runConcurrently(len(members), func(index int) error { return c.waitForRecovery(ctx, members[index].Address) })
+	return c.runConcurrently(len(members), func(index int) error {
+		return c.waitForRecovery(ctx, members[index].Address)
+	})
 }
 
 // listSupervisedAddresses returns the addresses of all nodes of the supervisor that runs the node at address.
@@ -80,8 +82,7 @@ func (c *Client) listSupervisedAddresses(ctx context.Context, address string) (a
 	}
 	host, firstPort, err := hostport.Parse(node.Supervisor.FirstAddress)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s is not run by a nodes command of release 0.3 or later",
-			register.ErrInvalidArgument, address)
+		return nil, fmt.Errorf("%w: %s is not run by a nodes command", register.ErrInvalidArgument, address)
 	}
 	for index := range min(node.Supervisor.NodeCount, math.MaxUint16) {
 		addresses = append(addresses, hostport.Format(host, firstPort+index))

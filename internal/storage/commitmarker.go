@@ -26,7 +26,7 @@ const commitMarkerFreeBytes = 2 * vfs.BlockBytes
 // its acknowledgement, so replay can tell damage to an acknowledged batch from a torn write (R18). It belongs to the
 // committer.
 type commitMarker struct {
-	// file is nil while the volume is too full to create it. Commits then have no marker, as in release 0.3.0.
+	// file is nil while the volume is too full to create it. Commits then have no marker.
 	file   vfs.File
 	buffer []byte
 }

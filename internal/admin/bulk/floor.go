@@ -2,7 +2,7 @@ package bulk
 
 import "encoding/binary"
 
-// floorTimestamp is invalid for a DeleteAt, so no real tombstone has it, and a restore by release 0.3.0 omits the record.
+// floorTimestamp is invalid for a DeleteAt, so no real tombstone has it.
 const floorTimestamp = 1
 
 // NewFloorRecord returns the record that stands for the reclaimed tombstones, all of which were older than floor.

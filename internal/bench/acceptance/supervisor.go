@@ -30,14 +30,8 @@ func (m *machine) startSupervisor(
 		"nodes", fmt.Sprintf("--count=%d", nodes.count), "--data-dir=" + directory,
 		"--advertise=" + nodes.getAddress(0),
 		fmt.Sprintf("--zone=zone-%d", host.zone), "--host=" + host.name, "--restart-delay=1ms",
-	}
-	help, err := m.runCommand(ctx, "nodes", "--help")
-	if err != nil {
-		return nil, err
-	}
-	if strings.Contains(help, "--relay-port") { // Release 0.1.0 has no relay.
-		arguments = append(arguments, fmt.Sprintf("--relay-port=%d", nodes.firstPort+nodes.count),
-			"--relay-http="+nodes.getHTTPAddress(nodes.count))
+		fmt.Sprintf("--relay-port=%d", nodes.firstPort+nodes.count),
+		"--relay-http=" + nodes.getHTTPAddress(nodes.count),
 	}
 	server, err := m.startServer(name, "node", nodes, 0, slices.Concat(arguments, m.config.NodeFlags, flags))
 	if err != nil {

@@ -190,7 +190,7 @@ func (a *attempt) persistIncarnation() error {
 }
 
 // newIncarnation returns an incarnation for an untrusted disk. Its counter exceeds the known ones, and reaches the
-// clock to outrank those that peers of release 0.3.0 have not reserved.
+// clock to outrank those that were taken without a reservation, as directories from before release 0.4.0 may hold.
 func (a *attempt) newIncarnation() register.Tag {
 	runtime, knownCounter := a.Pool.Runtime, max(a.getStoredCounter(), a.getReservedIncarnation().Counter)
 	var sequence uint64

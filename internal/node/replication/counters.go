@@ -11,8 +11,6 @@ import (
 // countedEntryBytes is the size of one record in the listing of a request with HasCounters:
 //
 //	record digest (8) | name digest (8) | counter (8)
-//
-// Release 0.3.0 reads the last two as record digests that match nothing.
 const countedEntryBytes = 3 * wire.RecordDigestBytes
 
 // computeNameDigest differs from the hash that places a name, which users can make equal for different names.

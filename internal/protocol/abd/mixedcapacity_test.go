@@ -9,7 +9,7 @@ import (
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
-// Two members near their limits have reserved the tombstone, and two of release 0.3.0 cannot say so.
+// Two members near their limits have reserved the tombstone, and two lack the capacity. The fifth is down.
 func TestF170DeleteInAFullGroupFailsOnceNoMemberCanReserveIt(t *testing.T) {
 	r := startTrace(t, abd.KindDelete, "", 0)
 	r.sendRequest()

@@ -48,8 +48,8 @@ func (s spaceReport) hasSpace() bool { return (s.counted &^ s.nearLimit).IsQuoru
 func (s spaceReport) hasCapacity() bool { return (s.counted &^ s.lacksCapacity).IsQuorum() }
 
 // refusesGrowth reports whether a quorum has no space for a write of kind. A Delete may use the space above the limits.
-// In a full group it does not await a third reservation from members that are down, because those of release 0.3.0
-// never report one.
+// In a full group it does not await a third reservation from members that are down, so it fails with the cause
+// instead of timing out.
 func (s spaceReport) refusesGrowth(kind Kind) bool {
 	return s.lacksCapacity.IsQuorum() ||
 		(s.nearLimit.IsQuorum() && (kind != KindDelete || (s.isExhaustive && !s.hasCapacity())))

@@ -51,7 +51,7 @@ var (
 	GetHotNames = Method[Empty, HotNames]{Kind: 10, Role: platform.RoleClient}
 	// Announce exchanges the latest known addresses of the members of one group with a node of any group.
 	Announce = Method[Announcements, Announcements]{Kind: 11, Role: platform.RoleNode}
-	// Forward passes a request to another member of the node's group, and returns its reply. Release 0.3.0 refuses it.
+	// Forward passes a request to another member of the node's group, and returns its reply.
 	// StatusOverloaded reports that the member may still run, and that the caller should ask again.
 	Forward = Method[ForwardRequest, ForwardReply]{Kind: 12, Role: platform.RoleNode}
 	// Rebuild performs one RebuildStep (R19). Release 0.4.0 refuses it.

@@ -56,14 +56,13 @@ const (
 	FlagNearLimit
 	// FlagExpectedStamp, in a reply, replaces a stamp whose hash is RequestHeader.StampHash.
 	FlagExpectedStamp
-	// Coordinators of release 0.2.0 may set this flag, and it has no effect.
-	_
+	_ // This bit is unused.
 	// FlagFlushEnd marks a frame for the relay itself, which gets no reply. See AppendFlushEnd.
 	FlagFlushEnd
 	// FlagHasCapacity qualifies FlagNearLimit: the replica has nevertheless reserved RequestHeader.WriteBytes within
-	// its physical capacity. Nodes of release 0.3.0 never set it.
+	// its physical capacity.
 	FlagHasCapacity
-	// FlagOnlyDeletes, in a query, reports that RequestHeader.WriteBytes covers only Deletes. Release 0.3.0 ignores it.
+	// FlagOnlyDeletes, in a query, reports that RequestHeader.WriteBytes covers only Deletes.
 	FlagOnlyDeletes
 )
 
@@ -73,7 +72,7 @@ func AppendFlushEnd(body []byte, holdDuration time.Duration) []byte {
 	return binary.LittleEndian.AppendUint32(body, uint32(holdDuration.Microseconds()))
 }
 
-// ParseFlushEnd returns 0 for the empty body that release 0.2.0 sends.
+// ParseFlushEnd decodes the output of AppendFlushEnd. It returns 0 for a shorter body.
 func ParseFlushEnd(body []byte) (holdDuration time.Duration) {
 	if len(body) < 4 {
 		return 0

@@ -36,7 +36,7 @@ type NodeStatus struct {
 	StartID uint64 `json:"start_id,string"`
 	// RelayPort is the port of a relay on the node's host that forwards queries and stores to it, or 0.
 	RelayPort int `json:"relay_port,omitempty"`
-	// Supervisor is zero unless the nodes command of release 0.3 or later runs the node.
+	// Supervisor is zero unless the nodes command runs the node.
 	Supervisor Supervisor `json:"supervisor,omitzero"`
 	// Failure is the storage error of a node in StateFailed.
 	Failure     string       `json:"failure,omitempty"`
@@ -95,9 +95,9 @@ type NodeStatus struct {
 	// RecoveryReceivedBytes is the size of the summaries and chunks that recovery has received since the process
 	// started.
 	RecoveryReceivedBytes uint64 `json:"recovery_received_bytes"`
-	// RecoveryProgress changes with each step of a recovery, and not with clients' stores. Release 0.3.0 omits it.
+	// RecoveryProgress changes with each step of a recovery, and not with clients' stores.
 	RecoveryProgress uint64 `json:"recovery_progress,omitempty"`
-	// MaxMemoryBytes is the configured limit, or 0 if there is none. Release 0.3.0 omits it.
+	// MaxMemoryBytes is the configured limit, or 0 if there is none.
 	MaxMemoryBytes int64 `json:"max_memory_bytes,omitempty"`
 	// HighestFloor is the highest floor (R25) of any shard in the node's directory.
 	HighestFloor uint64 `json:"highest_floor,omitempty"`
@@ -179,14 +179,14 @@ func (p Progress) Less(other Progress) bool {
 
 // ProbeRequest is the request of Probe.
 type ProbeRequest struct {
-	// Clock is the time of a heartbeat's sender in Unix microseconds (R29). Release 0.2 omits it.
+	// Clock is the time of a heartbeat's sender in Unix microseconds (R29).
 	Clock uint64 `json:"clock,omitempty"`
 
 	MemberIndex int `json:"member_index"`
 	// Progress is zero unless the caller serves.
 	Progress    Progress `json:"progress,omitzero"`
 	TableDigest uint64   `json:"table_digest,omitzero"`
-	// Failure is the NodeStatus.Failure of a heartbeat's sender. Release 0.3 omits it, also in ProbeReply.
+	// Failure is the NodeStatus.Failure of a heartbeat's sender.
 	Failure string `json:"failure,omitempty"`
 }
 
@@ -227,13 +227,13 @@ type TransferRequest struct {
 	// that many bytes of the last records that the node has written. Release 0.4.0 ignores it.
 	RecentBytes int64 `json:"recent_bytes,omitempty"`
 	// HasCounters reports that the listing also has the counter of each name, so that the node can omit older records.
-	// Release 0.3.0 ignores it.
 	HasCounters bool `json:"has_counters,omitempty"`
 	// IsUsage makes a serving node return the output of EncodeShardUsage, and no records.
 	IsUsage bool `json:"is_usage,omitempty"`
 	// MaxBytes lowers the node's limit on the size of the records that one chunk examines.
 	MaxBytes int `json:"max_bytes,omitempty"`
-	// AcceptsPages lets the reply end within a hash, at TransferReply.LastName. Release 0.3.0 ignores it.
+	// AcceptsPages lets the reply end within a hash, at TransferReply.LastName. Every caller sets it, because
+	// a node of release 0.4.0 otherwise sends no page.
 	AcceptsPages bool `json:"accepts_pages,omitempty"`
 	// AfterName requests the next page: the records of Hashes.First whose names follow it bytewise.
 	AfterName []byte `json:"after_name,omitempty"`
@@ -246,13 +246,13 @@ type TransferReply struct {
 	// LastName is set if the chunk is a page of the first requested hash that lacks the names after it.
 	LastName []byte `json:"last_name,omitempty"`
 	// FreedSweep answers TransferRequest.IncludesVoid: the node has freed the records of the chunk's range whose marks
-	// are below it. Release 0.3.0 omits it.
+	// are below it.
 	FreedSweep uint64 `json:"freed_sweep,omitempty"`
 	// RecordBytes is the size of all the records in a summary.
 	RecordBytes int64 `json:"record_bytes,omitempty"`
 	// RecentBytes confirms TransferRequest.RecentBytes, rounded up to what the node has selected.
 	RecentBytes int64 `json:"recent_bytes,omitempty"`
-	// IsUsage confirms TransferRequest.IsUsage, which earlier releases ignore.
+	// IsUsage confirms TransferRequest.IsUsage. The commands of release 0.4.0 require it.
 	IsUsage bool `json:"is_usage,omitempty"`
 	// StoreDelay is the time by which the sender's recent acknowledgements of clients' stores were later than usual.
 	StoreDelay time.Duration `json:"store_delay_ns,omitempty"`

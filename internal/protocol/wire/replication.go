@@ -49,12 +49,12 @@ func (a Announcement) Supersedes(other Announcement) bool {
 type Announcements struct {
 	Group   directory.GroupID                `json:"group"`
 	Members [quorum.MemberCount]Announcement `json:"members"`
-	// Seeds lists further nodes with which to exchange announcements. Release 0.3.0 ignores it.
+	// Seeds lists further nodes with which to exchange announcements.
 	Seeds []string `json:"seeds,omitempty"`
 	// Candidates holds the nodes that commands are about to make members of the receiver's group, by member index.
 	Candidates [quorum.MemberCount]Candidate `json:"candidates,omitzero"`
 	// Reserved holds the incarnations that untrusted disks of the receiver's group are about to take (R16). The reply
-	// to a request with one has the highest ones, once they are durable. Release 0.3.0 ignores it.
+	// to a request with one has the highest ones, once they are durable.
 	Reserved [quorum.MemberCount]register.Tag `json:"reserved,omitzero"`
 }
 

@@ -42,7 +42,7 @@ func (o OS) CreateDirectory(directory string) error {
 }
 
 // Lock implements FileSystem. The lock on the directory itself outlives the removal of any file. The lock file excludes
-// releases up to 0.3.0, and other hosts on a network file system.
+// other hosts on a network file system.
 func (OS) Lock(directory string) (io.Closer, error) {
 	locks := lockSet{
 		flock.New(directory, flock.SetFlag(os.O_RDONLY)),
