@@ -121,8 +121,8 @@ func (s *survey) listServing(group directory.GroupID) (serving []wire.SpareReply
 // getSilence returns the time for which three serving members have had no answer from member.
 func (s *survey) getSilence(member wire.Target) time.Duration {
 	var durations []time.Duration
-	for _, witness := range s.listServing(member.Group) {
-		durations = append(durations, witness.Silence[member.MemberIndex])
+	for _, reporter := range s.listServing(member.Group) {
+		durations = append(durations, reporter.Silence[member.MemberIndex])
 	}
 	if len(durations) < quorum.Size {
 		return 0
@@ -142,8 +142,8 @@ func (s *survey) listClaims(group directory.GroupID) (claims []wire.Claim) {
 // isNodeReached reports whether three serving members of the group of join hold a claim, and have reached its node.
 func (s *survey) isNodeReached(join MemberReplacement) bool {
 	reachedCount := 0
-	for _, witness := range s.listServing(join.Group) {
-		if witness.HasReachedNode {
+	for _, reporter := range s.listServing(join.Group) {
+		if reporter.HasReachedNode {
 			reachedCount++
 		}
 	}

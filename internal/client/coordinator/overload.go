@@ -32,8 +32,8 @@ type overloadControl struct {
 // pacer extends a window below one call, because hundreds of clients can overload a group with one call each. Probes,
 // which are empty requests, correct its pause while calls wait for it.
 type pacer struct {
-	// pieceBytes is the size of the last start. The pause lasts from pauseTime to resumeTime.
-	pieceBytes               int
+	// startedBytes is the size of the last start. The pause lasts from pauseTime to resumeTime.
+	startedBytes             int
 	pauseTime, resumeTime    time.Duration
 	probeTime, probeInterval time.Duration
 	// hasFoundQueue is the result of the last probe. While the queue is not the group's own, short pauses need none.
@@ -122,7 +122,7 @@ func (o *overloadControl) recordQuorum(kind wire.Kind, roundTrip time.Duration, 
 		o.queuedReplyTime = o.now
 		o.shedder.prolongOverload(o.now)
 	}
-	if current := o.pacers.get(kind); window.state == windowPaced && window.limitBytes < current.pieceBytes &&
+	if current := o.pacers.get(kind); window.state == windowPaced && window.limitBytes < current.startedBytes &&
 		!o.shedder.isInClosedLoop(o.now) {
 		o.startPause(current, window.computePause(window.roundTrip))
 		o.shedder.endSuspension(o.now)

@@ -31,11 +31,11 @@ func (x *sender) dialStandbys(s *section) {
 func (s *section) abandonStalledMembers() {
 	for memberIndex := range s.outstanding.All() {
 		receiver := s.getMember(memberIndex)
-		carrier, relay := &receiver.direct, receiver.route.relay
+		used, relay := &receiver.direct, receiver.route.relay
 		if relay != nil && (s.relayed.Contains(memberIndex) || relay.isHostUnreachable()) {
-			carrier = &relay.connection
+			used = &relay.connection
 		}
-		if carrier.checkStall(); carrier.isStalled {
+		if used.checkStall(); used.isStalled {
 			receiver.health.RecordFailure()
 		}
 	}

@@ -98,8 +98,8 @@ func (o *overloadControl) getStartable(held *heldQueue) *task {
 
 // startPiece starts about minStartedBytes of held.starting, and returns the size of the values that they will read.
 func (o *overloadControl) startPiece(held *heldQueue) (valueBytes int) {
-	takenCount, startedCount, pieceBytes := 0, 0, 0
-	for ; takenCount < len(held.starting) && pieceBytes+valueBytes < minStartedBytes; takenCount++ {
+	takenCount, startedCount, startedBytes := 0, 0, 0
+	for ; takenCount < len(held.starting) && startedBytes+valueBytes < minStartedBytes; takenCount++ {
 		switch t := &held.starting[takenCount]; {
 		case t.hasEnded():
 		case o.isTooLate(t) && o.recordTimeout(t.call, t.operation):
@@ -108,16 +108,16 @@ func (o *overloadControl) startPiece(held *heldQueue) (valueBytes int) {
 			held.releaseOperation(t.operation)
 			o.queue.addTask(t)
 			startedCount++
-			pieceBytes += measureQueuedBytes(t.operation)
+			startedBytes += measureQueuedBytes(t.operation)
 			valueBytes += int(t.valueLength)
 		}
 	}
 	held.starting = removeFirstTasks(held.starting, takenCount)
 	if startedCount > 0 {
 		held.recordStart(startedCount, o.now, o.config.Timeout)
-		o.pacers.query.pieceBytes = pieceBytes
+		o.pacers.query.startedBytes = startedBytes
 		if held == &o.queue.held.store {
-			o.pacers.store.pieceBytes = pieceBytes
+			o.pacers.store.startedBytes = startedBytes
 		}
 	}
 	return valueBytes

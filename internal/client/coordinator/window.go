@@ -108,12 +108,12 @@ func (w *sendWindow) addSample(now, roundTrip time.Duration, usedBytes int) (end
 // endPeriod sets the limit, of which usedBytes are in use. growingBytes is the backlog of the window if that keeps
 // growing, and otherwise 0.
 func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingBytes int) {
-	ended, target, wasUseless := w.period, w.computeTarget(), w.trend.roundTrip > timeout
+	ended, target, exceededTimeout := w.period, w.computeTarget(), w.trend.roundTrip > timeout
 	previousRoundTrip := w.roundTrip
 	w.period, w.roundTrip = samplePeriod{startTime: now}, ended.roundTripSum/time.Duration(ended.sampleCount)
 	w.trend.recordRoundTrip(ended.minRoundTrip, now)
 	w.plateau -= max(w.plateau-w.roundTrip, 0) / 8
-	isQueued, isUseless := ended.minRoundTrip > target, ended.minRoundTrip > timeout
+	isQueued, exceedsTimeout := ended.minRoundTrip > target, ended.minRoundTrip > timeout
 	isRising := isQueued && w.trend.riseCount >= minRiseCount && ended.minRoundTrip > w.baseline+minQueueDelay
 	loadGrowth := float64(usedBytes) / float64(max(ended.getMeanUsedBytes(), 1))
 	if max(w.roundTrip, previousRoundTrip) <= target {
@@ -124,7 +124,7 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 	case isQueued && growingBytes > w.limitBytes/2,
 		isRising && isSteep && ended.getMeanUsedBytes() >= minTightenedBytes && loadGrowth >= minLoadGrowth:
 		w.raiseState(windowTight, now)
-	case isRising && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), isUseless && wasUseless:
+	case isRising && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), exceedsTimeout && exceededTimeout:
 		w.raiseState(windowLoose, now)
 	case w.state == windowDefault:
 		w.limitBytes = w.computeDefaultLimit()
@@ -135,7 +135,7 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 	}
 	if w.roundTrip > target {
 		w.neededTime = now
-		if !isUseless && w.isIndependentOfLoad(ended, now) {
+		if !exceedsTimeout && w.isIndependentOfLoad(ended, now) {
 			w.plateau, w.reference = w.roundTrip, samplePeriod{}
 			if w.state != windowPaced {
 				w.restore()

@@ -8,7 +8,7 @@
 //	reader      keeps the tag of each watched name, and reads the names with a newer hint
 //	cleaner     reads names again after a sweep, and removes those that are no longer watched
 //	publisher   appends events to the queues of the watchers
-//	feeder      reads the current state for each new subscription, at the pace of its consumer
+//	snapshotter      reads the current state for each new subscription, at the pace of its consumer
 package watch
 
 import (
@@ -78,14 +78,14 @@ func (c *taskContext) isDue(dueTime time.Duration) bool {
 
 // Engine shares streams and reads among watchers. It is safe for concurrent use.
 type Engine struct {
-	task      taskContext
-	groups    groupTable
-	topics    topicTable
-	reader    reader
-	cleaner   cleaner
-	publisher publisher
-	feeder    feeder
-	watchers  []*Watcher
+	task        taskContext
+	groups      groupTable
+	topics      topicTable
+	reader      reader
+	cleaner     cleaner
+	publisher   publisher
+	snapshotter snapshotter
+	watchers    []*Watcher
 
 	statsMutex sync.Mutex
 	stats      Stats
@@ -105,14 +105,14 @@ func NewEngine(source *coordinator.Coordinator, config Config) *Engine {
 	e.reader = reader{taskContext: task, groups: &e.groups, topics: &e.topics, waiters: make(map[*entry][]waiter)}
 	e.cleaner = cleaner{taskContext: task, reader: &e.reader}
 	e.publisher.taskContext = task
-	e.feeder = feeder{taskContext: task, reader: &e.reader, publisher: &e.publisher}
+	e.snapshotter = snapshotter{taskContext: task, reader: &e.reader, publisher: &e.publisher}
 	return e
 }
 
 // NewWatcher returns a Watcher without selectors. notify is called on the engine's task, with no lock held, when Take
 // may have something new. It must not block.
 func (e *Engine) NewWatcher(notify func()) *Watcher {
-	w := &Watcher{inbox: e.task.inbox, notify: notify, feed: feed{window: initialSnapshotWindow}}
+	w := &Watcher{inbox: e.task.inbox, notify: notify, snapshotState: snapshotState{window: initialSnapshotWindow}}
 	w.queue.totalBytes = &e.publisher.totalBytes
 	return w
 }
@@ -173,9 +173,9 @@ func (e *Engine) runIteration(taken *input) {
 	e.reader.runTimers()
 	e.cleaner.runPasses()
 	if e.groups.updateBarriers() {
-		e.feeder.unblockWatchers()
+		e.snapshotter.unblockWatchers()
 	}
-	e.feeder.feedWatchers()
+	e.snapshotter.advanceWatchers()
 	e.enforceLimits()
 	e.publisher.publishDeliveries()
 	e.groups.maintainStreams()
@@ -205,7 +205,7 @@ func (e *Engine) applyDirectory() {
 	e.cleaner.followSweeps(previous)
 	if isRebuilt { // Any name may have lost versions (R19). The snapshots read them all.
 		for _, w := range e.watchers {
-			e.feeder.restartSnapshots(w)
+			e.snapshotter.restartSnapshots(w)
 		}
 	}
 }
@@ -225,7 +225,7 @@ func (e *Engine) applyCommand(next command) {
 			e.cleaner.removeTopic(unused)
 		}
 	}
-	e.feeder.activateWatcher(w)
+	e.snapshotter.activateWatcher(w)
 }
 
 func (e *Engine) addSubscriptions(w *Watcher, subscriptions []*subscription) {
@@ -246,7 +246,7 @@ func (e *Engine) addSubscriptions(w *Watcher, subscriptions []*subscription) {
 	for _, added := range subscriptions {
 		e.topics.addSubscription(added)
 	}
-	e.feeder.startSnapshot(w, subscriptions)
+	e.snapshotter.startSnapshot(w, subscriptions)
 }
 
 func (e *Engine) unregisterWatcher(w *Watcher) {
@@ -313,7 +313,7 @@ func (e *Engine) applyResults(batch *readBatch) {
 		}
 		if index < len(batch.waiters) {
 			for _, waiting := range batch.waiters[index] {
-				e.feeder.finishWaiter(waiting, result)
+				e.snapshotter.finishWaiter(waiting, result)
 			}
 		}
 	}

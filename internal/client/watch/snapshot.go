@@ -37,19 +37,19 @@ type walk struct {
 	nextIndex    int
 }
 
-// feed is the state of the snapshots of one watcher. It belongs to the engine's task.
-type feed struct {
+// snapshotState is the state of the snapshots of one watcher. It belongs to the engine's task.
+type snapshotState struct {
 	snapshots fifo[*snapshot]
 	walks     []*walk
 	// backlog holds the waiters that have no read yet. At most window others have one.
 	backlog              fifo[waiter]
 	readingCount, window int
-	// These report that the watcher is in feeder.active or in feeder.blocked.
+	// These report that the watcher is in snapshotter.active or in snapshotter.blocked.
 	isActive, isBlocked bool
 }
 
-// feeder advances the snapshots at the pace of their consumers.
-type feeder struct {
+// snapshotter advances the snapshots at the pace of their consumers.
+type snapshotter struct {
 	*taskContext
 	reader    *reader
 	publisher *publisher
@@ -61,7 +61,7 @@ type feeder struct {
 }
 
 // startSnapshot delivers the current state of subscriptions, all of which w has, between two markers.
-func (f *feeder) startSnapshot(w *Watcher, subscriptions []*subscription) *snapshot {
+func (f *snapshotter) startSnapshot(w *Watcher, subscriptions []*subscription) *snapshot {
 	f.sequence++
 	started := &snapshot{remainingCount: len(subscriptions), markerCount: 1}
 	for _, current := range subscriptions {
@@ -89,7 +89,7 @@ func (f *feeder) startSnapshot(w *Watcher, subscriptions []*subscription) *snaps
 }
 
 // restartSnapshots replaces the snapshots of w with one of all its subscriptions.
-func (f *feeder) restartSnapshots(w *Watcher) {
+func (f *snapshotter) restartSnapshots(w *Watcher) {
 	markerCount := 0
 	for w.snapshots.len() > 0 {
 		replaced := w.snapshots.pop()
@@ -99,21 +99,21 @@ func (f *feeder) restartSnapshots(w *Watcher) {
 	f.startSnapshot(w, w.listSubscriptions()).markerCount += markerCount
 }
 
-func (f *feeder) activateWatcher(w *Watcher) {
+func (f *snapshotter) activateWatcher(w *Watcher) {
 	if !w.isActive {
 		w.isActive = true
 		f.active.push(w)
 	}
 }
 
-func (f *feeder) blockWatcher(w *Watcher) {
+func (f *snapshotter) blockWatcher(w *Watcher) {
 	if !w.isBlocked {
 		w.isBlocked, f.blocked = true, append(f.blocked, w)
 	}
 }
 
 // unblockWatchers follows a change of the streams or of their listed barriers.
-func (f *feeder) unblockWatchers() {
+func (f *snapshotter) unblockWatchers() {
 	for _, w := range f.blocked {
 		w.isBlocked = false
 		f.activateWatcher(w)
@@ -122,7 +122,7 @@ func (f *feeder) unblockWatchers() {
 }
 
 // finishWaiter passes the result of its read to ended. result is nil if the read has failed.
-func (f *feeder) finishWaiter(ended waiter, result *version) {
+func (f *snapshotter) finishWaiter(ended waiter, result *version) {
 	w := ended.subscription.watcher
 	w.readingCount--
 	f.activateWatcher(w)
@@ -142,13 +142,13 @@ func (f *feeder) finishWaiter(ended waiter, result *version) {
 	ended.snapshot.remainingCount--
 }
 
-// feedWatchers requests the next reads of the active watchers, and ends their complete snapshots.
-func (f *feeder) feedWatchers() {
+// advanceWatchers requests the next reads of the active watchers, and ends their complete snapshots.
+func (f *snapshotter) advanceWatchers() {
 	f.scannedCount = 0
 	for remainingCount := f.active.len(); remainingCount > 0 && f.scannedCount < maxScannedCount; remainingCount-- {
 		w := f.active.pop()
 		w.isActive = false
-		f.feedWatcher(w)
+		f.advanceWatcher(w)
 		for w.snapshots.len() > 0 && f.canEndSnapshot(w, *w.snapshots.peek(0)) {
 			for range w.snapshots.pop().markerCount {
 				f.publisher.stageDelivery(w, delivery{version: syncedMarker})
@@ -161,7 +161,7 @@ func (f *feeder) feedWatchers() {
 }
 
 // canEndSnapshot reports whether current, a snapshot of w, is complete. It blocks w if only streams are missing.
-func (f *feeder) canEndSnapshot(w *Watcher, current *snapshot) bool {
+func (f *snapshotter) canEndSnapshot(w *Watcher, current *snapshot) bool {
 	if current.remainingCount > 0 {
 		return false
 	}
@@ -172,11 +172,11 @@ func (f *feeder) canEndSnapshot(w *Watcher, current *snapshot) bool {
 }
 
 // isServed reports whether a subscription to a single name has been removed, or has a quorum of open streams.
-func (f *feeder) isServed(current *subscription) bool {
+func (f *snapshotter) isServed(current *subscription) bool {
 	return current.topic == nil || f.reader.groups.owners[current.topic.firstShard].hasOpenQuorum()
 }
 
-func (f *feeder) feedWatcher(w *Watcher) {
+func (f *snapshotter) advanceWatcher(w *Watcher) {
 	if w.backlog.len() == 0 && len(w.walks) == 0 {
 		return
 	}
@@ -204,12 +204,12 @@ func (f *feeder) feedWatcher(w *Watcher) {
 	}
 }
 
-func (f *feeder) canCollect(w *Watcher) bool {
+func (f *snapshotter) canCollect(w *Watcher) bool {
 	return w.backlog.len() < w.window && f.scannedCount < maxScannedCount
 }
 
 // advanceWalk collects the listed shards of current until w has a window of waiters.
-func (f *feeder) advanceWalk(w *Watcher, current *walk) (hasEnded bool) {
+func (f *snapshotter) advanceWalk(w *Watcher, current *walk) (hasEnded bool) {
 	owner := current.subscription
 	for range current.isPending {
 		if owner.topic == nil || current.pendingCount == 0 || !f.canCollect(w) {
@@ -232,7 +232,7 @@ func (f *feeder) advanceWalk(w *Watcher, current *walk) (hasEnded bool) {
 	return hasEnded
 }
 
-func (f *feeder) collectShard(current *walk, shard int) {
+func (f *snapshotter) collectShard(current *walk, shard int) {
 	owner := current.subscription
 	f.scannedCount += 1 + f.reader.table.shards[shard].entryCount
 	for candidate := range f.reader.table.entries(shard) {

@@ -72,7 +72,7 @@ type Watcher struct {
 	err           error
 
 	// The remaining fields belong to the engine's task.
-	feed
+	snapshotState
 	staging
 	// index is that of the watcher in Engine.watchers, if isRegistered.
 	index        int

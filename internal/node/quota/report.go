@@ -199,8 +199,8 @@ func (e *Enforcer) callAggregator(
 	current *directory.Directory, index int64, report wire.QuotaReport,
 ) (wire.QuotaReport, error) {
 	groups := current.ListLiveGroups()
-	groupIndex, lap := int(index)%len(groups), int(index)/len(groups)
-	endpoint := e.pool.GetMemberEndpoint(current, groups[groupIndex], (groupIndex+lap)%quorum.MemberCount)
+	groupIndex, passIndex := int(index)%len(groups), int(index)/len(groups)
+	endpoint := e.pool.GetMemberEndpoint(current, groups[groupIndex], (groupIndex+passIndex)%quorum.MemberCount)
 	endpoint.Timeout = reportTimeout
 	reply, err := rpc.Call(endpoint, wire.ReportQuotas, report, nil)
 	if count := len(reply.Message.Bytes); err == nil && count != len(report.Bytes) {

@@ -12,9 +12,9 @@ import (
 // Once a Tally has freeRowCount rows, a further prefix gets one only at its second name, or with minLargeBytes.
 // Millions of prefixes with one small name each therefore cost no memory.
 const (
-	freeRowCount  = 2048
-	minLargeBytes = 1 << 10
-	sightingCount = 1024
+	freeRowCount    = 2048
+	minLargeBytes   = 1 << 10
+	recentHashCount = 1024
 )
 
 // Usage is the size of a set of existing names.
@@ -61,8 +61,8 @@ type Tally struct {
 	IsPartial bool
 
 	byPrefix map[string]*Usage
-	// sightings holds the hashes of recent prefixes that got no row.
-	sightings [sightingCount]uint64
+	// recentHashes holds the hashes of recent prefixes that got no row.
+	recentHashes [recentHashCount]uint64
 }
 
 // Len returns the number of rows.
@@ -77,8 +77,8 @@ func (t *Tally) AddName(prefix []byte, byteCount int64) {
 	}
 	if t.Len() >= freeRowCount && byteCount < minLargeBytes {
 		hash := register.HashName(prefix)
-		if sighting := &t.sightings[hash%sightingCount]; *sighting != hash {
-			*sighting, t.IsPartial = hash, true
+		if recentHash := &t.recentHashes[hash%recentHashCount]; *recentHash != hash {
+			*recentHash, t.IsPartial = hash, true
 			return
 		}
 	}
