@@ -27,7 +27,7 @@ type diskChunk struct {
 	records []byte
 }
 
-// diskMerger computes the newest version of each name from disks that need not form a quorum (step 4 of R19).
+// diskMerger computes the newest version of each name from disks that need not form a quorum.
 type diskMerger struct {
 	*Client
 	layout *directory.Directory
@@ -88,10 +88,12 @@ func (m *diskMerger) fetchChunk(ctx context.Context, source diskSource, hashes r
 	return chunk, err
 }
 
-// mergeChunks returns the record of each name within hashes, with at least the sweep as its mark.
+// mergeChunks returns the newest record of each name within hashes, with at least the sweep as its mark.
 //
-// A void record of an intact group has been deleted or marked elsewhere. One of a lost group may be the last copy of a
-// value whose marks were on the lost disks, unless that group was only a target.
+// A record is void if its mark is below the sweep. In an intact group, such a name has been deleted, or a quorum holds
+// a marked copy, so the record is omitted. A lost group's void record counts, unless that group was only a target:
+//  1. A cycle marks a value at A, B and C, and raises the sweep. D and E keep the old mark.
+//  2. A, B and C lose their disks. The void records of D and E are the last copies of a live value.
 func (m *diskMerger) mergeChunks(chunks []diskChunk, hashes register.HashRange) (records []register.Record) {
 	placement, indexByName := m.getPlacement(hashes), make(map[string]int)
 	sweep := placement.Sweep
@@ -139,9 +141,9 @@ func mergeVersions(versions []register.Record, sweep uint64) register.Record {
 	return merged
 }
 
-// computeQuorumSweep returns the highest sweep, up to that of placement, that three members of its owner have freed.
-// One of them holds each mark of its cycle, so a name without such a mark was deleted, and does not return from a stale
-// disk.
+// computeQuorumSweep returns the highest sweep, up to that of placement, whose void records three members of its owner
+// have freed. The cycle of that sweep marked each live value at a quorum, and so at one of those three. A name without
+// such a mark on any disk was therefore deleted, and must not return from a stale one.
 func computeQuorumSweep(chunks []diskChunk, placement *directory.Placement) uint64 {
 	var sweeps [quorum.MemberCount]uint64
 	for _, chunk := range chunks {

@@ -54,10 +54,12 @@ func (r *rebuild) markCoveredDisks(p *rebuildPlan) {
 	}
 }
 
-// findNeededDisk returns a member that is not covered, although its group has no quorum without it, or nil.
+// findNeededDisk returns a member whose directory has registers that the cluster lacks, and without which its group has
+// no quorum. It returns nil if there is none whose registers are safe to merge.
 //
-// Its further registers can harm only the shards of the groups that were lost since. They may therefore be merged if
-// all those groups are still lost, so that their disks are merged again, and no shard has moved away from them.
+// Such registers can void or misplace only the records of the groups that were lost since that member's cluster. They
+// are safe if all those groups are still lost, so that this run merges their disks again, and no shard has moved away
+// from them.
 func (r *rebuild) findNeededDisk(p *rebuildPlan) *disk {
 	current, byGroup := p.connection.Directory(), classifyDisks(p.probeRound, p.disks)
 	isStillLost := func(id directory.GroupID) bool {

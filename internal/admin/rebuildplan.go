@@ -215,7 +215,8 @@ func (r *rebuild) planRebuild(ctx context.Context, s *probeRound) (*rebuildPlan,
 		case sets.trusted.IsQuorum():
 			p.intactGroups = append(p.intactGroups, id)
 			p.needsRebuild = p.needsRebuild || !sets.current.IsQuorum()
-		// A group that is not named stays unavailable. The rebuild must not leave a disk behind that could restore it.
+		// A group without a quorum that is not named stays unavailable. All its members must answer, because an absent
+		// disk that could restore it might not be able to join the successor.
 		case sets.answering != quorum.AllMembers && !slices.Contains(slices.Concat(r.Groups, p.removedGroups), id):
 			refusals = append(refusals, fmt.Errorf("%w: group %v has %d trusted disks that answer, and needs %d; "+
 				"start its members %v, name it too if it has lost its disks, or list it in --removed-groups",

@@ -55,8 +55,15 @@ type rebuild struct {
 	ballot uint64
 }
 
-// RecoverGroups makes groups without three trusted disks serve whatever their disks still hold, by rebuilding the
-// cluster under a new ID (R19). Their acknowledged writes may be lost. The other groups pause, and lose nothing.
+// RecoverGroups makes groups without three trusted disks serve whatever their disks still hold. Their acknowledged
+// writes may be lost. The other groups pause, and lose nothing. docs/internals/rebuild.md has the rules (R19).
+//
+// Any client or absent node may still cache a directory register that depends on the lost disks, such as a sweep whose
+// marks were on them. If it passed that on, the group would discard live values. RecoverGroups therefore rebuilds the
+// cluster under a new ID, the successor, which accepts no request of the old one:
+//  1. It seals all nodes, so that their records and directories no longer change.
+//  2. It merges their directories into that of the successor, which the nodes then adopt.
+//  3. It merges the disks of each lost group, and stores the result at its five members.
 func (c *Client) RecoverGroups(ctx context.Context, options RecoverOptions) (RecoverResult, error) {
 	r := &rebuild{Client: c.withSeeds(options.EmptyAddresses, options.RetiredAddresses), RecoverOptions: options}
 	plan, err := r.waitForPlan(ctx)
@@ -157,7 +164,8 @@ func (r *rebuild) reportStep(format string, arguments ...any) {
 	}
 }
 
-// rebuildCluster performs the steps of R19. It returns the final plan, and a connection to the successor.
+// rebuildCluster seals the nodes, makes them adopt the successor, and loads the lost groups. It returns the final plan,
+// and a connection to the successor.
 func (r *rebuild) rebuildCluster(ctx context.Context, plan *rebuildPlan) (*rebuildPlan, *cluster.Client, error) {
 	r.reportStep("Sealing %d nodes. All groups pause until they have joined the new cluster, which takes about as "+
 		"long as a restart.", len(plan.disks))

@@ -17,7 +17,10 @@ const ballotRandomBits = 20
 
 var errOutranked = errors.New("another run of group recover has taken over")
 
-// sealCluster is step 2 of R19. It returns the plan that follows from the sealed nodes alone.
+// sealCluster seals every node that answers, under a ballot above those of all earlier runs. A node follows only the
+// run with its highest ballot, so two concurrent runs cannot each take some of the groups. A directory can change until
+// its node is sealed, and then name further members, so sealCluster repeats until it has probed them all. It returns
+// the plan that follows from the sealed nodes alone.
 func (r *rebuild) sealCluster(ctx context.Context, plan *rebuildPlan) (*rebuildPlan, error) {
 	highest := plan.connection.Directory().Manifest.Ancestry.Ballot
 	for _, listed := range plan.disks {

@@ -88,8 +88,14 @@ type spare struct {
 	isRepeatingSurvey bool
 }
 
-// RunSpare makes the empty nodes at options.Addresses replace silent members (R35), until ctx ends or the Client is
-// closed. It needs only the role node. Any number of spares may run, and none of them leads.
+// RunSpare makes the empty nodes at options.Addresses replace members that no longer answer, until ctx ends or the
+// Client is closed. It needs only the role node. docs/internals/spares.md has the rules (R35).
+//
+// Any number of spares may run, and none of them leads. Each repeats these steps:
+//  1. It surveys all members, which report the peers that do not answer them and the claims of other spares.
+//  2. It claims the groups of a silent host, unless another spare outranks it.
+//  3. Once the host has been silent for options.ReplaceAfter, its nodes copy the records of those groups.
+//  4. When they have caught up, it authorizes them to supersede the silent members, as the replace command does.
 func (c *Client) RunSpare(ctx context.Context, options SpareOptions) {
 	s := &spare{Client: c, options: options, copyUseTimes: make(map[string]time.Duration)}
 	c.pool.IdleTimeout = 3 * maxSurveyInterval
@@ -132,7 +138,7 @@ func (s *spare) runIteration(ctx context.Context) (delay time.Duration) {
 	if !result.hasAnswer() {
 		s.connectToSeeds(ctx, nodes)
 	}
-	// Members that know other incarnations are no witnesses, so a second survey gives the better report.
+	// The reports of members that know other incarnations do not count, so the survey is repeated with those.
 	s.isRepeatingSurvey = !s.isRepeatingSurvey && result.isOutdated(s.connection.Directory())
 	if s.isRepeatingSurvey {
 		return 0

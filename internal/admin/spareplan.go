@@ -12,7 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// This file holds the decisions of R35. It performs no I/O.
+// This file decides what a spare does after one survey (R35). It performs no I/O.
 
 // maxSilenceSkew bounds the difference between the silences of members that have stopped together. Idle members
 // exchange a heartbeat every 4 s, and a call takes up to 2 s to fail.
@@ -51,7 +51,7 @@ type sparePlan struct {
 	wait              spareWait
 }
 
-// silentHost lists the members of one host that do not answer the spare, in descending order of silence.
+// silentHost lists the members of one host that do not answer the spare.
 type silentHost struct {
 	name    string
 	members []silentMember
@@ -117,7 +117,10 @@ func describeWideOutage(hosts []silentHost, memberCount int) string {
 	return ""
 }
 
-// checkWideOutage also waits after an outage, for as long as it has lasted, because its hosts return one by one.
+// checkWideOutage delays every replacement during a wide outage, and afterward for as long as that has lasted, up to
+// SpareOptions.ReplaceAfter. Without the second delay:
+//  1. A zone loses power for longer than ReplaceAfter, and its hosts then start one by one.
+//  2. The last one is now the only silent host, and is replaced seconds before it returns.
 func (s *spare) checkWideOutage(result *survey, hosts []silentHost) spareWait {
 	now := s.config.Runtime.Now()
 	if outage := describeWideOutage(hosts, len(result.members)); outage != "" {
@@ -232,7 +235,9 @@ func (s *spare) planHost(plan *sparePlan, result *survey, host silentHost, nodes
 	}
 }
 
-// checkGroup returns what prevents every spare from replacing member.
+// checkGroup returns what prevents every spare from replacing member: a group without a quorum, or a recent automatic
+// replacement in it. Without the latter, a record that crashes its node would crash each successor too, and use up all
+// spares.
 func (s *spare) checkGroup(result *survey, member silentMember, nodes spareNodes) spareWait {
 	if servingCount := len(result.listServing(member.Group)); servingCount < quorum.Size {
 		return newWait(wire.WaitNoQuorum, "%d serving members of group %v answer the spare, and it needs %d",

@@ -64,7 +64,8 @@ func (p *rebuildPlan) newRemovalRegisters() (registers []directory.Register) {
 	return registers
 }
 
-// adoptSuccessor is step 3 of R19. It removes from plan the disks that stay behind, except those of lost groups.
+// adoptSuccessor makes the sealed nodes join successor: first the members of the intact groups, and then those of the
+// lost ones. It removes from plan the disks that have not joined, except those of lost groups.
 func (r *rebuild) adoptSuccessor(ctx context.Context, plan *rebuildPlan, successor *directory.Directory) error {
 	encoded, ancestry := wire.EncodeDirectory(successor), successor.Manifest.Ancestry
 	var members []wire.NodeStatus
@@ -95,7 +96,8 @@ func (r *rebuild) adoptSuccessor(ctx context.Context, plan *rebuildPlan, success
 		return d.Cluster != successor.Manifest.ClusterID &&
 			!slices.ContainsFunc(lost, func(group *namedGroup) bool { return group.id == d.Group })
 	})
-	// No other successor can serve once this one has three trusted disks of each intact group.
+	// The lost groups follow only when three trusted disks of each intact group have joined. No successor of a
+	// concurrent run can then serve, so only this one loads them.
 	adopted := make(map[directory.GroupID]quorum.Set)
 	for _, listed := range plan.disks {
 		if listed.isTrusted(successor) {
@@ -126,7 +128,8 @@ func (r *rebuild) adoptSuccessor(ctx context.Context, plan *rebuildPlan, success
 	})
 }
 
-// loadLostGroups is steps 4 and 5 of R19.
+// loadLostGroups stores the merged records of each lost group at its five members, and then lets them trust their
+// disks.
 func (r *rebuild) loadLostGroups(ctx context.Context, plan *rebuildPlan, connection *cluster.Client) error {
 	merger := diskMerger{Client: r.Client, isLost: make(map[directory.GroupID]bool)}
 	var members []wire.NodeStatus

@@ -11,8 +11,8 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
-// expirer reads the overdue names of a node's table, which expires them (R33). It decides nothing itself, so a stale
-// table or a wrong clock only costs reads.
+// expirer reads the names in a node's table whose deadline has passed, because any read of such a name expires it
+// (docs/internals/expiry.md). It decides nothing itself, so a stale table or a wrong clock only costs reads.
 type expirer struct {
 	node *Node
 	// client is nil until the first overdue name. lastReadTime is the end of its last call.
@@ -44,8 +44,9 @@ func (n *Node) runExpiry() error {
 	return nil
 }
 
-// runPass reads the names that are due for this member, and returns the pause before the next pass. Each partition has
-// its own order of the members, and every member leaves a name to each earlier one for expiryTakeoverDelay.
+// runPass reads the names that are due for this member, and returns the pause before the next pass. Each partition of
+// the table has its own order of the members, and each member waits expiryTakeoverDelay longer than the previous one.
+// One member thus reads a name instead of five, and the next one takes over if it is down.
 func (e *expirer) runPass() (pause time.Duration) {
 	n, startTime := e.node, e.node.config.Runtime.Now()
 	clock, isKnown := n.clocks.getQuorumClock(startTime)

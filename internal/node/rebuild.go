@@ -11,7 +11,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// This file is the part of R19 that runs on a node. Every function but the handlers belongs to the lifecycle task.
+// This file is a node's part in a rebuild, which continues the cluster under a new ID after a group has lost three
+// disks (docs/internals/rebuild.md). Every function but the handlers belongs to the lifecycle task.
 
 const restartingMessage = "it is reopening its data directory"
 
@@ -77,7 +78,11 @@ func (n *Node) handleSuccessor() {
 	})
 }
 
-// seal persists requested. If the node was not sealed, it then restarts, which ends its commits and all its tasks.
+// seal persists requested, after which the node counts in no quorum and merges no register. If the node was not sealed,
+// it then restarts, which ends its commits and all its tasks. Otherwise:
+//  1. The node begins a directory exchange with a node that the rebuild does not reach.
+//  2. It is sealed, and adopts the successor.
+//  3. The reply arrives, and brings a sweep of the predecessor into the successor.
 func (n *Node) seal(requested wire.Seal) error {
 	current := n.Snapshot()
 	previous := current.Metadata.Seal
@@ -132,7 +137,9 @@ func (n *Node) joinSuccessor(join *pendingJoin) error {
 
 // acceptInvitation brings a node that has missed the rebuild into the successor. own is its member in the predecessor.
 //
-// A disk that cannot join may hold the only copies of acknowledged writes, so only the operator deletes it.
+// A disk that cannot join may hold the only copies of acknowledged writes, so it stays sealed until the operator
+// deletes it. The refusal is durable. A later sweep of the successor could otherwise cover the node's directory, and
+// the node would join after all.
 func (n *Node) acceptInvitation(join *pendingJoin, own wire.Target) error {
 	if n.Snapshot().State == wire.StateUninitialized {
 		return fmt.Errorf("%w from before a rebuild, and no metadata; move it away", newForeignRecordsError(own))

@@ -15,8 +15,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// This file is the part of R35 that runs on the node of a spare. Every function but the handler and describeCopy
-// belongs to the lifecycle task.
+// This file is the part of an automatic replacement that runs on the node of a spare (docs/internals/spares.md). Every
+// function but the handler and describeCopy belongs to the lifecycle task.
 
 // copyState is the progress of the copy. A Node makes at most one, because discarding it replaces the Node.
 type copyState struct {
@@ -85,8 +85,12 @@ func (n *Node) startCopy(join *pendingJoin) error {
 	return n.replica.MergeDirectory(join.directory.Registers())
 }
 
-// continueCopy merges the table of one peer, and returns the time until the next pass. R16 later compares the result
-// with a quorum, so safety depends on nothing here.
+// continueCopy merges the table of one peer, and returns the time until the next pass. The node's recovery later
+// compares the result with a quorum, so safety depends on nothing here. The copy precedes the replacement so that the
+// silent member can still return during it. Otherwise:
+//  1. The node supersedes the silent member A, and begins a long recovery.
+//  2. B and C lose their disks, and A returns intact.
+//  3. A no longer counts, so the group has only two trusted disks.
 func (n *Node) continueCopy(isInterrupted func() bool) (delay time.Duration) {
 	state, startTime := &n.copy, n.config.Runtime.Now()
 	err := n.mergeSourceTable(isInterrupted)

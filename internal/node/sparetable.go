@@ -12,7 +12,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// This file is the part of R35 that runs on a member. It decides nothing, and keeps nothing durably.
+// This file is the part of an automatic replacement that runs on a member (docs/internals/spares.md). The member only
+// tells each spare about silent peers and about other spares. It decides nothing, and keeps nothing durably.
 
 // spareTable holds the latest announcement of each spare.
 type spareTable struct {

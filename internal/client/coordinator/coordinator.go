@@ -1,8 +1,10 @@
 // Package coordinator schedules the operations of package abd on the members of a cluster. It has no durable state.
+// docs/internals/coordinator.md describes its parts, and which members get each request.
 //
-// Submit hands a whole call to one event loop, which keeps a queue for each group. A flush puts the queued operations
-// into one batch per set of hosts and phase, with a section for each group, and writes them with one system call per
-// connection. Replies move the operations to their next phase, and the calls that have ended are completed together.
+// Submit hands a whole call to one event loop, which keeps a queue for each group. A flush sends all queues together.
+// The groups whose members are on the same five hosts form a host set, and share one batch per phase, with a section
+// for each group. The relay of each host gets that batch in one frame. Replies move the operations to their next phase,
+// and the calls that have ended are completed together.
 package coordinator
 
 import (

@@ -4,9 +4,10 @@ import "time"
 
 // heldQueue holds the reads or the writes of a group that its windows have not started, and chooses their order.
 //
-// A backlog is served newest first while it grows together with the loop's pending operations, so that those calls
-// have a short latency. Any other is a burst, or belongs to callers that wait for their results. It is served oldest
-// first, so that all of it succeeds.
+// If calls keep arriving faster than they start, the oldest one is always about to time out. A backlog that grows
+// together with the loop's pending operations is therefore served newest first. Any other is a burst, or belongs to a
+// fixed set of callers that wait for their results. All of those calls succeed if they are served oldest first, whereas
+// newest first would let the oldest time out.
 type heldQueue struct {
 	// tasks are in the order of their arrival. starting holds the rest of the call that is being started.
 	tasks, starting []task

@@ -9,9 +9,12 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// narrowQuery sends a large batch of queries to three hosts, of which one returns the values. That saves two fifths of
-// the lookups and two thirds of the values (journal/narrow-queries.md). It must then wait for all three, so it uses
-// only hosts that have answered as promptly as the others.
+// narrowQuery sends a large batch of queries to three hosts instead of five, and asks one of them for the values
+// instead of three (journal/narrow-queries.md). The batch must then wait for all three, so a host with an overdue
+// request is not used. The health of the members is not enough for that:
+//  1. A host pauses. A late relay lowers the health of no member.
+//  2. Three of five batches keep going to that host, and each waits for its hedge.
+//  3. That ends only when the members have been silent for 100 ms.
 type narrowQuery struct {
 	// hosts are in the order of preference.
 	hosts [quorum.MemberCount]*host
@@ -48,7 +51,8 @@ func (h *hostSet) planNarrowQuery(b *batch) (plan narrowQuery) {
 		plan.hosts[position] = candidate
 		switch {
 		case candidate.members[firstSection].roundTrip.average <= nearLimit:
-			// The mirror of a paused node answers in time, but misses its stores.
+			// An overdue store excludes a member too. The mirror of a paused node answers queries on time, but with old
+			// tags, so that reads would need a second query.
 			plan.usable[position] = b.present &^
 				candidate.backlogs.query.getLateSections(members.delays.getHedgeDelay(abd.PhaseQuery), members.now) &^
 				candidate.backlogs.store.getLateSections(members.delays.getHedgeDelay(abd.PhaseStore), members.now)

@@ -147,8 +147,10 @@ func (o *overloadControl) recordLateReply(replier *member, kind wire.Kind, round
 }
 
 // recordTimeout records that operation of call has reached its deadline, and reports whether an overload has held it.
-// The request of a started one is still queued, so its timeout does not open a reduced window for another. A short
-// deadline can pass behind any burst, so it is no evidence.
+//
+// The request of a started operation is still queued somewhere, although its bytes now leave the window. If another
+// call took them, the queue would grow with each timeout, so a reduced window pauses instead. A deadline below half of
+// the usual timeout can pass behind any burst, and changes nothing.
 func (o *overloadControl) recordTimeout(call *Call, operation *Operation) (isRefused bool) {
 	isRepresentative := call.getTimeout() >= o.config.Timeout/2
 	for _, window := range [...]*sendWindow{&o.windows.query, &o.windows.store} {

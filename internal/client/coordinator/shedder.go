@@ -2,12 +2,15 @@ package coordinator
 
 import "time"
 
-// loadShedder decides when a group refuses the calls that it has held for maxOverloadWait. That begins only once a
-// call has timed out, because a shorter backlog is a burst that the group can serve.
+// loadShedder decides when a group refuses the calls that it has held for maxOverloadWait. That begins only once a call
+// has timed out, because a shorter backlog is a burst that the group can serve.
 //
-// Callers that repeat a refused call at once would keep the refusals alive, even if all their calls could succeed.
-// Periodic trials therefore suspend them. A trial fails when the backlog doubles, which that of a fixed set of callers
-// cannot.
+// The refusals could keep themselves going:
+//  1. A fixed set of callers, all of whose calls could succeed, has one timeout during a stall.
+//  2. Each caller repeats its refused call at once, so the backlog never becomes empty.
+//
+// Periodic trials therefore suspend the refusals. A trial fails when the backlog doubles, which shows that new callers
+// keep arriving.
 type loadShedder struct {
 	// The overload lasts until endTime. Its next trial begins at trialTime.
 	endTime, trialTime time.Duration

@@ -3,8 +3,13 @@ package coordinator
 import "time"
 
 // sendWindow limits the bytes of the operations that a group has started, so that the queue on the way to its quorum
-// delays a request by about tolerance. A longer route or a stall delays requests too, but a limit would not help
-// there. The window is therefore reduced only while the round trip depends on the load (journal/send-window.md).
+// delays a request by about tolerance (docs/internals/overload.md). Without it:
+//  1. Callers offer more than the link or the group can serve, and that queue grows beyond the timeout.
+//  2. Calls time out, but their requests stay in the queue, and new calls follow them.
+//  3. The members answer only requests whose calls have already failed.
+//
+// A longer route or a stall delays requests too, but a limit would not help there. The window is therefore reduced only
+// while the round trip depends on the load.
 type sendWindow struct {
 	// limitBytes is at most computeDefaultLimit, and equals it in windowDefault.
 	limitBytes int
@@ -15,7 +20,8 @@ type sendWindow struct {
 	// baseline is the round trip without a queue at sampleTime. It follows a lower sample at once, and unless isReduced
 	// higher ones by 1/baselineRiseDivisor of the elapsed time.
 	baseline, sampleTime time.Duration
-	// plateau is a round trip above the target that a reduction has failed to shorten, or 0.
+	// plateau is a round trip above the target that a reduction has failed to shorten, or 0. The target then starts
+	// from it instead of from baseline, as for a longer route.
 	plateau time.Duration
 	// roundTrip is the mean of the last period.
 	roundTrip time.Duration
@@ -29,8 +35,9 @@ type sendWindow struct {
 	reductionTime, neededTime time.Duration
 }
 
-// windowState is the strength of a reduction. Windows share a queue less fairly than their requests would, so each
-// state requires further evidence that calls would fail without it.
+// windowState is the strength of a reduction. Of several clients behind one queue, the first that reduces its window
+// gets almost no share of the capacity, even if all calls would have met their timeout. Each state therefore requires
+// further evidence that calls would fail without it.
 type windowState uint8
 
 const (
@@ -105,15 +112,19 @@ func (w *sendWindow) addSample(now, roundTrip time.Duration, usedBytes int) (end
 	return now-period.startTime >= samplePeriodDuration
 }
 
-// endPeriod sets the limit, of which usedBytes are in use. growingBytes is the backlog of the window if that keeps
-// growing, and otherwise 0.
+// endPeriod chooses the state and the limit from the samples of the period that has ended. usedBytes are in use now.
+// growingBytes is the size of the held calls if that keeps growing, and otherwise 0.
+//  1. The window becomes tight if the held calls keep growing, or the round trip rises steeply while the bytes in use
+//     grow. It becomes loose if the round trip only approaches the timeout.
+//  2. A reduction ends if it has not shortened the round trip, or has been unnecessary for reductionMemory.
+//  3. Otherwise the limit becomes what the current rate completes within the target.
 func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingBytes int) {
-	ended, target, exceededTimeout := w.period, w.computeTarget(), w.trend.roundTrip > timeout
+	ended, target, wasTooSlow := w.period, w.computeTarget(), w.trend.roundTrip > timeout
 	previousRoundTrip := w.roundTrip
 	w.period, w.roundTrip = samplePeriod{startTime: now}, ended.roundTripSum/time.Duration(ended.sampleCount)
 	w.trend.recordRoundTrip(ended.minRoundTrip, now)
 	w.plateau -= max(w.plateau-w.roundTrip, 0) / 8
-	isQueued, exceedsTimeout := ended.minRoundTrip > target, ended.minRoundTrip > timeout
+	isQueued, isTooSlow := ended.minRoundTrip > target, ended.minRoundTrip > timeout
 	isRising := isQueued && w.trend.riseCount >= minRiseCount && ended.minRoundTrip > w.baseline+minQueueDelay
 	loadGrowth := float64(usedBytes) / float64(max(ended.getMeanUsedBytes(), 1))
 	if max(w.roundTrip, previousRoundTrip) <= target {
@@ -124,7 +135,7 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 	case isQueued && growingBytes > w.limitBytes/2,
 		isRising && isSteep && ended.getMeanUsedBytes() >= minTightenedBytes && loadGrowth >= minLoadGrowth:
 		w.raiseState(windowTight, now)
-	case isRising && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), exceedsTimeout && exceededTimeout:
+	case isRising && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), isTooSlow && wasTooSlow:
 		w.raiseState(windowLoose, now)
 	case w.state == windowDefault:
 		w.limitBytes = w.computeDefaultLimit()
@@ -135,7 +146,7 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 	}
 	if w.roundTrip > target {
 		w.neededTime = now
-		if !exceedsTimeout && w.isIndependentOfLoad(ended, now) {
+		if !isTooSlow && w.isIndependentOfLoad(ended, now) {
 			w.plateau, w.reference = w.roundTrip, samplePeriod{}
 			if w.state != windowPaced {
 				w.restore()
@@ -164,8 +175,10 @@ func (w *sendWindow) computeLimit(ended samplePeriod, target time.Duration) int 
 	return max(limitBytes, 1)
 }
 
-// isIndependentOfLoad reports whether the round trip has stayed within a quarter of the reference, although the load
-// has fallen to a quarter, for maxFlatRoundTripCount round trips. With another load, that takes DefaultTimeout more.
+// isIndependentOfLoad reports whether the reduction has had no effect, so that the delay comes from the route or from
+// other clients. The round trip must have stayed within a quarter of the reference for maxFlatRoundTripCount round
+// trips, because a queue takes time to drain. Unless the load has fallen to a quarter meanwhile, it must stay for
+// DefaultTimeout more.
 func (w *sendWindow) isIndependentOfLoad(ended samplePeriod, now time.Duration) bool {
 	reference := &w.reference
 	if reference.sampleCount > 0 {

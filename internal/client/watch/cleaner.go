@@ -49,7 +49,10 @@ func (c *cleaner) removeIfUnselected(candidate *entry) {
 	}
 }
 
-// followSweeps reads the names again whose tombstone a sweep since previous may have hidden from the streams (R28).
+// followSweeps queues a read of the known names below each sweep that has risen since previous. Otherwise:
+//  1. The engine is cut off from a group. A name is deleted, and a sweep removes its tombstone.
+//  2. The engine reconnects. No member has a record of the name, so no listing mentions it.
+//  3. The watcher keeps the deleted value.
 func (c *cleaner) followSweeps(previous *directory.Directory) {
 	for shard := range c.passes {
 		if sweep := c.directory.GetPlacement(shard).Sweep; sweep > previous.GetPlacement(shard).Sweep {

@@ -1,14 +1,21 @@
-// Package watch turns the hints of nodes into events (R34). Every event is the result of an ordinary linearizable read.
+// Package watch reports the changes of names to watchers. docs/internals/watches.md has the rules (R34).
+//
+// A group has no common log to follow. One member's record may belong to a write that never completes, and one member
+// may miss a write that does. Each member therefore only sends hints: the name and tag of each record that changes. The
+// Engine then reads the name from a quorum, so every event is the result of an ordinary linearizable read.
+//
+// A watcher selects names or prefixes. For a new selector, each member first sends a listing: the hints of all existing
+// records that match. The watcher then gets a snapshot: the current value of each of those names.
 //
 // One Engine serves all watchers of a coordinator, on one task. Each iteration passes its input through these parts, of
 // which each refers only to those above it:
 //
-//	groupTable  keeps a stream from each member of each group that can hold a watched name
-//	topicTable  holds each distinct selector once, and subscribes the groups to it
-//	reader      keeps the tag of each watched name, and reads the names with a newer hint
-//	cleaner     reads names again after a sweep, and removes those that are no longer watched
-//	publisher   appends events to the queues of the watchers
-//	snapshotter      reads the current state for each new subscription, at the pace of its consumer
+//	groupTable   keeps a stream of hints from each member of each group that can hold a watched name
+//	topicTable   holds each distinct selector once, and subscribes the groups to it
+//	reader       keeps the tag of each watched name, and reads the names with a newer hint
+//	cleaner      reads names again after a sweep, and removes those that are no longer watched
+//	publisher    appends events to the queues of the watchers
+//	snapshotter  reads the current state for each new subscription, as fast as its consumer takes the events
 package watch
 
 import (
@@ -322,7 +329,8 @@ func (e *Engine) applyResults(batch *readBatch) {
 
 // deliverChange stages result for all subscriptions of target, unless they have it or will read it themselves.
 func (e *Engine) deliverChange(target *entry, result *version) {
-	// Reclamation gives the tombstone of an expiry the next tag, and then removes it (R33).
+	// One deletion can change its tag twice, and neither change is an event: reclamation gives the tombstone of an
+	// expiry the next tag, and later removes any tombstone, which leaves the zero tag.
 	isReclaimed := result.tag.IsZero()
 	isSameDeletion := result.kind == EventDelete && !target.has(flagExists) &&
 		(isReclaimed || result.tag == target.tag.Successor())

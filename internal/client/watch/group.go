@@ -22,7 +22,9 @@ type group struct {
 	// topics are those whose names the group can hold.
 	topics  selector.Set[*topic]
 	streams [quorum.MemberCount]stream
-	// barrier is the highest one that the streams must list, and listedBarrier the highest that a quorum of them has.
+	// A barrier is a number that the engine sends behind its subscriptions, and that a member returns once it has
+	// listed them. barrier is the highest one that has been requested, and listedBarrier the highest that a quorum has
+	// returned.
 	barrier, listedBarrier uint64
 	// isChanged reports that listedBarrier must be computed again.
 	isChanged bool
@@ -38,7 +40,10 @@ func (g *group) queueCommand(action wire.WatchAction, key selector.Selector) {
 	}
 }
 
-// computeListedBarrier returns the highest barrier of three streams whose stamps and placements pass R15 and R9.
+// computeListedBarrier returns the highest barrier that three streams have returned, so that every completed write is
+// in at least one of their listings. Two kinds of stream do not count, because their listings may lack such a write:
+//   - That of a node which another stream shows to be restarted or replaced (R15).
+//   - That of a member with other placements than the engine's, which may have dropped a moved shard (R9).
 func (g *group) computeListedBarrier() uint64 {
 	var collector quorum.Collector
 	for index := range g.streams {

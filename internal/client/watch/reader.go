@@ -116,8 +116,9 @@ func (r *reader) applyHint(target *entry, tag register.Tag, member quorum.Set) {
 	}
 }
 
-// scheduleHintedRead reads at once if three members have a newer version, because the read must then return one. The
-// first hint of a write usually precedes its completion.
+// scheduleHintedRead reads at once if three members have hinted a newer version, because the read must then return one.
+// Otherwise it waits for hintDelay. The first hint of a write usually precedes its completion, so a read at that time
+// would often return the old version, and have to be repeated.
 func (r *reader) scheduleHintedRead(target *entry) {
 	if target.hinters.IsQuorum() {
 		r.requestRead(target, flagUrgent)
@@ -151,8 +152,14 @@ func (r *reader) addWaiter(waiting waiter) {
 	r.requestRead(waiting.entry, 0)
 }
 
-// recheckEntry replaces the hints of target with what the members hold now. A member that has lost or swept its record
-// then causes no further read. The entry stays in the table until the read that follows has ended.
+// recheckEntry discards the hints of target, asks the members to hint its current record, and reads it again. It
+// repeats for as long as a member holds a version that reads do not reach. If the engine stopped after one read:
+//  1. It has streams from A, B and C. A write reaches only A, which sends a hint.
+//  2. The read asks B, C and D, and returns the old version.
+//  3. The write completes at D and E. No further hint arrives, and the watcher never learns of it.
+//
+// The repetition ends when that member has lost or swept its record. The entry stays in the table until the read has
+// ended.
 func (r *reader) recheckEntry(target *entry) {
 	target.clearHint()
 	for _, g := range r.groups.listGroups(int(target.shard), int(target.shard)) {

@@ -48,7 +48,8 @@ type snapshotState struct {
 	isActive, isBlocked bool
 }
 
-// snapshotter advances the snapshots at the pace of their consumers.
+// snapshotter advances each snapshot as fast as its consumer takes the events, so that a snapshot can be larger than
+// the limit on pending events.
 type snapshotter struct {
 	*taskContext
 	reader    *reader

@@ -47,7 +47,8 @@ const (
 	// flagExists reports that tag is that of a value.
 	flagExists entryFlags = 1 << iota
 	// flagUnread reports that no subscription has the name yet, and that each will read it for its snapshot. A hint
-	// then causes no read, so the first listing of a prefix does not outrun the consumer.
+	// then causes no read. The first listing of a prefix would otherwise cause reads faster than the consumer takes
+	// their results.
 	flagUnread
 	// flagHinted reports a hint since the start of the last read.
 	flagHinted

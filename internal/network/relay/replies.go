@@ -11,7 +11,7 @@ import (
 type replyBatch struct {
 	*Relay
 	frameCount int
-	// acknowledged holds the host stores for which this batch owes a combined reply.
+	// acknowledged holds the host stores for which this batch has yet to send a combined reply.
 	acknowledged []*storeOrigin
 	// header, encodedHeader and parts are reusable memory.
 	header        wire.ReplyHeader

@@ -21,8 +21,11 @@ func ComputeAllowance(contentBytes int) int {
 	return max(minAllowanceBytes, contentBytes/allowanceDivisor)
 }
 
-// CeilingTable fixes the ceiling of each name at its first query since a limit was reached (R36). A ceiling that
-// followed the current size would let a value grow by small steps without a bound.
+// CeilingTable holds the ceiling of each name: the size up to which its value may grow although a limit has been
+// reached. Without one, a value whose size varies by a few bytes could only shrink.
+//
+// The first query of a write fixes the ceiling, slightly above the size at that time. If it followed the current size,
+// a writer could add minAllowanceBytes again and again, without a bound.
 type CeilingTable struct {
 	mutex sync.Mutex
 	// byHash maps the bits of a name hash that no hash tag determines to a little-endian size. Its types need no

@@ -1,8 +1,10 @@
 // Package quota decides at one node which prefixes have reached their quotas, and how far values may grow at a quota or
-// at a space limit (R36).
+// at a space limit. docs/internals/quotas.md has the rules (R36). The node refuses nothing itself. It adds these
+// results to its replies to queries, and the coordinator refuses the write.
 //
-// The node counts the bytes in the shards of its own group as they change. It reports them to the aggregator, a node
-// that keeps the latest report of each group in memory, and gets the sum of the other groups in return.
+// The names of a prefix are spread over all groups. The node counts the bytes in the shards of its own group as they
+// change. It reports them to the aggregator, one node that keeps the latest reports of all members in memory, and gets
+// the sum of the other groups in return.
 package quota
 
 import (
@@ -151,7 +153,8 @@ func (e *Enforcer) applySnapshot(current *replica.Snapshot) {
 		}
 	}
 	if e.counter != nil {
-		// A move leaves the total as it is.
+		// The bytes of a moved shard pass between this group and the others, so that the total stays the same until the
+		// next report.
 		for index, gainedBytes := range e.counter.SelectShards(e.isOwned) {
 			e.accounts[index].otherBytes = max(e.accounts[index].otherBytes-gainedBytes, 0)
 		}

@@ -28,8 +28,13 @@ type receivedReport struct {
 
 type groupReports struct {
 	byMember [quorum.MemberCount]receivedReport
-	// median is the latest report, with the median bytes of the members that own as many shards. A member that has missed
-	// writes or deletions thus changes no total. Its ShardCount is 0 until a quorum has reported.
+	// median is the latest report, with the median bytes of the members that own as many shards. Its ShardCount is 0
+	// until a quorum has reported. With the latest bytes instead:
+	//  1. A member is paused while a prefix grows to its quota.
+	//  2. It resumes and reports its old count, which lowers the total.
+	//  3. The other groups accept writes until that member has been repaired.
+	//
+	// With the highest bytes, a member that has missed deletions would stop the prefix in all groups.
 	median receivedReport
 }
 
@@ -209,8 +214,10 @@ func (e *Enforcer) callAggregator(
 	return reply.Message, err
 }
 
-// applyTotal sets the usage of the other groups. With the own report, it covers excessShardCount more shards than
-// exist: fewer after a change of the aggregator, and fewer or more after a move. The caller holds the mutex.
+// applyTotal sets the usage of the other groups. Together with the own report, that covers excessShardCount more shards
+// than exist. A new aggregator lacks some groups at first, and after a move two groups can report one shard, or
+// neither. A total with too few shards may only raise the usage, and one with too many only lower it. After
+// inexactDuration it counts anyway, because a group may be down. The caller holds the mutex.
 func (r *reporter) applyTotal(otherBytes []int64, excessShardCount int) {
 	now := r.runtime.Now()
 	if excessShardCount == 0 {

@@ -10,9 +10,15 @@ import (
 	"github.com/korimo/quoreg/internal/storage/table"
 )
 
-// Under writes, every range of two tables differs, but only in records that one of them has changed recently. The peer
-// therefore splits the digest of a range into one for each such hash and one for the remainder. If the local remainder
-// has the same digest, only the differing hashes are listed (R37). Which hashes count as recent affects only the cost.
+// Under writes, every range of two tables differs, but only in the records that one of them has changed recently. The
+// peer therefore splits the digest of a range into one for each recently changed hash and one for the remainder. If the
+// local remainder has the same digest, only the differing hashes are listed (R37).
+//
+// The remainder must be compared, although its records are old. Otherwise:
+//  1. A disk is rolled back by an hour, and its node restarts within seconds.
+//  2. The node fetches only the records of those seconds, and serves without the writes of that hour.
+//
+// Which hashes count as recent therefore affects only the cost.
 
 // computeMaxRecentBytes returns the size of recent records from which a listing of the table is cheaper than narrowing.
 func computeMaxRecentBytes(tableBytes int64) int64 {
@@ -68,8 +74,9 @@ func (s *tableScan) appendRecentHashes(
 	return selected
 }
 
-// narrowRanges returns, in ascending order, the parts of ranges that may differ from the local table. It widens the
-// exclusion for as long as most remainders differ, so it needs no clock and no history of either disk.
+// narrowRanges returns, in ascending order, the parts of ranges that may differ from the local table. While most
+// remainders differ, it counts more records as recent and tries again. It thus finds out how far the local table is
+// behind without a clock or a history of either disk.
 func (s *stream) narrowRanges(ranges []peerRange) ([]peerRange, error) {
 	records := s.local.Store.Table()
 	if s.peerRecordBytes-records.Stats().RecordBytes > computeMaxRecentBytes(s.peerRecordBytes) {

@@ -22,7 +22,8 @@ type changeBuffer struct {
 	wakeTime time.Duration
 }
 
-// addRecords is the table's change handler.
+// addRecords is the table's change handler, and runs before the records become visible to queries. If it ran later, a
+// read could return a record, and a barrier that was requested after that read could still precede its hint.
 func (b *changeBuffer) addRecords(records []register.Record) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -126,7 +126,8 @@ func (s *sender) applyInput(taken input) {
 	s.requestFrame(target, true)
 }
 
-// applyCommand subscribes before it lists, so that each record is in the listing or among the later changes.
+// applyCommand subscribes before it lists. In the other order, a record that changed between the two would be neither
+// in the listing nor among the later changes.
 func (s *sender) applyCommand(target *stream, command wire.WatchCommand) {
 	switch command.Action {
 	case wire.WatchUnsubscribe:
@@ -259,7 +260,11 @@ func (s *sender) requestFrame(target *stream, isUrgent bool) {
 	target.isUrgent = target.isUrgent || isUrgent
 }
 
-// sendFrames reads the placements before the changes (R9), and the view after them (R15).
+// sendFrames reads the node's state in this order:
+//  1. The placements (R9). If it read them after the changes, a frame could name the node as the new owner of a shard,
+//     and lack the hints for the records that the move has just copied.
+//  2. The buffered changes.
+//  3. The incarnations of the group (R15), which must be no older than the records that the frame reports.
 func (s *sender) sendFrames() {
 	if len(s.streams) == 0 {
 		s.pending = nil

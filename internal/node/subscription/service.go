@@ -1,5 +1,9 @@
-// Package subscription is the node's side of watches (R34). It keeps the selectors of each stream, lists the records
-// that match them, and sends a hint for each later change.
+// Package subscription is the node's side of watches. docs/internals/watches.md has the rules (R34).
+//
+// Each watching client has a stream: one connection on which it subscribes to names and prefixes, its selectors. The
+// node sends a hint, the name and tag of a record, for each existing record that matches a new selector, and for each
+// later change. The client reads those names from a quorum. A stream has no gaps: the node ends it rather than omit a
+// hint, and the client then starts another.
 //
 // A commit only copies the name and tag of its changes. One task matches and sends them. Without a stream, the table
 // has no change handler and that task sleeps.

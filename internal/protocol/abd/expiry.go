@@ -47,8 +47,9 @@ func (o *Operation) Deadline() uint64 {
 // IsExpiringWrite reports whether the operation's own version has a deadline.
 func (o *Operation) IsExpiringWrite() bool { return o.Expiry != 0 && o.Kind.HasInputValue() }
 
-// resolveTTL converts the TTL of a Put to its deadline, by the third lowest clock of round. With at most two wrong
-// clocks, that is not below a right one. If it may be far above, resolveTTL asks the other members first.
+// resolveTTL converts the TTL of a Put to its deadline, by the third lowest clock of round. At most two clocks are
+// assumed to be wrong, so that one is not below a right clock, and the value never expires early. Of three replies it
+// is the highest, and may be years ahead. If the clocks differ, resolveTTL therefore asks the other members first.
 func (o *Operation) resolveTTL(round *Round, isFinal bool) (action Action, isResolved bool) {
 	clocks := round.getClocks()
 	if clocks.thirdLowest > clocks.thirdHighest+maxClockLead && !o.hasAllClocks(round, isFinal) {
@@ -78,11 +79,15 @@ func (r *Round) isOverdue(deadline uint64) bool {
 	return deadline != 0 && r.getClocks().thirdHighest >= deadline
 }
 
-// expireIfDue follows the last query result of a read, a Create or a Delete. It replaces the selected value with its
-// provisional tombstone if the query began after three clocks had reached its deadline. If isDecided is false, action
+// expireIfDue follows the last query result of a read, a Create or a Delete. It replaces the selected value with the
+// tombstone of its expiry if the query began after three clocks had reached its deadline. If isDecided is false, action
 // continues the query phase.
 //
-// The query that shows those clocks cannot decide: its replies may precede a write that completed before the deadline.
+// The query that shows those clocks cannot decide, and is repeated (R33). Otherwise:
+//  1. A and B have fast clocks, and answer the query with the value before its deadline.
+//  2. A Put renews the name at A, B and D, still before the deadline.
+//  3. The deadline passes. C has missed the Put, and answers with the old value.
+//  4. The read reports a name as absent that was renewed in time.
 func (o *Operation) expireIfDue(round *Round, isFinal bool) (action Action, isDecided bool) {
 	switch deadline := o.Deadline(); {
 	case deadline == 0:
@@ -97,8 +102,9 @@ func (o *Operation) expireIfDue(round *Round, isFinal bool) (action Action, isDe
 	return ActionNone, true
 }
 
-// selectNextTombstone continues as if the query had found, at a minority, a tombstone that directly follows the
-// selected version. That tombstone can replace no other write.
+// selectNextTombstone continues as if the query had found, at a minority, a tombstone with the tag that directly
+// follows the selected one. The operation then writes it back like any other version. No write has a tag between the
+// two, so that tombstone cannot delete a concurrent Put, as one with a new counter could.
 func (o *Operation) selectNextTombstone() {
 	o.selection.Tag, o.selection.IsConfirmed = o.selection.Tag.Successor(), false
 	o.exists, o.Value, o.Expiry = false, o.Value[:0], 0

@@ -91,7 +91,8 @@ func (o *Operation) isGrowthRefused(result *QueryResult) bool {
 }
 
 // checkQuota refuses a write that adds data if two members of the owner report that a prefix of its name has reached
-// its quota. One member alone may have missed deletions, and one may still be counting after a restart.
+// its quota. One report is too few, because a member that has missed deletions counts too much. Three are too many,
+// because one of only three answering members may still be counting after a restart.
 func (o *Operation) checkQuota(result *QueryResult) error {
 	exists := result.answer.Has(wire.AnswerExists)
 	if o.groupIndex > 0 || o.Kind.IsDelete() || !o.overwrites(result.Tag, exists) ||

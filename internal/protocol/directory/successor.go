@@ -86,9 +86,14 @@ func (m Member) omitAncestry() Member {
 	return m
 }
 
-// Covers reports whether a member of group may bring earlier, the directory of a predecessor, into the cluster of d
-// (R19). Any other register could be a sweep or an owner that depends on the records of lost disks. The members of the
-// intact group itself, the restarts of other members and the registers of expiry, suspension and quotas depend on none.
+// Covers reports whether a member of group may bring earlier, the directory of a predecessor, into the cluster of d.
+// That is so unless earlier has a register that d lacks, and that may depend on lost disks (R19). Otherwise:
+//  1. A cycle marks a value at A, B and C, and raises the sweep. A node of another group learns of that sweep.
+//  2. A, B and C lose their disks. While that node is down, the group is rebuilt from D and E, which missed the cycle.
+//  3. The node returns with the sweep, which makes the value void at every member.
+//
+// The members of the intact group itself, the restarts of other members and the registers of expiry, suspension and
+// quotas depend on no lost disk.
 func (d *Directory) Covers(earlier *Directory, group GroupID) bool {
 	return !slices.ContainsFunc(earlier.Registers(), func(entry Register) bool {
 		if entry.Key.Kind == KindMember {

@@ -162,8 +162,11 @@ func (c *cycle) rememberTombstones(shards []int) (scannedCount int, err error) {
 	})
 }
 
-// readFinalizedChunk is Cluster.ReadChunk for the first scan. Expiries store tombstones with old marks at any time, and
-// each would stop the second scan. They are therefore provisional, and only the first scan makes them final (R33).
+// readFinalizedChunk is Cluster.ReadChunk for the first scan. It replaces the old provisional tombstones of expiries
+// with final ones, which the cycle then remembers. If an expiry stored a final tombstone itself:
+//  1. The first scan reads a value with an old mark.
+//  2. The value expires before the floor rises, so its tombstone has an old mark too.
+//  3. The second scan finds a tombstone that the first has not returned, and stops. Steady expiries stop every cycle.
 func (c *cycle) readFinalizedChunk(hashes register.HashRange) (records []register.Record, lastHash uint64, err error) {
 	if records, lastHash, err = c.cluster.ReadChunk(hashes, false); err != nil {
 		return nil, 0, err

@@ -18,7 +18,8 @@ const (
 // IsExpiring reports whether FlagExpiring is set.
 func (r Record) IsExpiring() bool { return r.Flags()&FlagExpiring != 0 }
 
-// IsProvisional reports whether r is the tombstone of an expiry, which reclamation treats as a value (R33).
+// IsProvisional reports whether r is the tombstone that an expiry has stored. Reclamation keeps it like a value until a
+// cycle has replaced it with a final tombstone (docs/internals/expiry.md).
 func (r Record) IsProvisional() bool { return r.IsTombstone() && r.Tag().IsOdd() }
 
 // DependsOnExpiry reports whether releases up to 0.4.0, which lack R33, would misread r.

@@ -12,8 +12,9 @@ const FlagKnowsExpiry = FlagHasCapacity
 // sweep a provisional tombstone.
 var ErrExpiryUnknown = StatusRefused.Refuse("a record has a TTL or has expired, which needs a release after 0.4.0")
 
-// HideExpiry returns the valid answers for a request without FlagKnowsExpiry. Those that depend on R33 do not count,
-// as after a placement mismatch, so that the other names of the request stay available.
+// HideExpiry returns the valid answers for a request without FlagKnowsExpiry. Its sender would write an expiring value
+// back without the deadline, which gives one tag two contents. The answers with a deadline or a provisional tombstone
+// therefore become placement mismatches, which do not count. The other names of the request stay available.
 func HideExpiry(answers []byte) (visible []byte, hiddenCount int) {
 	visible = answers
 	for offset := 0; offset < len(answers); {

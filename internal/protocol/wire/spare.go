@@ -18,7 +18,7 @@ const (
 	SpareWaiting SpareState = "waiting"
 	// SpareCopying means that the spare copies records, and has superseded no member yet.
 	SpareCopying SpareState = "copying"
-	// SpareJoining means that its nodes have caught up, and run R16.
+	// SpareJoining means that its nodes have caught up, and recover as the new members.
 	SpareJoining SpareState = "joining"
 )
 
@@ -49,7 +49,7 @@ type SpareReport struct {
 	NodeCount    int           `json:"node_count"`
 	ReplaceAfter time.Duration `json:"replace_after_ns"`
 	State        SpareState    `json:"state"`
-	// SilentHost and SilentMemberCount describe the members that the spare attends to, unless it is idle.
+	// SilentHost and SilentMemberCount describe the members that the spare would replace next, unless it is idle.
 	SilentHost        string `json:"silent_host,omitempty"`
 	SilentMemberCount int    `json:"silent_member_count,omitempty"`
 	// Reason and Detail are set in SpareWaiting. Detail is a complete explanation for operators, in one line.
