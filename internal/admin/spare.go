@@ -28,8 +28,8 @@ const (
 	// one, a spare costs each member fewer calls than one idle peer does.
 	minSurveyInterval = 100 * time.Millisecond
 	maxSurveyInterval = 5 * time.Second
-	// A member has surveyTimeout to answer, or silentMemberTimeout while its peers report that it is silent. R20 gives
-	// it more time before it is superseded.
+	// A member has surveyTimeout to answer, or silentMemberTimeout while its peers report that it is silent. Its
+	// replacement asks it again, with a longer timeout, before it supersedes it (R20).
 	surveyTimeout       = time.Second
 	silentMemberTimeout = 200 * time.Millisecond
 	// copyPollInterval bounds the delay in noticing that the nodes have caught up.
@@ -235,8 +235,8 @@ func (s *spare) discardUnusedCopies(nodes spareNodes, plan sparePlan) {
 	}
 }
 
-// executePlan takes the next step of a due plan, beside whose claims no other stands. It returns the time until the
-// next survey.
+// executePlan takes the next step of a plan that is due, and whose groups no other spare claims. It returns the time
+// until the next survey.
 func (s *spare) executePlan(ctx context.Context, result *survey, plan sparePlan) (delay time.Duration) {
 	var err error
 	unreachedIndex := slices.IndexFunc(plan.joins, func(r MemberReplacement) bool { return !result.isNodeReached(r) })
@@ -280,7 +280,7 @@ func (s *spare) continueCopies(ctx context.Context, result *survey, joins []Memb
 	return nil
 }
 
-// startReplacements authorizes the nodes of joins as the replace command does. They then run R16 by themselves.
+// startReplacements authorizes the nodes of joins as the replace command does. They then recover by themselves.
 func (s *spare) startReplacements(ctx context.Context, result *survey, joins []MemberReplacement) error {
 	if err := s.announceCandidates(ctx, &result.probeRound, joins, s.options.AllowColocation); err != nil {
 		return err

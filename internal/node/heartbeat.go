@@ -37,8 +37,10 @@ type peerState struct {
 	// Silence does not count from the contact itself, because idle members have none for longer than a grace period.
 	silenceStartTime atomic.Int64
 	hasContact       atomic.Bool
-	// unanswered is nil unless the latest heartbeat has failed. Unlike silenceStartTime, it ignores the probes of nodes
-	// that do not serve, because a replaced node keeps sending them.
+	// unanswered is nil unless the latest heartbeat has failed. Spares decide by it. Unlike silenceStartTime, it
+	// ignores the probes of nodes that do not serve. Otherwise:
+	//  1. A is replaced by A2, and then returns. It is retired, but keeps probing its former peers.
+	//  2. A2 dies. The peers take the probes of A for contact with that member, so no spare replaces A2.
 	unanswered atomic.Pointer[unansweredHeartbeat]
 }
 

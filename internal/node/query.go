@@ -99,8 +99,8 @@ func (s *queryScratch) parseQueries(body []byte, hasher register.Hasher) (count 
 	return count, body, true
 }
 
-// hideExpiry adapts the answers in scratch to a client without R33. If none remains, a refusal spares that client the
-// directory syncs that follow a mismatch.
+// hideExpiry removes the expiring records from the answers in scratch, for a client of release 0.4.0. If no answer
+// remains, it refuses the query, which saves that client the directory syncs that follow a mismatch.
 func (n *Node) hideExpiry(scratch *queryScratch, entryCount int) error {
 	var hiddenCount int
 	scratch.answers, hiddenCount = wire.HideExpiry(scratch.answers)

@@ -39,7 +39,7 @@ func (n *Node) handleTransfer(call transferCall) error {
 	return nil
 }
 
-// checkChunkLacksExpiry fails unless a release without R33 may receive payload, the reply to request.
+// checkChunkLacksExpiry fails if payload, the reply to request, has a record that release 0.4.0 would misread.
 func checkChunkLacksExpiry(payload []byte, request wire.TransferRequest) (err error) {
 	if request.IsReplication && !request.IncludesVoid {
 		if payload, _, err = wire.ParseChunk(payload); err != nil {

@@ -261,7 +261,8 @@ func (c *committer) persistBatch(current *commitBatch) (writtenBatch, error) {
 		c.compactor.selectPass(store.table, &c.usage, c.isRemovingDamage, c.allowsGaps(addedBytes > 0))
 	}
 	if !c.reserveGapStep(len(current.buffer)) {
-		// The reserve is for the oldest segment, which has to be next after a drop, and may be after a start.
+		// The pass turns to the oldest segment. Only that may use the reserve, because a drop or a start can make it
+		// the only one that may leave.
 		c.compactor.selectPass(store.table, &c.usage, c.isRemovingDamage, false)
 	}
 	c.compactor.addDebt(addedBytes, &c.usage, c.isRemovingDamage)

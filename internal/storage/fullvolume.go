@@ -67,8 +67,12 @@ func (c *committer) waitForSpareFiles(batchBytes int) (hasSpace bool) {
 	return !c.usage.isVolumeFull || !c.lacksCompactionSpace(batchBytes)
 }
 
-// reserveGapStep reports whether a step of the current pass fits beside a batch of batchBytes and the reserve, or need
-// not because that pass leaves no gap or copies nothing. It may wait for a spare file.
+// reserveGapStep reports whether the current pass may copy its next records beside a batch of batchBytes. It may wait
+// for a spare file. A pass that leaves a gap must not use the reserve, which holds the copies of one segment.
+// Otherwise:
+//  1. The volume is full, and the copies of a newer segment fill half of the reserve.
+//  2. The node restarts, and has to compact the oldest segment first.
+//  3. Its copies do not fit, so every commit waits for free space.
 func (c *committer) reserveGapStep(batchBytes int) bool {
 	stepBytes := c.compactor.computeGapStepBytes(&c.usage)
 	if stepBytes == 0 || !c.lacksCompactionSpace(batchBytes+stepBytes+int(c.usage.pendingGapBytes)) {

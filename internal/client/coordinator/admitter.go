@@ -51,8 +51,8 @@ func (a *admitter) admitCall(call *Call) {
 	}
 }
 
-// mayExceedLimit reports whether operation is admitted although the queue of g is full. A group that has stopped
-// answering gets no more of the caller's budget.
+// mayExceedLimit reports whether operation is admitted although the queue of g is full, because the caller bounds its
+// calls itself. That ends when the group stops answering, or its calls would take all that the caller allows.
 func (a *admitter) mayExceedLimit(g *group, operation *Operation) bool {
 	replyTime := g.overload.windows.store.sampleTime
 	if operation.Kind.IsRead() {

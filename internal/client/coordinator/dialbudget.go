@@ -9,11 +9,14 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
-// dialBudget limits the connections that a loop opens because replies are late. A handshake costs as much as dozens of
-// requests, so thousands of clients that each opened a few would keep the replies late (journal/many-clients.md).
+// dialBudget limits the connections that a loop opens because replies are late (journal/many-clients.md). Without it:
+//  1. Thousands of clients start together, so the relays answer late.
+//  2. Each client dials a few nodes directly. A TLS handshake costs as much as dozens of requests.
+//  3. The handshakes keep the relays late, and cause further dials.
 //
-// Credits bound the handshakes of all clients by their requests, whatever their number. Without a credit, a connection
-// is opened only for a section that cannot get a quorum otherwise.
+// A loop gets credits in proportion to its requests, and a dial takes one. That bounds the handshakes of all clients by
+// their load, whatever their number. Without a credit, a connection is opened only for a section that cannot get a
+// quorum otherwise.
 type dialBudget struct {
 	// credits grows by one per sectionsPerDial sections.
 	credits float64

@@ -67,7 +67,7 @@ func (o *overloadControl) startHeldTasks() {
 			return
 		}
 		selected.selectCall()
-		valueBytes += o.startPiece(selected)
+		valueBytes += o.startNextTasks(selected)
 	}
 }
 
@@ -96,8 +96,8 @@ func (o *overloadControl) getStartable(held *heldQueue) *task {
 	return next
 }
 
-// startPiece starts about minStartedBytes of held.starting, and returns the size of the values that they will read.
-func (o *overloadControl) startPiece(held *heldQueue) (valueBytes int) {
+// startNextTasks starts about minStartedBytes of held.starting, and returns the size of the values they will read.
+func (o *overloadControl) startNextTasks(held *heldQueue) (valueBytes int) {
 	takenCount, startedCount, startedBytes := 0, 0, 0
 	for ; takenCount < len(held.starting) && startedBytes+valueBytes < minStartedBytes; takenCount++ {
 		switch t := &held.starting[takenCount]; {

@@ -204,8 +204,9 @@ func (a *attempt) newIncarnation() register.Tag {
 	}
 }
 
-// requestMirror gives the node a mirror if a peer has one. Queries return to all nodes of a host at the same instant,
-// and their copies would then take every core.
+// requestMirror makes the node fill its mirror now if a peer has one. Otherwise each node would start at its first
+// relayed queries. Those return to all nodes of a restarted host at the same instant, and their copies would then take
+// every core.
 func (a *attempt) requestMirror() error {
 	a.mutex.Lock()
 	isNeeded := slices.ContainsFunc(a.contacts[:], func(peer contact) bool { return peer.lastProbe.HasMirror })

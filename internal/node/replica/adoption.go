@@ -41,8 +41,9 @@ func (r *Replica) FinishAdoption() error {
 	return r.UpdateMetadata(func(next *Metadata) { next.AdoptedRegisters = nil })
 }
 
-// ForgetObservedProgress removes the progress of R18 from a member of a lost group. It may exceed the incarnations of
-// the successor, and would then show a rollback of every peer.
+// ForgetObservedProgress removes what a member of a lost group has recorded about the progress of its peers. That
+// describes the lost disks, and may exceed the incarnations of the successor. Every peer would then appear to have
+// rolled back (R18).
 func (r *Replica) ForgetObservedProgress() error {
 	record, err := r.updateLocal(func(local *localState) { local.Observed = [quorum.MemberCount]wire.Progress{} })
 	if record == nil || err != nil {

@@ -93,7 +93,8 @@ func (r *Replica) ClaimSegments() error {
 // RecordAcknowledgement makes GetProgress cover every commit so far. The node calls it before it acknowledges a store.
 func (r *Replica) RecordAcknowledgement() { r.dataSequence.Store(r.Store.CommitSequence()) }
 
-// GetProgress returns the progress that the node reports (R18). Until the first step 2 of R16, it is that at start.
+// GetProgress returns the progress that the node reports, by which peers detect a rollback of its disk (R18). Until its
+// first recovery has persisted a new incarnation, that is the progress at start.
 func (r *Replica) GetProgress() wire.Progress {
 	current := r.Snapshot()
 	progress := wire.Progress{
@@ -107,8 +108,8 @@ func (r *Replica) GetProgress() wire.Progress {
 	return progress
 }
 
-// adaptMarks lets the commit sequence follow the host log closely until every peer has shown that it records
-// wire.Progress.LogSequence.
+// adaptMarks makes the store follow each logged batch with one in its segments while a peer may run release 0.4.0. Such
+// a peer ignores wire.Progress.LogSequence, and would otherwise miss a rollback of several seconds.
 func (r *Replica) adaptMarks() {
 	recordingPeerCount := 0
 	for _, observed := range r.GetObservedProgress() {

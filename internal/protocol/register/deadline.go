@@ -22,7 +22,8 @@ func (r Record) IsExpiring() bool { return r.Flags()&FlagExpiring != 0 }
 // cycle has replaced it with a final tombstone (docs/internals/expiry.md).
 func (r Record) IsProvisional() bool { return r.IsTombstone() && r.Tag().IsOdd() }
 
-// DependsOnExpiry reports whether releases up to 0.4.0, which lack R33, would misread r.
+// DependsOnExpiry reports whether r has a deadline or is a provisional tombstone. Releases up to 0.4.0 would misread
+// it.
 func (r Record) DependsOnExpiry() bool { return r.IsExpiring() || r.IsProvisional() }
 
 // Deadline returns the time in Unix microseconds from which the value may expire, or 0 if it never does (R33).

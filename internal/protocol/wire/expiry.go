@@ -4,8 +4,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
-// FlagKnowsExpiry, in a request, reports that its sender follows R33. It has the bit of a flag that only replies use,
-// and releases up to 0.4.0 neither set nor read it.
+// FlagKnowsExpiry, in a request, reports that its sender keeps deadlines and provisional tombstones (R33). It has the
+// bit of a flag that only replies use, and releases up to 0.4.0 neither set nor read it.
 const FlagKnowsExpiry = FlagHasCapacity
 
 // ErrExpiryUnknown refuses a request without FlagKnowsExpiry, whose sender could store a value without its deadline, or
@@ -35,7 +35,8 @@ func HideExpiry(answers []byte) (visible []byte, hiddenCount int) {
 	return visible, hiddenCount
 }
 
-// CheckRecordsLackExpiry returns ErrExpiryUnknown if one of the valid records depends on R33.
+// CheckRecordsLackExpiry returns ErrExpiryUnknown if one of the valid records has a deadline or is a provisional
+// tombstone.
 func CheckRecordsLackExpiry(records []byte) error {
 	for record := range register.Records(records) {
 		if record.DependsOnExpiry() {

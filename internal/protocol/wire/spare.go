@@ -108,7 +108,7 @@ type SpareReply struct {
 	HasReachedNode bool `json:"has_reached_node,omitempty"`
 }
 
-// SpareStep is the part of R35 that a JoinRequest starts.
+// SpareStep is the step of an automatic replacement that a JoinRequest starts.
 type SpareStep string
 
 const (

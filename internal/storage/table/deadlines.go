@@ -26,7 +26,8 @@ func (t *Table) lowerDeadline(hash, deadline uint64) {
 	*bound = min(*bound, deadline)
 }
 
-// HasSeenExpiry reports whether a record that was passed to MayCombine or Replay depends on R33.
+// HasSeenExpiry reports whether a record that was passed to MayCombine or Replay had a deadline or was a provisional
+// tombstone. The commit marker then gets a version that release 0.4.0 refuses.
 func (t *Table) HasSeenExpiry() bool { return t.hasSeenExpiry.Load() }
 
 // CopyDeadlines sets copied to the current bounds, unless the table has no expiring value. It takes the lock. Its calls

@@ -2,9 +2,11 @@ package table
 
 import "slices"
 
-// Generation identifies the segment, or the span of the host log, that holds a record. Its highest bit selects one of
-// these two spaces, and only generations of one space are ordered. They wrap around, so fewer than 2^14 of each may be
-// in use at a time.
+// Generation identifies the file range that holds a record on disk: a segment, or a span of the host log. Compaction
+// and evacuation find their live records by it, without reading a file.
+//
+// The highest bit selects one of these two spaces, and only generations of one space are ordered. They wrap around, so
+// fewer than 2^14 of each may be in use at a time.
 type Generation uint16
 
 const (
