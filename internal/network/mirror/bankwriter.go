@@ -21,6 +21,8 @@ type bankWriter struct {
 	usedSlotCount int
 	// usedBytes is the end of the last cell, and hugeBytes that of the pages that UseHugePages has been called for.
 	usedBytes, hugeBytes int
+	// expectedBytes is an upper bound on usedBytes for the records that the table had when the bank was created.
+	expectedBytes int
 	// freeCells holds, for each capacity, the offset of a free cell or 0. A free cell has the next one after its state.
 	freeCells [maxCellLineCount + 1]uint32
 	freeBytes int
@@ -37,8 +39,8 @@ func (b *bankWriter) getResidentBytes() int {
 }
 
 func (b *bankWriter) needsHugePage() bool {
-	return b != nil && b.usedBytes >= minHugeBytes && b.hugeBytes < b.usedBytes+hugePageMarginBytes &&
-		b.hugeBytes+hugepage.Bytes <= b.getCapacityBytes()
+	return b != nil && max(b.usedBytes, b.expectedBytes) >= minHugeBytes &&
+		b.hugeBytes < b.usedBytes+hugePageMarginBytes && b.hugeBytes+hugepage.Bytes <= b.getCapacityBytes()
 }
 
 // needsReplacement reports whether the index is filling up, or a third of the bank is free.

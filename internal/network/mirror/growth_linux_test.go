@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/mirror"
+	"github.com/korimo/quoreg/internal/platform/hugepage"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -84,7 +85,7 @@ func TestVaryingLengthsDoNotEnlargeTheMirror(t *testing.T) {
 		n.expectRange(recordCount)
 		// The cells need 1 MiB. Without reuse, each round would add most of that.
 		if actual := n.CountBytes(); actual > 2<<20 {
-			t.Fatalf("the mirror has %d bytes after round %d, expected at most one huge page", actual, counter)
+			t.Fatalf("the mirror has %d bytes after round %d, expected at most 2 MiB", actual, counter)
 		}
 	}
 }
@@ -180,18 +181,29 @@ func TestCloseEndsTheBackgroundWork(t *testing.T) {
 	}
 }
 
+func TestOnlyALargeMirrorGetsHugePages(t *testing.T) {
+	for recordCount, expected := range map[int]bool{10_000: false, 30_000: true} {
+		n := startNode(t)
+		n.commitRange(0, recordCount, 1, 150)
+		n.expectRange(recordCount)
+		if actual := n.CountBytes(); (actual%hugepage.Bytes == 0) != expected {
+			t.Errorf("the mirror of %d records has %d bytes, expected whole huge pages = %v", recordCount, actual, expected)
+		}
+	}
+}
+
 func TestRequestedMirrorGetsItsHugePagesLater(t *testing.T) {
-	const recordCount, hugePageBytes = 6000, 2 << 20
+	const recordCount = 20_000
 	n := startNode(t)
 	n.Request()
 	n.commitRange(0, recordCount, 1, 150)
 	n.expectRange(recordCount)
-	if actual := n.CountBytes(); actual < hugePageBytes/2 || actual >= hugePageBytes {
-		t.Fatalf("the mirror has %d bytes after the request, expected half a huge page to one", actual)
+	if actual := n.CountBytes(); actual <= 2*hugepage.Bytes || actual >= 3*hugepage.Bytes {
+		t.Fatalf("the mirror has %d bytes after the request, expected between two and three huge pages", actual)
 	}
 	n.runtime.now += time.Minute
 	n.commit(nil)
-	if actual := n.CountBytes(); actual != hugePageBytes {
-		t.Errorf("the mirror has %d bytes after a minute, expected one huge page", actual)
+	if actual := n.CountBytes(); actual != 3*hugepage.Bytes {
+		t.Errorf("the mirror has %d bytes after a minute, expected three huge pages", actual)
 	}
 }

@@ -58,8 +58,9 @@ const (
 	// once.
 	startMemoryPercent = 90
 
-	// A bank gets its first huge page at minHugeBytes, and each further one hugePageMarginBytes before it is needed.
-	minHugeBytes        = hugepage.Bytes / 2
+	// A bank gets huge pages once it has or expects minHugeBytes, each one hugePageMarginBytes before it is needed.
+	// They would up to double the memory of a smaller bank, and the time to fill it (journal/thousand-nodes.md).
+	minHugeBytes        = 2 * hugepage.Bytes
 	hugePageMarginBytes = 256 << 10
 	// For hugePageDeferral after a restart, a bank of up to maxDeferredBytes gets one huge page per hugePageInterval.
 	// Each can take a CPU of a virtual machine for 5 ms without preemption (journal/background-work.md).

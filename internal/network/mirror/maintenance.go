@@ -94,7 +94,8 @@ func (w *Writer) createNextBank() {
 	s := &w.banks
 	slotCount := max(1<<bits.Len64(uint64(2*s.usage.RecordCount)), w.scaleLimit(minSlotCount))
 	cellBytes := min(s.usage.RecordBytes+s.usage.RecordCount*(cellStateBytes+lineBytes), s.usage.RecordCount*maxCellBytes)
-	neededBytes := int64(slotCount)*slotBytes + cellBytes
+	expectedBytes := int64(slotCount)*slotBytes + cellBytes
+	neededBytes := expectedBytes
 	if neededBytes >= minHugeBytes {
 		neededBytes += hugepage.Bytes + hugePageMarginBytes
 	}
@@ -106,6 +107,7 @@ func (w *Writer) createNextBank() {
 		offset += w.bankBytes
 	}
 	s.next, s.nextHash = &bankWriter{offset: offset, usedBytes: roundUp(slotCount*slotBytes, lineBytes)}, 0
+	s.next.expectedBytes = int(expectedBytes)
 	s.next.setBounds(w.region.Bytes(),
 		&settings{bankOffset: uint64(offset), bankBytes: uint64(w.bankBytes), slotCount: uint64(slotCount)})
 }
