@@ -38,7 +38,7 @@ func (c *Client) repairAbandonedGroups(
 		if isDryRun {
 			return nil
 		}
-		return c.syncGroups(ctx, s.connection, listPlacementGroups)
+		return c.syncGroups(ctx, s.connection, (*directory.Directory).ListPlacementGroups)
 	}
 	for _, id := range s.connection.Directory().ListLiveGroups() {
 		if repair, _ := chooseRepair(s.connection.Directory(), id, nodes); repair == repairNothing {
@@ -122,13 +122,13 @@ func (c *Client) removeIncompleteGroups(
 			}
 		}
 		if !hasLostFounder || len(joinedAddresses) == 0 ||
-			slices.Contains(listPlacementGroups(connection.Directory()), group.ID()) {
+			slices.Contains(connection.Directory().ListPlacementGroups(), group.ID()) {
 			continue
 		}
 		err := connection.MergeDirectory(group.Registers())
 		if err == nil {
 			err = removeUnusedGroup(connection, group.ID(),
-				func() error { return c.syncGroups(ctx, connection, listPlacementGroups) })
+				func() error { return c.syncGroups(ctx, connection, (*directory.Directory).ListPlacementGroups) })
 		}
 		if err != nil {
 			return errors.Join(report, fmt.Errorf("remove the incomplete group %v: %w", group.ID(), err))
@@ -152,7 +152,7 @@ func removeUnusedGroup(connection *cluster.Client, id directory.GroupID, syncPla
 		return syncPlacements()
 	}
 	err := storeState(directory.GroupDraining)
-	if err != nil || slices.Contains(listPlacementGroups(connection.Directory()), id) {
+	if err != nil || slices.Contains(connection.Directory().ListPlacementGroups(), id) {
 		return err
 	}
 	return storeState(directory.GroupRemoved)
@@ -178,7 +178,7 @@ func chooseRepair(
 		}
 	}
 	switch {
-	case slices.Contains(listPlacementGroups(current), id):
+	case slices.Contains(current.ListPlacementGroups(), id):
 	case foreignCount >= quorum.Size:
 		return repairByRemoval, nil
 	case len(members) < quorum.MemberCount:
@@ -219,13 +219,4 @@ func markJoined(nodes []wire.NodeStatus, current *directory.Directory, group dir
 
 func findNodeIndex(nodes []wire.NodeStatus, address string) int {
 	return slices.IndexFunc(nodes, func(node wire.NodeStatus) bool { return node.Address == address })
-}
-
-// listPlacementGroups returns the sorted IDs of the groups that own a shard or are the target of a move.
-func listPlacementGroups(current *directory.Directory) (groups []directory.GroupID) {
-	for shard := range current.Manifest.ShardCount {
-		groups = append(groups, current.GetPlacement(shard).Groups...)
-	}
-	slices.Sort(groups)
-	return slices.Compact(groups)
 }

@@ -106,7 +106,7 @@ func describeGroupsInUse(current *directory.Directory, addresses []string, nodes
 	isAdded := func(address string) bool {
 		return slices.Contains(addresses, address) || findNodeIndex(nodes, address) >= 0
 	}
-	for _, id := range listPlacementGroups(current) {
+	for _, id := range current.ListPlacementGroups() {
 		if members := current.GetGroup(id).Addresses(); slices.ContainsFunc(members, isAdded) {
 			warnings = append(warnings, fmt.Errorf("group %v already holds shards; do not delete the data directories "+
 				"of %v before group remove has finished (if 3 are lost, see group recover)", id, members))

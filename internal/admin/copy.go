@@ -105,7 +105,7 @@ func (c *copier) copyChunk(ctx context.Context, hashes register.HashRange) (last
 			!current.CanReceive(c.destination, shard) {
 			return 0, cluster.ErrObsolete
 		}
-		hashes.Last = min(hashes.Last, current.GetHashRange(shard, current.GetLastShardOfRun(shard)).Last)
+		hashes = current.LimitToRun(hashes)
 		lastHash, err = c.copyChunkUnder(ctx, placement, hashes)
 		if !errors.Is(err, cluster.ErrObsolete) {
 			return lastHash, err

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
@@ -20,6 +20,12 @@ func (c *Client) connectToAllGroups(ctx context.Context) (*cluster.Client, error
 		return nil, err
 	}
 	return connection, c.syncAllGroups(ctx, connection)
+}
+
+func (c *Client) connectCoordinator(ctx context.Context) (*coordinator.Coordinator, error) {
+	return coordinator.Connect(ctx, coordinator.Config{
+		Runtime: c.config.Runtime, Network: c.config.Network, Seeds: c.config.Seeds, Timeout: c.config.Timeout,
+	})
 }
 
 // syncGroup exchanges the directory with a quorum of group, unless that has been removed and may be shut down.
@@ -79,19 +85,7 @@ func (c *Client) announceDirectory(ctx context.Context, connection *cluster.Clie
 func (c *Client) fetchQuorumStatus(
 	ctx context.Context, connection *cluster.Client, group directory.GroupID,
 ) ([]wire.NodeStatus, error) {
-	nodes, err := cluster.Gather(ctx, connection, cluster.Request[wire.NodeStatus]{
-		Group: group, Timeout: c.config.Timeout,
-		IsObsolete: func(current *directory.Directory) bool {
-			return current.GetGroupState(group) == directory.GroupRemoved
-		},
-		CallMember: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
-			reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
-			if node := reply.Message; err == nil && node.State != wire.StateServing {
-				err = wire.StatusNotServing.Refuse(node.Address + " is " + string(node.State))
-			}
-			return reply.Message, reply.Stamp, err
-		},
-	})
+	nodes, err := cluster.Gather(ctx, connection, cluster.NewStatusRequest(group, c.config.Timeout))
 	if err == nil && len(nodes[0].Secret) == 0 {
 		err = errNotAdmin
 	}

@@ -37,8 +37,8 @@ type diskMerger struct {
 
 // listPlacementRanges divides the hashes into the ranges whose shards have one placement.
 func listPlacementRanges(layout *directory.Directory) (ranges []register.HashRange) {
-	for shard := 0; shard < layout.Manifest.ShardCount; shard = layout.GetLastShardOfRun(shard) + 1 {
-		ranges = append(ranges, layout.GetHashRange(shard, layout.GetLastShardOfRun(shard)))
+	for firstShard, lastShard := range layout.Runs() {
+		ranges = append(ranges, layout.GetHashRange(firstShard, lastShard))
 	}
 	return ranges
 }

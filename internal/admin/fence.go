@@ -3,15 +3,12 @@ package admin
 import (
 	"context"
 
-	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/reclaimer"
 )
 
 // RaiseFence makes timestamps below fence expire in every shard (R23), unless fence is in the future.
 func (c *Client) RaiseFence(ctx context.Context, fence uint64) error {
-	client, err := coordinator.Connect(ctx, coordinator.Config{
-		Runtime: c.config.Runtime, Network: c.config.Network, Seeds: c.config.Seeds, Timeout: c.config.Timeout,
-	})
+	client, err := c.connectCoordinator(ctx)
 	if err != nil {
 		return err
 	}

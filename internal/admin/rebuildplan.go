@@ -252,7 +252,7 @@ func (r *rebuild) selectGroups(p *rebuildPlan, byGroup map[directory.GroupID]*gr
 		}
 	}
 	for _, id := range p.removedGroups {
-		if len(p.listLostGroups()) == 0 && slices.Contains(listPlacementGroups(current), id) {
+		if len(p.listLostGroups()) == 0 && slices.Contains(current.ListPlacementGroups(), id) {
 			return fmt.Errorf("%w: group %v has shards, and no lost group can take them; "+
 				"recover it on 5 --empty-nodes instead", register.ErrInvalidArgument, id)
 		}

@@ -32,9 +32,7 @@ type ReclaimOptions struct {
 
 // Reclaim runs a cycle (R29) on the shards of every group.
 func (c *Client) Reclaim(ctx context.Context, options ReclaimOptions) (reclamation.Result, error) {
-	client, err := coordinator.Connect(ctx, coordinator.Config{
-		Runtime: c.config.Runtime, Network: c.config.Network, Seeds: c.config.Seeds, Timeout: c.config.Timeout,
-	})
+	client, err := c.connectCoordinator(ctx)
 	if err != nil {
 		return reclamation.Result{}, err
 	}

@@ -78,10 +78,10 @@ func (c *Client) removeSelection(
 func (c *Client) removeStoppedGroups(
 	ctx context.Context, connection *cluster.Client, selectGroups groupSelector,
 ) (hasRemoved bool) {
-	syncPlacements := func() error { return c.syncGroups(ctx, connection, listPlacementGroups) }
+	syncPlacements := func() error { return c.syncGroups(ctx, connection, (*directory.Directory).ListPlacementGroups) }
 	groups, _ := selectGroups(connection.Directory()) // The caller reports the missing quorum instead.
 	for _, id := range groups {
-		isUnused := func() bool { return !slices.Contains(listPlacementGroups(connection.Directory()), id) }
+		isUnused := func() bool { return !slices.Contains(connection.Directory().ListPlacementGroups(), id) }
 		if isUnused() && syncPlacements() == nil && isUnused() {
 			hasRemoved = removeUnusedGroup(connection, id, syncPlacements) == nil
 		}

@@ -44,7 +44,7 @@ func (c *Client) PrepareSalvage(ctx context.Context) (*Salvage, error) {
 	salvage := &Salvage{Cluster: current.Manifest.ClusterID, LostGroups: []directory.GroupID{}, round: s}
 	merger, byGroup := &salvage.merger, classifyDisks(s, disks)
 	*merger = diskMerger{Client: c, layout: current, isLost: make(map[directory.GroupID]bool)}
-	for _, id := range listPlacementGroups(current) {
+	for _, id := range current.ListPlacementGroups() {
 		if byGroup[id] == nil || !byGroup[id].trusted.IsQuorum() {
 			merger.isLost[id], salvage.LostGroups = true, append(salvage.LostGroups, id)
 		}

@@ -188,10 +188,9 @@ func (m *measurement) measureChunk(
 	hashes register.HashRange, memberIndex int,
 ) (lastHash uint64, storeDelay time.Duration, err error) {
 	current := m.connection.Directory()
-	shard := current.GetShard(hashes.First)
-	placement := current.GetPlacement(shard)
+	placement := current.GetPlacement(current.GetShard(hashes.First))
 	request := wire.MeasureRequest{
-		Hashes:      hashes.Intersect(current.GetHashRange(shard, current.GetLastShardOfRun(shard))),
+		Hashes:      current.LimitToRun(hashes),
 		Fingerprint: placement.Fingerprint, Prefix: []byte(m.Prefix), OmitRows: m.MaxRowCount == 0,
 	}
 	endpoint := m.connection.GetMemberEndpoint(placement.Owner.Group, memberIndex)

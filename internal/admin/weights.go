@@ -63,10 +63,7 @@ func (m *mover) fetchRangeBytes(
 	ctx context.Context, group directory.GroupID, hashes register.HashRange,
 ) ([][]wire.ShardUsage, error) {
 	members, err := cluster.Gather(ctx, m.connection, cluster.Request[[]wire.ShardUsage]{
-		Group: group, Timeout: m.config.Timeout,
-		IsObsolete: func(current *directory.Directory) bool {
-			return current.GetGroupState(group) == directory.GroupRemoved
-		},
+		Group: group, Timeout: m.config.Timeout, IsObsolete: cluster.NewRemovalCheck(group),
 		CallMember: func(endpoint rpc.Endpoint) ([]wire.ShardUsage, quorum.Stamp, error) {
 			return m.fetchUsage(endpoint, hashes)
 		},

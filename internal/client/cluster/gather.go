@@ -38,6 +38,25 @@ type Request[Result any] struct {
 	CallMember func(endpoint rpc.Endpoint) (Result, quorum.Stamp, error)
 }
 
+// NewRemovalCheck returns a Request.IsObsolete that reports the removal of group.
+func NewRemovalCheck(group directory.GroupID) func(*directory.Directory) bool {
+	return func(current *directory.Directory) bool { return current.GetGroupState(group) == directory.GroupRemoved }
+}
+
+// NewStatusRequest asks for the status of serving members of group, until that is removed.
+func NewStatusRequest(group directory.GroupID, timeout time.Duration) Request[wire.NodeStatus] {
+	return Request[wire.NodeStatus]{
+		Group: group, Timeout: timeout, IsObsolete: NewRemovalCheck(group),
+		CallMember: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
+			reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
+			if node := reply.Message; err == nil && node.State != wire.StateServing {
+				err = wire.StatusNotServing.Refuse(node.Address + " is " + string(node.State))
+			}
+			return reply.Message, reply.Stamp, err
+		},
+	}
+}
+
 type memberReply[Result any] struct {
 	memberIndex int
 	result      Result
@@ -163,11 +182,8 @@ func (c *Client) recordReplies(group directory.GroupID, preferred, counted quoru
 // SyncQuorum stores the cached directory at a quorum of serving members of group, and merges theirs into the cache.
 // It returns ErrObsolete if the cache learns in the meantime that group has been removed.
 func (c *Client) SyncQuorum(ctx context.Context, group directory.GroupID, timeout time.Duration) error {
-	isRemoved := func(current *directory.Directory) bool {
-		return current.GetGroupState(group) == directory.GroupRemoved
-	}
 	request := Request[wire.Empty]{Group: group, Timeout: timeout}
-	if !isRemoved(c.Directory()) {
+	if isRemoved := NewRemovalCheck(group); !isRemoved(c.Directory()) {
 		request.IsObsolete = isRemoved
 	}
 	request.CallMember = func(endpoint rpc.Endpoint) (wire.Empty, quorum.Stamp, error) {

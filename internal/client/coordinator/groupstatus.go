@@ -3,15 +3,12 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/cluster"
-	"github.com/korimo/quoreg/internal/network/rpc"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/directory"
-	"github.com/korimo/quoreg/internal/protocol/quorum"
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
@@ -23,30 +20,14 @@ const (
 
 // ListShardOwners returns the groups that hold shards.
 func (c *Coordinator) ListShardOwners() []directory.GroupID {
-	current := c.client.Directory()
-	var owners []directory.GroupID
-	for shard := 0; shard < current.Manifest.ShardCount; shard = current.GetLastShardOfRun(shard) + 1 {
-		owners = append(owners, current.GetPlacement(shard).Groups...)
-	}
-	slices.Sort(owners)
-	return slices.Compact(owners)
+	return c.client.Directory().ListPlacementGroups()
 }
 
 // ReadQuorumStatus returns the status of a quorum of serving members of group.
 func (c *Coordinator) ReadQuorumStatus(ctx context.Context, group directory.GroupID) ([]wire.NodeStatus, error) {
-	return cluster.Gather(ctx, c.client, cluster.Request[wire.NodeStatus]{
-		Group: group, Timeout: c.config.Timeout, IsHedged: true,
-		IsObsolete: func(current *directory.Directory) bool {
-			return current.GetGroupState(group) == directory.GroupRemoved
-		},
-		CallMember: func(endpoint rpc.Endpoint) (wire.NodeStatus, quorum.Stamp, error) {
-			reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
-			if state := reply.Message.State; err == nil && state != wire.StateServing {
-				err = wire.StatusNotServing.Refuse(fmt.Sprintf("member %d is %s", endpoint.Target.MemberIndex, state))
-			}
-			return reply.Message, reply.Stamp, err
-		},
-	})
+	request := cluster.NewStatusRequest(group, c.config.Timeout)
+	request.IsHedged = true
+	return cluster.Gather(ctx, c.client, request)
 }
 
 // NameCounts holds the number of existing names, and of those among them whose values have a deadline.
@@ -110,6 +91,6 @@ func (c *Coordinator) countGroupNames(ctx context.Context, group directory.Group
 		if counts[0] == counts[len(counts)-1] || attempt == maxCountAttempts {
 			return counts[len(counts)/2], nil
 		}
-		c.config.Runtime.NewSignal().Wait(countRetryInterval)
+		platform.Sleep(c.config.Runtime, countRetryInterval)
 	}
 }

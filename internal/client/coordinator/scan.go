@@ -153,8 +153,7 @@ func (c *Coordinator) ReadChunk(ctx context.Context, request wire.TransferReques
 	for startTime := c.config.Runtime.Now(); ; {
 		current := c.client.Directory()
 		shard := current.GetShard(request.Hashes.First)
-		runHashes := current.GetHashRange(shard, current.GetLastShardOfRun(shard))
-		request.Hashes.Last = min(request.Hashes.Last, runHashes.Last)
+		request.Hashes = current.LimitToRun(request.Hashes)
 		chunk, err := transfer.ReadChunk(ctx, c.client, current.GetPlacement(shard), request, c.config.Timeout)
 		if errors.Is(err, cluster.ErrObsolete) {
 			continue

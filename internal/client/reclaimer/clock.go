@@ -7,7 +7,6 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/network/rpc"
-	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/quorum"
 )
 
@@ -33,10 +32,7 @@ func (r *reclaimer) fetchConfirmedClock() (uint64, error) {
 // fetchClocks returns the sorted clocks of a quorum of members whose clocks have reached minClock.
 func (r *reclaimer) fetchClocks(minClock uint64, timeout time.Duration) ([]uint64, error) {
 	clocks, err := cluster.Gather(r.ctx, r.Client, cluster.Request[uint64]{
-		Group: r.Group, Timeout: timeout,
-		IsObsolete: func(current *directory.Directory) bool {
-			return current.GetGroupState(r.Group) == directory.GroupRemoved
-		},
+		Group: r.Group, Timeout: timeout, IsObsolete: cluster.NewRemovalCheck(r.Group),
 		CallMember: func(endpoint rpc.Endpoint) (uint64, quorum.Stamp, error) {
 			reply, err := rpc.SyncDirectory(endpoint, r.Client)
 			if err == nil && reply.Clock < minClock {

@@ -2,7 +2,6 @@ package reclaimer
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
@@ -19,15 +18,9 @@ func RaiseFence(ctx context.Context, client *coordinator.Coordinator, fence uint
 	if clock, err := r.fetchConfirmedClock(); err != nil || clock < fence {
 		return err
 	}
-	var groups []directory.GroupID
-	for shard := range current.Manifest.ShardCount {
-		groups = append(groups, current.GetPlacement(shard).Groups...)
-	}
-	slices.Sort(groups)
-	groups = slices.Compact(groups)
 	for _, kind := range []directory.Kind{directory.KindFloor, directory.KindFence} {
 		registers := directory.NewThresholdRegisters(kind, 0, current.Manifest.ShardCount-1, fence)
-		if err := r.StoreThresholds(registers, groups); err != nil {
+		if err := r.StoreThresholds(registers, current.ListPlacementGroups()); err != nil {
 			return err
 		}
 	}

@@ -59,15 +59,13 @@ func (r *Reactor) Adopt(conn *net.TCPConn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The runtime would poll a descriptor that is nonblocking during NewFile, and wake a thread for each event.
-	blockingErr := syscall.SetNonblock(descriptor, false)
-	s := &socket{
-		Conn: conn, reactor: r, file: os.NewFile(uintptr(descriptor), "socket"), descriptor: descriptor,
-		readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
+	file, raw, err := rawsocket.NewUnpolledFile(descriptor)
+	if err != nil {
+		return nil, err
 	}
-	raw, rawErr := s.file.SyscallConn()
-	if err := errors.Join(blockingErr, rawErr, syscall.SetNonblock(descriptor, true)); err != nil {
-		return nil, errors.Join(err, s.file.Close())
+	s := &socket{
+		Conn: conn, reactor: r, file: file, descriptor: descriptor,
+		readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
 	}
 	s.control, s.boundCallback = raw.Control, s.callReadCallback
 	r.mutex.Lock()

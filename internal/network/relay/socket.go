@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 )
@@ -35,11 +36,9 @@ type splitConn struct {
 
 // newSplitConn takes ownership of reader and of the socket writeDescriptor.
 func newSplitConn(reader *net.UnixConn, writeDescriptor int) (net.Conn, error) {
-	blockErr := syscall.SetNonblock(writeDescriptor, false) // NewFile polls only a nonblocking descriptor.
-	writer := os.NewFile(uintptr(writeDescriptor), "relay socket")
-	rawWriter, rawErr := writer.SyscallConn()
-	if err := errors.Join(blockErr, rawErr, syscall.SetNonblock(writeDescriptor, true)); err != nil {
-		return nil, errors.Join(err, reader.Close(), writer.Close())
+	writer, rawWriter, err := rawsocket.NewUnpolledFile(writeDescriptor)
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
 	}
 	return &splitConn{UnixConn: reader, writer: writer, rawWriter: rawWriter}, nil
 }

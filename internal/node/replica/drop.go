@@ -52,13 +52,11 @@ func (r *Replica) dropForeignRecords(maxCount int) (droppedCount int) {
 	if !r.areDropsEnabled || current.State == wire.StateRetired {
 		return 0
 	}
-	for firstShard := 0; firstShard < current.Directory.Manifest.ShardCount; {
-		lastShard := current.Directory.GetLastShardOfRun(firstShard)
+	for firstShard, lastShard := range current.Directory.Runs() {
 		if !current.Directory.GetPlacement(firstShard).Contains(current.Target.Group) {
 			hashes := current.Directory.GetHashRange(firstShard, lastShard)
 			droppedCount += r.Store.Table().DropRange(hashes, maxCount-droppedCount)
 		}
-		firstShard = lastShard + 1
 	}
 	return droppedCount
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -117,6 +118,34 @@ func (d *Directory) GetFingerprint(hash uint64) uint64 { return d.fingerprintsBy
 func (d *Directory) HasFingerprint(hashes register.HashRange, fingerprint uint64) bool {
 	return !slices.ContainsFunc(d.fingerprints[d.GetShard(hashes.First):d.GetShard(hashes.Last)+1],
 		func(other uint64) bool { return other != fingerprint })
+}
+
+// Runs iterates over the first and last shards of the runs that GetLastShardOfRun defines.
+func (d *Directory) Runs() iter.Seq2[int, int] {
+	return func(yield func(firstShard, lastShard int) bool) {
+		for firstShard := 0; firstShard < len(d.fingerprints); {
+			lastShard := d.GetLastShardOfRun(firstShard)
+			if !yield(firstShard, lastShard) {
+				return
+			}
+			firstShard = lastShard + 1
+		}
+	}
+}
+
+// LimitToRun returns the start of hashes whose shards have the placement of the first.
+func (d *Directory) LimitToRun(hashes register.HashRange) register.HashRange {
+	shard := d.GetShard(hashes.First)
+	return hashes.Intersect(d.GetHashRange(shard, d.GetLastShardOfRun(shard)))
+}
+
+// ListPlacementGroups returns the sorted IDs of the groups that own a shard or are the target of a move.
+func (d *Directory) ListPlacementGroups() (groups []GroupID) {
+	for firstShard := range d.Runs() {
+		groups = append(groups, d.GetPlacement(firstShard).Groups...)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
 }
 
 // GetLastShardOfRun returns the end of the run of consecutive shards that have the fingerprint of firstShard.

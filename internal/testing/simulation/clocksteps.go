@@ -165,8 +165,7 @@ func (r *run) runStepRound() {
 	}
 	runCalls(callsPerStep*2/3, interval)
 	r.awaitProgress("the step, its calls and its commands to end", func() bool {
-		return !r.clockSteps.isActive && len(r.operator.listRunningCommands()) == 0 &&
-			!slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
+		return !r.clockSteps.isActive && len(r.operator.listRunningCommands()) == 0 && r.areClientsIdle()
 	})
 }
 
@@ -176,8 +175,8 @@ func (r *run) checkCurrentPutAtsSucceed() {
 	if floor, now := r.versions.merged.GetHighestFloor(), r.getTimestamp(0); floor > now {
 		r.Fail(fmt.Errorf("%w: floor %d is ahead of the time %d", errNoProgress, floor, now))
 	}
-	caller := r.startClient(livenessTimeout / 2)
-	if !r.awaitProgress("a new client to connect", caller.isReady) {
+	caller, isConnected := r.connectNewClient()
+	if !isConnected {
 		return
 	}
 	names := slices.DeleteFunc(slices.Concat(r.listNamePerShard(), r.workload.names), r.mayHaveFutureVersion)

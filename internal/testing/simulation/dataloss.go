@@ -11,13 +11,11 @@ import (
 // acceptDataLoss follows the rebuild of groups. It checks the history, and restarts that of each name that they
 // have owned from the state that a new client reads. The earlier clients then continue with their cached directories.
 func (r *run) acceptDataLoss(groups []directory.GroupID) {
-	r.awaitProgress("the calls from before the rebuild", func() bool {
-		return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
-	})
+	r.awaitProgress("the calls from before the rebuild", r.areClientsIdle)
 	r.Fail(r.checkRetainedHistory(groups))
 	r.countOutcomes()
-	reader := r.startClient(livenessTimeout / 2)
-	if !r.awaitProgress("a new client to connect", reader.isReady) {
+	reader, isConnected := r.connectNewClient()
+	if !isConnected {
 		return
 	}
 	names := slices.DeleteFunc(slices.Clone(r.recorder.names), func(name string) bool {

@@ -98,8 +98,8 @@ func (r *run) checkValuesExpireWithoutReads() {
 	for _, m := range r.machines {
 		m.setClockOffset(0)
 	}
-	caller := r.startClient(livenessTimeout / 2)
-	if !r.awaitProgress("a new client to connect", caller.isReady) {
+	caller, isConnected := r.connectNewClient()
+	if !isConnected {
 		return
 	}
 	puts := newOperations(coordinator.KindPut, r.recorder.names)

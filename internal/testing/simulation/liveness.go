@@ -47,8 +47,8 @@ func (r *run) finishCommands() {
 
 // checkEveryOperationFinishes requires a new client to succeed with every kind of operation, and on every shard.
 func (r *run) checkEveryOperationFinishes() {
-	caller := r.startClient(livenessTimeout / 2)
-	if !r.awaitProgress("a new client to connect", caller.isReady) {
+	caller, isConnected := r.connectNewClient()
+	if !isConnected {
 		return
 	}
 	for _, kind := range allKinds {
@@ -138,4 +138,14 @@ func newOperations(kind coordinator.Kind, names []string) (operations []*operati
 		operations = append(operations, &operation{kind: kind, name: name})
 	}
 	return operations
+}
+
+// connectNewClient starts a client without a cached directory. The run fails unless it connects.
+func (r *run) connectNewClient() (_ *client, isConnected bool) {
+	caller := r.startClient(livenessTimeout / 2)
+	return caller, r.awaitProgress("a new client to connect", caller.isReady)
+}
+
+func (r *run) areClientsIdle() bool {
+	return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
 }

@@ -73,8 +73,8 @@ func (q quotaCheck) checkQuotaIsExact() {
 	if !q.isEnabled {
 		return
 	}
-	caller := q.startClient(livenessTimeout / 2)
-	if !q.awaitProgress("a new client to connect", caller.isReady) {
+	caller, isConnected := q.connectNewClient()
+	if !isConnected {
 		return
 	}
 	names := slices.DeleteFunc(slices.Clone(q.recorder.names), func(name string) bool {

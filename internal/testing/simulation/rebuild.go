@@ -153,9 +153,7 @@ func (r *run) finishRebuild(current *directory.Directory) {
 	}
 	if len(groups) > 0 || isInterrupted {
 		r.counts["outcome: group recover"]++
-		r.awaitProgress("the calls from before the loss", func() bool {
-			return !slices.ContainsFunc(r.clients, func(caller *client) bool { return !caller.isIdle() })
-		})
+		r.awaitProgress("the calls from before the loss", r.areClientsIdle)
 		r.eraseLeftBehindMembers(func(m *machine) bool {
 			return m.isOfLostGroup() && !current.Covers(m.snapshot.Directory, 0)
 		})

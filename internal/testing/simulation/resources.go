@@ -40,8 +40,8 @@ func (r *run) checkLimitsRefuseOnlyGrowth() {
 	if len(limited) == 0 {
 		return
 	}
-	caller := r.startClient(livenessTimeout / 2)
-	if !r.awaitProgress("a new client to connect", caller.isReady) {
+	caller, isConnected := r.connectNewClient()
+	if !isConnected {
 		return
 	}
 	// An abandoned write could otherwise surface between the read and the overwrite, and change the size of the value.
