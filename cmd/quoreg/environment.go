@@ -43,11 +43,7 @@ func (*commandLine) BeforeReset(parsed *kong.Context) error {
 
 // AfterApply is called by kong after parsing. It rejects a security setting that is present and empty, so that a
 // missing secret cannot turn authentication or TLS off.
-func (c *commandLine) AfterApply(parsed *kong.Context) error {
-	// The nodes command of release 0.2.0 passes empty TLS variables to its children, even to upgraded ones.
-	if isSupervised := parsed.Command() == "relay" || c.Node.NodesPerDisk > 0; isSupervised {
-		return nil
-	}
+func (*commandLine) AfterApply(parsed *kong.Context) error {
 	for _, flag := range parsed.Flags() {
 		value := reflect.Indirect(flag.Target)
 		if flag.Set && value.Kind() == reflect.String && value.IsZero() && securityFlagPattern.MatchString(flag.Name) {

@@ -70,14 +70,11 @@ func (c *Client) CheckStop(ctx context.Context, addresses []string, domains ...D
 	return check, nil
 }
 
-// supervisorKey identifies a nodes command. The nodes of release 0.2 report only the port of its relay.
-type supervisorKey struct {
-	host, addressHost, firstAddress string
-	relayPort                       int
-}
+// supervisorKey identifies a nodes command.
+type supervisorKey struct{ host, addressHost, firstAddress string }
 
 func getSupervisorKey(node *wire.NodeStatus) supervisorKey {
-	return supervisorKey{node.Host, getAddressHost(node.Address), node.Supervisor.FirstAddress, node.RelayPort}
+	return supervisorKey{node.Host, getAddressHost(node.Address), node.Supervisor.FirstAddress}
 }
 
 // listSiblings returns the members that are not among nodeIDs, and share a supervisor with one of them.
@@ -85,7 +82,7 @@ func (s *probeRound) listSiblings(nodeIDs []directory.NodeID) (siblings []*probe
 	isSelected := make(map[supervisorKey]bool)
 	for _, answer := range s.probes {
 		if key := getSupervisorKey(&answer.node); slices.Contains(nodeIDs, answer.node.NodeID) {
-			isSelected[key] = key.firstAddress != "" || key.relayPort != 0
+			isSelected[key] = key.firstAddress != ""
 		}
 	}
 	for _, member := range listMembers(s.connection.Directory()) {

@@ -145,7 +145,7 @@ func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 	var lastProgress uint64
 	for startTime, lastProgressTime := runtime.Now(), runtime.Now(); ; c.sleepBeforeRetry(startTime) {
 		node, err := c.fetchStatus(ctx, address)
-		switch progress := cmp.Or(node.RecoveryProgress, node.CommittedRecordCount); {
+		switch {
 		case err != nil || node.State == wire.StateServing:
 			return err
 		case node.State == wire.StateFailed:
@@ -155,8 +155,8 @@ func (c *Client) waitForRecovery(ctx context.Context, address string) error {
 		case node.State == wire.StateRetired:
 			return fmt.Errorf("%s is %w: another node is member %d of group %v",
 				address, errRetired, node.MemberIndex, node.Group)
-		case progress != lastProgress:
-			lastProgress, lastProgressTime = progress, runtime.Now()
+		case node.RecoveryProgress != lastProgress:
+			lastProgress, lastProgressTime = node.RecoveryProgress, runtime.Now()
 		case runtime.Now()-lastProgressTime >= c.config.Timeout:
 			return fmt.Errorf("%w: %s is %s and has made no progress for %v; %s", register.ErrUnavailable, address,
 				node.State, c.config.Timeout, cmp.Or(node.Failure, "it must reach 3 members with trusted disks"))

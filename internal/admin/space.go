@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -131,8 +130,7 @@ func (m *mover) measureMoves(
 	return footprints, nil
 }
 
-// fetchShardBytes returns the highest size of each shard of moves at a quorum of group. The sizes are 0 if the release
-// of a member does not report them.
+// fetchShardBytes returns the highest size of each shard of moves at a quorum of group.
 func (m *mover) fetchShardBytes(ctx context.Context, group directory.GroupID, moves []directory.Move) ([]int64, error) {
 	current := m.connection.Directory()
 	firstShard, lastShard := current.Manifest.ShardCount, 0
@@ -140,7 +138,7 @@ func (m *mover) fetchShardBytes(ctx context.Context, group directory.GroupID, mo
 		firstShard, lastShard = min(firstShard, move.FirstShard), max(lastShard, move.LastShard)
 	}
 	members, err := m.fetchRangeBytes(ctx, group, current.GetHashRange(firstShard, lastShard))
-	if err != nil && !errors.Is(err, errNoUsage) {
+	if err != nil {
 		return nil, err
 	}
 	shardBytes := make([]int64, current.Manifest.ShardCount)

@@ -23,9 +23,6 @@ const (
 	toleratedRate  = 1000
 )
 
-// errNoUsage reports a node of a release that does not know wire.TransferRequest.IsUsage.
-var errNoUsage = errors.New("its release does not report the usage of shards; upgrade it first")
-
 // newWeightedPlanner measures the weight of each shard at its owner.
 func (m *mover) newWeightedPlanner(ctx context.Context) (*directory.WeightedPlanner, error) {
 	current := m.connection.Directory()
@@ -47,9 +44,6 @@ func (m *mover) newWeightedPlanner(ctx context.Context) (*directory.WeightedPlan
 		}
 		return err
 	})
-	if errors.Is(err, errNoUsage) && !m.WeighsLoad { // Such a release has no hash tags, so its shards are about equal.
-		weights, err = nil, nil
-	}
 	return &directory.WeightedPlanner{ShardWeights: directory.ShardWeights{Weights: weights, Tolerance: tolerance}}, err
 }
 
@@ -73,8 +67,6 @@ func (m *mover) fetchRangeBytes(
 		return nil, nil
 	case err != nil:
 		return nil, err
-	case slices.ContainsFunc(members, func(shards []wire.ShardUsage) bool { return shards == nil }):
-		return nil, errNoUsage
 	}
 	return members[:quorum.Size], nil
 }
@@ -85,9 +77,6 @@ func (m *mover) fetchGroupRates(_ context.Context, group directory.GroupID) ([][
 	members, failures := make([][]wire.ShardUsage, len(addresses)), make([]error, len(addresses))
 	err := m.runConcurrently(len(addresses), func(index int) error {
 		members[index], _, failures[index] = m.fetchUsage(m.getEndpoint(addresses[index]), register.HashRange{})
-		if failures[index] == nil && members[index] == nil {
-			return fmt.Errorf("node %s: %w", addresses[index], errNoUsage)
-		}
 		return nil
 	})
 	failures = slices.DeleteFunc(failures, func(failure error) bool { return failure == nil })
@@ -97,13 +86,12 @@ func (m *mover) fetchGroupRates(_ context.Context, group directory.GroupID) ([][
 	return members, err
 }
 
-// fetchUsage returns the usage of hashes at one node. It returns nil if the node's release does not report that. Such a
-// node takes the request for the inspection of one record.
+// fetchUsage returns the usage of hashes at one node.
 func (m *mover) fetchUsage(endpoint rpc.Endpoint, hashes register.HashRange) ([]wire.ShardUsage, quorum.Stamp, error) {
-	request := wire.TransferRequest{Hashes: hashes, IsUsage: true, IsInspection: true, OmitValues: true, MaxBytes: 1}
+	request := wire.TransferRequest{Hashes: hashes, IsUsage: true}
 	for shards := []wire.ShardUsage{}; ; {
 		reply, err := rpc.Call(endpoint, wire.Transfer, request, nil)
-		if err != nil || !reply.Message.IsUsage {
+		if err != nil {
 			return nil, reply.Stamp, err
 		}
 		entries, err := wire.ParseShardUsage(reply.Payload, m.connection.Directory().Manifest.ShardCount)

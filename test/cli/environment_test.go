@@ -13,11 +13,12 @@ func TestF54EmptySecuritySettingIsUsageError(t *testing.T) {
 	for commandLine, flags := range map[string]string{
 		"gateway --listen 127.0.0.1:0 --pprof": "password password-file users-file require-client-cert insecure" +
 			tlsFlags,
-		"node --listen 127.0.0.1:0 --data-dir d --pprof": "insecure" + tlsFlags,
-		"nodes --count 1 --data-dir d --pprof":           "insecure" + tlsFlags,
-		"get x":                                          tlsFlags,
-		"status":                                         tlsFlags,
-		"bench":                                          "password password-file" + tlsFlags,
+		"node --listen 127.0.0.1:0 --data-dir d --pprof":  "insecure" + tlsFlags,
+		"relay --listen 127.0.0.1:0 --socket r/s --pprof": "insecure" + tlsFlags,
+		"nodes --count 1 --data-dir d --pprof":            "insecure" + tlsFlags,
+		"get x":                                           tlsFlags,
+		"status":                                          tlsFlags,
+		"bench":                                           "password password-file" + tlsFlags,
 		"import redis://" + reservePorts(t, 1).Address: "source-password source-ca source-cert source-key",
 	} {
 		for flag := range strings.FieldsSeq(flags) {
@@ -25,14 +26,6 @@ func TestF54EmptySecuritySettingIsUsageError(t *testing.T) {
 			s.expectExit(2, "--"+flag, append(strings.Fields(commandLine), "--"+flag+"=")...)
 			s.withVariable(variable+"=\r").expectExit(2, "--"+flag, strings.Fields(commandLine)...)
 		}
-	}
-}
-
-func TestChildOfReleasedSupervisorAcceptsEmptyTLSVariables(t *testing.T) {
-	t.Parallel()
-	s := newShell(t).withVariable("QUOREG_TLS_CERT=").withVariable("QUOREG_TLS_KEY=").withVariable("QUOREG_TLS_CA=")
-	for _, commandLine := range []string{"node --data-dir=d --nodes-per-disk=5", "relay --socket=relay/socket"} {
-		s.expectExit(2, "--pprof needs --http", strings.Fields(commandLine+" --listen=127.0.0.1:0 --pprof")...)
 	}
 }
 

@@ -63,33 +63,6 @@ func (d *Directory) ListUnfinishedMoves() (moves []Move) {
 	return moves
 }
 
-// PlanBalance returns the moves of the fewest shards after which no move is unfinished, only active groups own shards,
-// and their shard counts differ by at most 1. At least one group must be active.
-//
-// The moves are in descending order of shard. Executing a suffix of the first one and planning again continues the
-// same plan, so a command needs no state of its own.
-func (d *Directory) PlanBalance() []Move {
-	return d.listAllMoves(d.assignShards(true))
-}
-
-func (d *Directory) listAllMoves(destinations []GroupID) []Move {
-	return d.listMoves(destinations, func(*Placement) bool { return true })
-}
-
-// PlanRemoval is like PlanBalance, but moves only the shards whose placement names one of the draining groups.
-// They go to the groups with the fewest shards. It also finishes the moves from active groups: a concurrent command
-// may have changed the owner of a shard after the removal added a target to it.
-func (d *Directory) PlanRemoval(groups ...GroupID) []Move {
-	return d.listRemovalMoves(d.assignShards(false), groups)
-}
-
-func (d *Directory) listRemovalMoves(destinations, groups []GroupID) []Move {
-	return d.listMoves(destinations, func(placement *Placement) bool {
-		return slices.ContainsFunc(groups, placement.Contains) ||
-			(len(placement.Targets) > 0 && d.GetGroupState(placement.Owner.Group) == GroupActive)
-	})
-}
-
 func (d *Directory) listMoves(destinations []GroupID, isIncluded func(*Placement) bool) (moves []Move) {
 	for shard, placement := range slices.Backward(d.placements) {
 		if (len(placement.Targets) > 0 || placement.Owner.Group != destinations[shard]) && isIncluded(placement) {

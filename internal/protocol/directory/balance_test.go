@@ -89,11 +89,14 @@ func checkBalanced(t rapid.TB, current *Directory) {
 	}
 }
 
+// planBalance plans for empty shards, and keeps no state between calls.
+func planBalance(current *Directory) []Move { return new(WeightedPlanner).PlanBalance(current) }
+
 func TestPlanBalanceMovesTheFewestShardsInAnySteps(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		current := drawUnbalancedDirectory(t, false)
 		remainingCount, stepShardCount := computeFewestMoves(current), rapid.IntRange(1, 100).Draw(t, "stepShardCount")
-		for moves := current.PlanBalance(); len(moves) > 0 && remainingCount >= 0; moves = current.PlanBalance() {
+		for moves := planBalance(current); len(moves) > 0 && remainingCount >= 0; moves = planBalance(current) {
 			var movedCount int
 			current, movedCount = applyMoves(current, NewOwnerRegister, moves[0].GetSuffix(stepShardCount))
 			remainingCount -= movedCount
@@ -108,7 +111,7 @@ func TestPlanBalanceMovesTheFewestShardsInAnySteps(t *testing.T) {
 func TestPlanBalanceResolvesUnfinishedMoves(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		current := drawUnbalancedDirectory(t, true)
-		current, _ = applyMoves(current, NewOwnerRegister, current.PlanBalance()...)
+		current, _ = applyMoves(current, NewOwnerRegister, planBalance(current)...)
 		checkBalanced(t, current)
 	})
 }
@@ -117,7 +120,7 @@ func TestPlanRemovalStartsMovesOnlyFromTheGroup(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		before := drawUnbalancedDirectory(t, true)
 		for _, group := range before.ListGroups(GroupDraining) {
-			after, _ := applyMoves(before, NewOwnerRegister, before.PlanRemoval(group)...)
+			after, _ := applyMoves(before, NewOwnerRegister, new(WeightedPlanner).PlanRemoval(before, group)...)
 			for shard := range before.Manifest.ShardCount {
 				previous, next := before.GetPlacement(shard), after.GetPlacement(shard)
 				isExpected := previous.Contains(group) ||
@@ -136,7 +139,7 @@ func TestResizingKeepsBalanceAndLongRuns(t *testing.T) {
 	const groupCount = 40
 	for index := 1; index < groupCount; index++ {
 		current = current.Merge(newBalanceGroup(index).Registers())
-		current, _ = applyMoves(current, NewOwnerRegister, current.PlanBalance()...)
+		current, _ = applyMoves(current, NewOwnerRegister, planBalance(current)...)
 	}
 	var runs []Move
 	for shard, placement := range current.placements {
@@ -149,7 +152,7 @@ func TestResizingKeepsBalanceAndLongRuns(t *testing.T) {
 	t.Logf("%d runs", len(runs))
 	for _, group := range slices.Sorted(maps.Keys(current.CountShards()))[1:] {
 		current = current.Merge([]Register{NewGroupRegister(group, GroupDraining)})
-		current, _ = applyMoves(current, NewOwnerRegister, current.PlanRemoval(group)...)
+		current, _ = applyMoves(current, NewOwnerRegister, new(WeightedPlanner).PlanRemoval(current, group)...)
 		checkBalanced(t, current)
 	}
 }

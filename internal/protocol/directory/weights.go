@@ -14,15 +14,18 @@ const (
 
 // ShardWeights holds the bytes or the operations per second of each shard.
 type ShardWeights struct {
-	// Weights is indexed by shard. If it is nil, all shards are equal.
+	// Weights is indexed by shard.
 	Weights []float64
 	// Tolerance is an excess over the mean weight for which a cluster without hash tags keeps equal shard counts.
 	Tolerance float64
 }
 
-// WeightedPlanner is PlanBalance and PlanRemoval for unequal shards. It keeps its destinations between calls, because
-// a new plan after each step could move a shard twice. It drops a shard from its plan once any command has finished a
-// move of it, so that concurrent commands with different weights end.
+// WeightedPlanner plans the moves that balance the active groups, of which there must be at least one. The moves are in
+// descending order of shard. Executing a suffix of the first one and planning again continues the same plan.
+//
+// For unequal shards, it keeps its destinations between calls, because a new plan after each step could move a shard
+// twice. It drops a shard from its plan once any command has finished a move of it, so that concurrent commands with
+// different weights end.
 type WeightedPlanner struct {
 	ShardWeights
 	// pending holds each shard's destination or 0, as planned under the directory base.
@@ -30,14 +33,20 @@ type WeightedPlanner struct {
 	base    *Directory
 }
 
-// PlanBalance returns moves after which no move is unfinished, and the active groups have about equal weights.
+// PlanBalance returns moves after which no move is unfinished, only active groups own shards, and those have about
+// equal weights. If equal shard counts achieve that without hash tags, it moves the fewest shards for such counts.
 func (p *WeightedPlanner) PlanBalance(current *Directory) []Move {
-	return current.listAllMoves(p.updateDestinations(current, true))
+	return current.listMoves(p.updateDestinations(current, true), func(*Placement) bool { return true })
 }
 
-// PlanRemoval returns the moves of the shards of the draining groups to those with the lowest weights.
+// PlanRemoval moves only the shards whose placement names one of the draining groups, to the groups with the lowest
+// weights. It also finishes the moves from active groups: a concurrent command may have changed the owner of a shard
+// after the removal added a target to it.
 func (p *WeightedPlanner) PlanRemoval(current *Directory, groups ...GroupID) []Move {
-	return current.listRemovalMoves(p.updateDestinations(current, false), groups)
+	return current.listMoves(p.updateDestinations(current, false), func(placement *Placement) bool {
+		return slices.ContainsFunc(groups, placement.Contains) ||
+			(len(placement.Targets) > 0 && current.GetGroupState(placement.Owner.Group) == GroupActive)
+	})
 }
 
 func (p *WeightedPlanner) updateDestinations(current *Directory, takesFromActive bool) []GroupID {
@@ -45,7 +54,7 @@ func (p *WeightedPlanner) updateDestinations(current *Directory, takesFromActive
 	if p.pending == nil {
 		// Names without hash tags spread evenly. Equal counts then also suit future names, and keep long runs.
 		destinations := current.assignShards(takesFromActive)
-		if p.Weights == nil || !current.Manifest.Hasher.UsesHashTags && p.isBalanced(destinations, len(groups)) {
+		if !current.Manifest.Hasher.UsesHashTags && p.isBalanced(destinations, len(groups)) {
 			return destinations
 		}
 	}
