@@ -34,6 +34,14 @@ type backupCommand struct {
 	bulkFlags
 }
 
+func (*backupCommand) Help() string {
+	return "Reads each name linearizably, and pauses while the writes of clients are slow. The result is not a " +
+		"snapshot across names, and omits quotas. The file has a SHA-256 checksum and mode 0600, and is not " +
+		"encrypted.\n\n" +
+		"It appears atomically, and replaces only an empty file or a backup whose format this release reads. A " +
+		"symbolic link is followed. With -, the summary goes to stderr."
+}
+
 func (c *backupCommand) Run(ctx context.Context) error {
 	file := backupFile{c.Path, c.FormatVersion}
 	if err := file.checkDestination(); err != nil {

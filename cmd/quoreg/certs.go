@@ -36,6 +36,11 @@ type issuedCertificate struct {
 	Expiry      time.Time `json:"expiry"`
 }
 
+func (*certsCommand) Help() string {
+	return "Repeat the command to renew the certificates. It keeps the CA and, without --hosts, the hosts of each " +
+		"certificate. It lists the certificates that it has not renewed; pass those as arguments."
+}
+
 func (c *certsCommand) Run() error {
 	requests, err := c.buildRequests()
 	if err != nil {

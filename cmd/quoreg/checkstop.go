@@ -19,6 +19,12 @@ type checkStopCommand struct {
 	diagnosisFlags
 }
 
+func (*checkStopCommand) Help() string {
+	return "Each group must keep 3 members that serve and report no storage error. A full member counts again " +
+		"within two minutes of getting space. An address without --host selects only that node. The command " +
+		"reserves nothing, so two operators can both get 0."
+}
+
 func (c *checkStopCommand) Run(ctx context.Context) error {
 	var domains []admin.Domain
 	for _, host := range c.Host {

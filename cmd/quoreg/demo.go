@@ -41,6 +41,14 @@ type demoPhase struct {
 	duration time.Duration
 }
 
+func (*demoCommand) Help() string {
+	return "Pauses and then kills 2 of 10 nodes. A watch follows every record, and a value expires during each " +
+		"fault. Prints the rate and p99 of each phase, from the slower of the two groups, and then the " +
+		"verdicts.\n\n" +
+		"Exits with 1 on a wrong answer. Without --max-p99, a p99 of 20 ms or more is only MISSED: all nodes share " +
+		"the disk of TMPDIR, and writes wait for it. On a busy machine, lower --records."
+}
+
 // Validate is called by kong after parsing.
 func (c *demoCommand) Validate() error {
 	if c.PauseDuration < time.Second || c.Timeout <= 0 {

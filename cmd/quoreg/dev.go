@@ -46,6 +46,11 @@ type devProcess struct {
 	Log         string `json:"log"`
 }
 
+func (*devCommand) Help() string {
+	return "Prints the addresses, PID and log file of each process. A rerun keeps the groups, the addresses and " +
+		"--hash-tags. A process that you kill stays down until the next run, and none outlives this command."
+}
+
 func (c *devCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	const maxGroupCount = maxLocalNodeCount / localcluster.NodesPerGroup
 	if c.Groups != nil && (*c.Groups < 1 || *c.Groups > maxGroupCount) {

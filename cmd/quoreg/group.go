@@ -22,6 +22,12 @@ type groupAddCommand struct {
 	moveFlags
 }
 
+func (*groupAddCommand) Help() string {
+	return "If the command is interrupted, the data stays available, but check-stop and other moves can exit with 3 " +
+		"until you repeat it with the same addresses. Keep the data directories of the new nodes: they hold the " +
+		"only copies of the shards that have moved. group remove undoes an addition."
+}
+
 func (c *groupAddCommand) Run(ctx context.Context) error {
 	result, err := runMoves(c.moveFlags,
 		func(client *admin.Client, options admin.MoveOptions) (admin.AddResult, error) {
@@ -44,6 +50,15 @@ type groupRemoveCommand struct {
 	Group directory.GroupID `arg:"" optional:"" help:"ID of the group, as status prints it."`
 	Host  string            `env:"-" placeholder:"HOST" help:"Remove every group that has a member on this host, in place of one group."`
 	moveFlags
+}
+
+func (*groupRemoveCommand) Help() string {
+	return "A removal cannot be undone: from its start the group is draining, and receives no further shards. It " +
+		"starts only if they fit into the other groups, whose 10% reserve it may use. If two removals leave no " +
+		"active group, both stop safely; add a group and repeat them. A group without shards needs no quorum to be " +
+		"removed.\n\n" +
+		"Afterward, delete the nodes from every seed list and shut them down. To reuse them, delete their data " +
+		"directories."
 }
 
 func (c *groupRemoveCommand) Run(ctx context.Context) error {

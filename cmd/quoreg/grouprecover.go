@@ -24,6 +24,15 @@ type groupRecoverCommand struct {
 	changeFlags
 }
 
+func (*groupRecoverCommand) Help() string {
+	return "Each name of those groups gets the newest version on any remaining disk. All other groups pause for " +
+		"about as long as a restart, and writes that are being stored get an unknown outcome. Each other group " +
+		"needs 3 running members, and every running node a release after 0.4.0. A stopped member joins when it " +
+		"starts, unless its disk may hold writes that the new cluster lacks.\n\n" +
+		"If the command is interrupted, nodes stay sealed until you repeat it. Let all nodes answer before you use " +
+		"--abort instead."
+}
+
 func (c *groupRecoverCommand) Run(ctx context.Context) error {
 	options := admin.RecoverOptions{
 		Groups: c.Groups, EmptyAddresses: slices.Concat(c.EmptyNodes, c.MovedNodes), RetiredAddresses: c.RetiredNodes,

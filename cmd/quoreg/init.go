@@ -20,6 +20,12 @@ type initCommand struct {
 	outputFlags
 }
 
+func (*initCommand) Help() string {
+	return "Spreads zones and hosts evenly over the groups, and returns when every node serves. Refuses 3 members " +
+		"of a group in one zone or on one host, except on loopback. --shard-count is at most 16384, and a power of " +
+		"two with --hash-tags. To change either, back up and restore into a new cluster."
+}
+
 func (c *initCommand) Run(ctx context.Context) error {
 	options := admin.InitOptions{
 		Addresses: c.Addresses, UsesHashTags: c.HashTags, AllowColocation: c.AllowColocation, DryRun: c.DryRun,

@@ -97,7 +97,7 @@ func newParser(commands *commandLine, arguments ...string) *kong.Kong {
 	return kong.Must(commands,
 		ignoreOtherCommands(arguments),
 		kong.Name("quoreg"),
-		kong.Description("Linearizable, durable registers on majority quorums."),
+		kong.Description("A replicated key-value store without a leader. A key is called a name."),
 		kong.DefaultEnvars("QUOREG"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{

@@ -118,6 +118,13 @@ type nodeCommand struct {
 	NodesPerDisk int `hidden:"" env:"-"`
 }
 
+func (*nodeCommand) Help() string {
+	return "The node is empty until quoreg init, group add or replace makes it a member. A wildcard --listen needs " +
+		"--advertise. Both limits are at least 256 KiB.\n\n" +
+		"Servers ignore SIGHUP, SIGPIPE, SIGUSR1 and SIGUSR2. They scale GOMAXPROCS with their load, up to its " +
+		"initial value, so set that only to limit CPU use."
+}
+
 func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	credentials, err := c.normalize()
 	if err != nil {

@@ -68,8 +68,13 @@ type nodesOutput struct {
 
 func (*nodesCommand) Help() string {
 	return "Node I uses the directory DIR/node-I, and adds I to the ports of --listen, --advertise and --http. " +
-		"--max-memory-bytes, --max-disk-bytes and GOMAXPROCS are totals, which are divided among the nodes. " +
-		"A relay process lets each coordinator reach all of them on one connection. A single node has none."
+		"--max-memory-bytes, --max-disk-bytes and GOMAXPROCS are totals, which are divided among the nodes. Once " +
+		"all listen, their addresses are printed for quoreg init. A --count that omits a member is refused.\n\n" +
+		"A relay process lets each gateway or Go client reach all nodes on one connection. A single node has none. " +
+		"Clients dial the number of --relay-port on the host of --advertise, so a firewall must admit it, and a " +
+		"port mapping must keep it.\n\n" +
+		"A process that exits is restarted, unless its group was removed. PIDs are in DIR/node-I.pid and " +
+		"DIR/relay.pid. DIR/hostlog holds the latest writes of the nodes, in up to 1/16 of --max-disk-bytes."
 }
 
 func (c *nodesCommand) Run(ctx context.Context, logger *slog.Logger, global *commandLine) error {

@@ -47,6 +47,14 @@ func (f moveFlags) printMoveResult(output io.Writer, result admin.MoveResult) {
 
 type rebalanceCommand struct{ moveFlags }
 
+func (*rebalanceCommand) Help() string {
+	return "A group keeps its largest shards up to 1.1 times the mean, and a shard above the mean gets its own " +
+		"group. Without hash tags, groups get equal shard counts if those balance them. At most 1/64 of the shards " +
+		"move at a time. With over 4096 shards, weighing a very large node can need a longer --timeout.\n\n" +
+		"If a destination is too small, the command returns the moving shards and exits with 1. Raise its limits " +
+		"and repeat the command. All this applies to group add and group remove too."
+}
+
 func (c *rebalanceCommand) Run(ctx context.Context) error {
 	result, err := runMoves(c.moveFlags,
 		func(client *admin.Client, options admin.MoveOptions) (admin.MoveResult, error) {

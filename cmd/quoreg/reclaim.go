@@ -17,6 +17,12 @@ type reclaimCommand struct {
 	changeFlags
 }
 
+func (*reclaimCommand) Help() string {
+	return "The command may be interrupted, repeated and run beside others. It needs a member that has run for " +
+		"--min-age, and waits up to --timeout for one. If there is none but something to reclaim, it exits with 3 " +
+		"and says when to repeat it."
+}
+
 func (c *reclaimCommand) Run(ctx context.Context) error {
 	var options admin.ReclaimOptions
 	if c.MinAge != nil {

@@ -17,6 +17,13 @@ type replaceCommand struct {
 	changeFlags
 }
 
+func (*replaceCommand) Help() string {
+	return "Needs 3 serving members, and returns when the new one serves. Refuses while the old node answers, or if " +
+		"the new one has too little memory or disk for the records of the group. If the old node starts again, it " +
+		"is retired. If it returns before the new one has reached the group, the new one retires instead.\n\n" +
+		"A node on a copy of its data directory stays recovering at a new address, until it is passed as NEW."
+}
+
 func (c *replaceCommand) Run(ctx context.Context) error {
 	if c.Host {
 		return c.replaceHost(ctx)

@@ -28,6 +28,14 @@ type restoreResult struct {
 	Skipped       []jsonName `json:"skipped"`
 }
 
+func (*restoreCommand) Help() string {
+	return "Verifies the whole file first, for which stdin is copied to TMPDIR. Replaces no value or deletion, " +
+		"except the empty value of a create, and slows down for other clients. Lists the names that it skips, and " +
+		"then exits with 1. A value that has expired since the backup stays absent, and is not listed.\n\n" +
+		"To select names other than by prefix, filter the output of --print and pipe it to quoreg import - " +
+		"--overwrite."
+}
+
 func (c *restoreCommand) Run(ctx context.Context) error {
 	printPatternHint(os.Stderr, string(c.Prefix))
 	file, err := backup.Open(ctx, c.Path)

@@ -26,6 +26,12 @@ type statusCommand struct {
 	diagnosisFlags
 }
 
+func (*statusCommand) Help() string {
+	return "Needs no quorum. Exits with 0 if a seed answers, unless wrong clocks have made current timestamps " +
+		"expire. A retired node is listed only if it is a seed. The row of a host has the sum of its records, and " +
+		"the worst of its other values. With --json, each group has has_quorum and tolerated_failure_count."
+}
+
 func (c *statusCommand) Run(ctx context.Context) error {
 	status, err := runAdmin(c.clusterFlags, c.Timeout, func(client *admin.Client) (admin.Status, error) {
 		return client.GetStatus(ctx)
