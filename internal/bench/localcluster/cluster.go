@@ -52,8 +52,8 @@ type Cluster struct {
 	Gateways  []*Server
 	Binary    string
 	Directory string
-	// ClientTLS and AdminTLS connect to nodes, and GatewayTLS to gateways. They are nil without Options.TLS.
-	ClientTLS, AdminTLS, GatewayTLS *tls.Config
+	// ClientTLS connects to nodes, and GatewayTLS to gateways. They are nil without Options.TLS.
+	ClientTLS, GatewayTLS *tls.Config
 
 	options  Options
 	group    *process.Group
@@ -100,9 +100,8 @@ func (c *Cluster) prepareFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	admin, err := security.Load(c.GetTLSFiles("admin"))
-	c.ClientTLS, c.GatewayTLS, c.AdminTLS = client.ClientConfig(), client.GatewayClientConfig(), admin.ClientConfig()
-	return err
+	c.ClientTLS, c.GatewayTLS = client.ClientConfig(), client.GatewayClientConfig()
+	return nil
 }
 
 func (c *Cluster) startServers(ctx context.Context) (err error) {

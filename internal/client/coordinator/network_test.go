@@ -123,7 +123,7 @@ func (n *scriptedNetwork) sendReply(frame sentFrame, body []byte) {
 		header.Flags = wire.FlagExpectedStamp
 	}
 	if combined := frame.combined; combined != nil && header.Flags == wire.FlagExpectedStamp {
-		_, sectionIndex := wire.SplitSectionID(frame.ID)
+		sectionIndex := frame.ID % wire.MaxSectionCount
 		combined.covered, combined.bodies = combined.covered|1<<sectionIndex, append(combined.bodies, body...)
 		return
 	}

@@ -54,7 +54,7 @@ type Stats struct {
 	// StreamCount counts the open streams, and StalledGroupCount the watched groups with fewer than three that count.
 	StreamCount, StalledGroupCount int
 	// The remaining fields are cumulative.
-	FrameCount, HintCount, ReadCount, EventCount, StreamRestartCount uint64
+	FrameCount, HintCount, ReadCount, StreamRestartCount uint64
 }
 
 // taskContext is the state that the parts of the engine's task share.

@@ -47,7 +47,6 @@ func (p *publisher) publishDeliveries() {
 			w.queue.appendDeliveries(w.staged, w.stagedBytes, maxBytes, p.now)
 		}
 		w.mutex.Unlock()
-		p.stats.EventCount += uint64(len(w.staged))
 		clear(w.staged)
 		if cap(w.staged) > max(maxIdleCapacity, 16*len(w.staged)) {
 			w.staged = nil

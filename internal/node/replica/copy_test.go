@@ -17,7 +17,7 @@ func TestF140CopyKeepsWriteOfReturnedShard(t *testing.T) {
 	member := replicatest.Open(t, disk)
 	testkit.RequireNoError(t, member.BeginTransfer())
 	created := register.Version{Tag: register.Tag{}.Successor(), Mark: 10}
-	testkit.RequireNoError(t, member.Commit(register.AppendMarkedRecord(nil, name, created, 0, nil), nil))
+	testkit.RequireNoError(t, member.Commit(register.AppendExpiringRecord(nil, name, created, 0, 0, nil), nil))
 	for index, group := range []directory.GroupID{9, member.Snapshot().Target.Group} {
 		owner := directory.Assignment{Group: group, Tag: register.Tag{Counter: uint64(2 + index)}}
 		testkit.RequireNoError(t, member.MergeDirectory([]directory.Register{directory.NewOwnerRegister(0, owner)}))

@@ -25,7 +25,7 @@ func TestSweptTombstoneStaysVoidAfterTheLossOfTheMetadata(t *testing.T) {
 	testkit.RequireNoError(t, member.Commit(tombstone, nil))
 	testkit.RequireNoError(t, member.MergeDirectory(directory.NewThresholdRegisters(directory.KindSweep, 0, 0, sweep)))
 	expected := register.Version{Tag: register.Tag{}.Successor(), Mark: sweep}
-	testkit.RequireNoError(t, member.Commit(register.AppendMarkedRecord(nil, name, expected, 0, nil), nil))
+	testkit.RequireNoError(t, member.Commit(register.AppendExpiringRecord(nil, name, expected, 0, 0, nil), nil))
 	testkit.RequireNoError(t, member.UpdateMetadata(func(next *replica.Metadata) {
 		*next = replica.Metadata{NodeID: next.NodeID, Secret: next.Secret}
 	}))

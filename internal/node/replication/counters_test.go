@@ -18,7 +18,7 @@ func TestF157StalePeerSendsOnlyRecordsThatChangeTheTable(t *testing.T) {
 		{Tag: register.Tag{Counter: 6}}, {Tag: register.Tag{Counter: 5, Sequence: 1}},
 		{Tag: register.Tag{Counter: 4}, Mark: 9},
 	} {
-		changes = register.AppendMarkedRecord(changes, names[1+index], version, 0, make([]byte, valueBytes))
+		changes = register.AppendExpiringRecord(changes, names[1+index], version, 0, 0, make([]byte, valueBytes))
 	}
 	testkit.RequireNoError(t, sender.Commit(changes, nil))
 	expected := openReplica(t, names[1:], 5, valueBytes)

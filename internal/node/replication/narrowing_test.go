@@ -42,7 +42,7 @@ func commitInSmallBatches(
 	for batch := range slices.Chunk(names, 100) {
 		var records []byte
 		for _, name := range batch {
-			records = register.AppendMarkedRecord(records, name, version, flags, value)
+			records = register.AppendExpiringRecord(records, name, version, flags, 0, value)
 		}
 		testkit.RequireNoError(t, member.Commit(records, nil))
 	}
@@ -173,7 +173,7 @@ func TestOldDifferenceIsMergedBesideRecentChanges(t *testing.T) {
 	names := listNarrowedNames()
 	encode := func(counter, mark uint64) []byte {
 		version := register.Version{Tag: register.Tag{Counter: counter}, Mark: mark}
-		return register.AppendMarkedRecord(nil, names[0], version, 0, narrowedValue)
+		return register.AppendExpiringRecord(nil, names[0], version, 0, 0, narrowedValue)
 	}
 	for name, records := range map[string]struct {
 		local, sender []byte

@@ -13,7 +13,7 @@ import (
 // openMarkedReplica returns a replica with one record.
 func openMarkedReplica(t *testing.T, counter, mark uint64) *replica.Replica {
 	opened, version := openReplica(t, nil, 0, 0), register.Version{Tag: register.Tag{Counter: counter}, Mark: mark}
-	testkit.RequireNoError(t, opened.Commit(register.AppendMarkedRecord(nil, "driver/1", version, 0, nil), nil))
+	testkit.RequireNoError(t, opened.Commit(register.AppendExpiringRecord(nil, "driver/1", version, 0, 0, nil), nil))
 	return opened
 }
 

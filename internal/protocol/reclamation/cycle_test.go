@@ -40,7 +40,8 @@ func (c *quietCluster) ReadChunk(
 func (c *quietCluster) FinalizeTombstones(provisional []register.Record) (final []register.Record, _ error) {
 	for _, record := range provisional {
 		version := register.Version{Tag: record.Tag().Successor(), Mark: record.Mark()}
-		final = append(final, register.AppendMarkedRecord(nil, record.Name(), version, register.FlagTombstone, nil))
+		final = append(final,
+			register.AppendExpiringRecord(nil, record.Name(), version, register.FlagTombstone, 0, nil))
 	}
 	c.table.Merge(slices.Concat(final...), 0)
 	return final, nil

@@ -41,8 +41,9 @@ func (r Record) hasValidDeadline() bool {
 		r.Tag().WriterID&DerivedWriterBits == 0
 }
 
-// AppendExpiringRecord is AppendMarkedRecord for a record with a deadline. It encodes deadline, and sets FlagExpiring,
-// only if that is not 0.
+// AppendExpiringRecord is AppendRecord for a record that may have a mark and a deadline. It encodes version.Mark, and
+// sets FlagMarked, only if that is above the counter of version.Tag. It encodes deadline, and sets FlagExpiring, only
+// if that is not 0.
 func AppendExpiringRecord[Name string | []byte](
 	buffer []byte, name Name, version Version, flags Flags, deadline uint64, value []byte,
 ) []byte {

@@ -58,14 +58,6 @@ func (r Record) Mark() uint64 {
 // Version returns the tag and the mark of the record.
 func (r Record) Version() Version { return Version{Tag: r.Tag(), Mark: r.Mark()} }
 
-// AppendMarkedRecord is AppendRecord for a record with a mark. It encodes version.Mark, and sets FlagMarked, only if
-// the mark is above the counter of version.Tag.
-func AppendMarkedRecord[Name string | []byte](
-	buffer []byte, name Name, version Version, flags Flags, value []byte,
-) []byte {
-	return AppendExpiringRecord(buffer, name, version, flags, 0, value)
-}
-
 // MergeRecords merges two records of one name, neither of which is void (R25, R28). If the tag comes from one and the
 // mark from the other, isCombined is set and merged is a new record. Otherwise merged is first or second.
 func MergeRecords(first, second Record) (merged Record, isCombined bool) {

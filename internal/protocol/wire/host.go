@@ -58,11 +58,6 @@ func (s SectionSet) All() iter.Seq[int] {
 	}
 }
 
-// SplitSectionID returns the ID of the host frame and the index of the section that the ID of a section consists of.
-func SplitSectionID(id uint64) (hostFrameID uint64, sectionIndex int) {
-	return id &^ (MaxSectionCount - 1), int(id % MaxSectionCount)
-}
-
 // Section is one ordinary request in a host frame. Its other fields are those of RequestHeader.
 type Section struct {
 	Group       directory.GroupID

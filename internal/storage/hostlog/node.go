@@ -50,13 +50,6 @@ func (w *Writer) AddNode(announcement []byte) (*Node, error) {
 	return added, nil
 }
 
-// IsStaged reports whether the node has a request for Writer.Commit.
-func (n *Node) IsStaged() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return !n.isClosed && n.area.IsStaged()
-}
-
 // NeedsCycle reports whether the node has an answer that it has not seen, and so has to be woken.
 func (n *Node) NeedsCycle() bool {
 	n.mutex.Lock()
@@ -89,7 +82,7 @@ func (n *Node) revokeAttachment() {
 	}
 }
 
-// answerRequest ends the request that IsStaged reports. The caller holds Writer.mutex.
+// answerRequest ends the staged request. The caller holds Writer.mutex.
 func (n *Node) answerRequest(isDurable bool) {
 	if n.isClosed {
 		return

@@ -147,7 +147,8 @@ func BenchmarkLargeTable(b *testing.B) {
 		})
 		for record := range register.Records(listed) { // The larger value changes the size class.
 			version := register.Version{Tag: register.Tag{Counter: record.Mark() + 1}, Mark: record.Mark() + 2}
-			marked = register.AppendMarkedRecord(marked, record.Name(), version, 0, listed[:len(record.Value())+16])
+			marked = register.AppendExpiringRecord(marked, record.Name(), version, 0, 0,
+				listed[:len(record.Value())+16])
 		}
 		return workload.table.Merge(marked, 1)
 	})

@@ -15,6 +15,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
+var allHashes = register.HashRange{Last: math.MaxUint64}
+
 type modelKey struct {
 	name     string
 	isSystem bool

@@ -2,7 +2,6 @@ package table
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"unsafe"
 
@@ -22,8 +21,6 @@ const (
 	minSplitHashCount = 1 << 24
 	childrenBytes     = childCount * int64(unsafe.Sizeof(partition{}))
 )
-
-var allHashes = register.HashRange{Last: math.MaxUint64}
 
 // getAlignedRange returns the hashes that equal hash except in their low lowBitCount bits.
 func getAlignedRange(hash uint64, lowBitCount uint) register.HashRange {
