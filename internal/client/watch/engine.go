@@ -28,7 +28,6 @@ import (
 	"github.com/korimo/quoreg/internal/client/cluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/platform"
-	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/directory"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -292,103 +291,6 @@ func failWatchers(failed *topic, cause error) {
 	for _, current := range failed.subscriptions {
 		current.watcher.fail(cause)
 	}
-}
-
-// applyResults delivers each result of batch that differs from the previous one of its name, and passes all of them to
-// the snapshots that wait for them.
-func (e *Engine) applyResults(batch *readBatch) {
-	isCurrent := batch.cluster == e.task.directory.Manifest.ClusterID
-	versions, valueBytes := make([]version, len(batch.entries)), 0
-	for index := range batch.Operations {
-		prefetch.Value(batch.entries[index])
-		prefetch.String(batch.Operations[index].Name)
-		prefetch.Bytes(batch.Operations[index].Value)
-		if length := len(batch.Operations[index].Value); length <= maxCopiedValueBytes {
-			valueBytes += length
-		}
-	}
-	values := make([]byte, 0, valueBytes)
-	for index, target := range batch.entries {
-		var result *version
-		if operation := &batch.Operations[index]; operation.Err == nil && isCurrent {
-			result = &versions[index]
-			values = result.setResult(operation, values)
-			e.deliverChange(target, result)
-			e.reader.finishRead(target, operation.Tag(), operation.Found)
-		} else {
-			e.reader.retryRead(target, batch.queue)
-		}
-		if index < len(batch.waiters) {
-			for _, waiting := range batch.waiters[index] {
-				e.snapshotter.finishWaiter(waiting, result)
-			}
-		}
-	}
-	e.reader.releaseBatch(batch)
-}
-
-// deliverChange stages result for all subscriptions of target, unless they have it or will read it themselves.
-func (e *Engine) deliverChange(target *entry, result *version) {
-	// One deletion can change its tag twice, and neither change is an event: reclamation gives the tombstone of an
-	// expiry the next tag, and later removes any tombstone, which leaves the zero tag.
-	isReclaimed := result.tag.IsZero()
-	isSameDeletion := result.kind == EventDelete && !target.has(flagExists) &&
-		(isReclaimed || result.tag == target.tag.Successor())
-	if result.tag == target.tag || isSameDeletion || target.has(flagUnread|flagRemoved) {
-		return
-	}
-	if isReclaimed {
-		result.tag.Counter = max(e.task.directory.GetPlacement(int(target.shard)).Sweep, target.tag.Counter+1) - 1
-	}
-	target.changeSequence = e.task.sequence
-	for _, matching := range e.topics.matchTopics(target.getName()) {
-		for _, current := range matching.subscriptions {
-			e.publisher.stageDelivery(current.watcher, delivery{current, result})
-		}
-	}
-}
-
-func (e *Engine) countTableBytes() int {
-	return e.reader.table.countBytes() + e.topics.subscriptionCount*subscriptionOverheadBytes
-}
-
-// enforceLimits ends the watchers that use the most memory while all together use too much.
-func (e *Engine) enforceLimits() {
-	config := &e.task.config
-	for len(e.watchers) > 0 && e.publisher.totalBytes.Load() > int64(config.MaxTotalPendingBytes) {
-		largest := slices.MaxFunc(e.watchers, func(a, b *Watcher) int {
-			return cmp.Compare(a.queue.pendingBytes.Load(), b.queue.pendingBytes.Load())
-		})
-		if largest.queue.pendingBytes.Load() == 0 { // A concurrent Take has yet to update the total.
-			break
-		}
-		largest.fail(fmt.Errorf("%w: the pending events of all watchers exceed %d bytes, and this one has the most",
-			ErrLimit, config.MaxTotalPendingBytes))
-	}
-	// The limit applies once the entries of the removed prefixes are gone.
-	if e.countTableBytes() > config.MaxTableBytes && e.cleaner.shards.len() == 0 && e.topics.topics.Len() > 0 {
-		failWatchers(e.findLargestTopic(), fmt.Errorf("%w: the watched names need over %d bytes, at %d each and "+
-			"their length", ErrLimit, config.MaxTableBytes, entryOverheadBytes))
-	}
-}
-
-// findLargestTopic returns the topic whose entries and subscriptions have the most bytes.
-func (e *Engine) findLargestTopic() (largest *topic) {
-	sizes := make(map[*topic]int)
-	for shard := range e.reader.table.shards {
-		for counted := range e.reader.table.entries(shard) {
-			for _, matching := range e.topics.matchTopics(counted.getName()) {
-				sizes[matching] += entryOverheadBytes + len(counted.getName())
-			}
-		}
-	}
-	for _, candidate := range e.topics.topics.All() {
-		sizes[candidate] += len(candidate.subscriptions) * subscriptionOverheadBytes
-		if sizes[candidate] >= sizes[largest] {
-			largest = candidate
-		}
-	}
-	return largest
 }
 
 func (e *Engine) publishStats() {
