@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
@@ -18,7 +19,7 @@ type acceptQueue struct {
 	// wakeups holds a time at which the queue had no new connection. If several are sent, it keeps the earliest.
 	wakeups chan uint64
 	// lastEmpty is the last time at which the queue is known to have been empty. Only the accept loop uses it.
-	lastEmpty arrivalBound
+	lastEmpty delayed.Bound
 }
 
 func newAcceptQueue(listener *net.TCPListener, listenTime time.Time) (*acceptQueue, error) {
@@ -26,7 +27,7 @@ func newAcceptQueue(listener *net.TCPListener, listenTime time.Time) (*acceptQue
 	if err != nil {
 		return nil, err
 	}
-	lastEmpty := arrivalBound{earliestTime: uint64(listenTime.UnixMicro())}
+	lastEmpty := delayed.Bound{EarliestTime: uint64(listenTime.UnixMicro())}
 	return &acceptQueue{listener: raw, wakeups: make(chan uint64, 1), lastEmpty: lastEmpty}, nil
 }
 
@@ -48,14 +49,14 @@ func (q *acceptQueue) wakeAcceptLoop(emptyTime uint64) {
 }
 
 // waitForConnection returns when the queue has a connection, which arrived after the result, or the listener is closed.
-func (q *acceptQueue) waitForConnection(pauses *pauseDetector) arrivalBound {
+func (q *acceptQueue) waitForConnection(monitor *delayed.Monitor) delayed.Bound {
 	for {
-		_, pauseCount := pauses.observeTime()
+		_, pauseCount := monitor.ObserveTime()
 		checkTime := readWallClock()
 		if !q.isEmpty() {
 			return q.lastEmpty
 		}
-		q.lastEmpty = arrivalBound{earliestTime: max(checkTime, <-q.wakeups), pauseCount: pauseCount}
+		q.lastEmpty = delayed.Bound{EarliestTime: max(checkTime, <-q.wakeups), PauseCount: pauseCount}
 	}
 }
 

@@ -68,7 +68,7 @@ func (a *admission) coversCommand(size *commandSize) bool {
 func (a *admission) requestLease(size *commandSize, hasBatches bool) (mustWait bool, err error) {
 	request := fairshare.Request{
 		FirstCost: size.cost, TotalCost: size.cost, HasNames: size.nameCount > 0,
-		HasMore: a.reader.queuedBytes >= minReceiveWindowBytes,
+		HasMore: a.reader.queuedBytes >= minBulkInputBytes,
 	}
 	if size.unparsedBytes > size.encodedBytes {
 		request.TotalCost *= min(size.unparsedBytes/size.encodedBytes, max(maxBatchLength/max(size.nameCount, 1), 1))
@@ -83,10 +83,10 @@ func (a *admission) requestLease(size *commandSize, hasBatches bool) (mustWait b
 	switch {
 	case a.tryRequest(request, &a.lease):
 		return false, nil
-	case a.timing.inputTime > a.refusedInputTime && (hasBatches || !a.hasWaitExpired()):
+	case a.timing.InputTime > a.refusedInputTime && (hasBatches || !a.hasWaitExpired()):
 		return true, nil
 	}
-	a.refusedInputTime = max(a.refusedInputTime, a.timing.inputTime)
+	a.refusedInputTime = max(a.refusedInputTime, a.timing.InputTime)
 	if a.hasWaitExpired() {
 		a.refusedInputTime = max(a.refusedInputTime, a.waitStartTime)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/fairshare"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 	"github.com/korimo/quoreg/internal/platform"
@@ -157,7 +158,7 @@ func TestWriteThatWaitedForALeaseIsRefusedIfItsClientHasClosed(t *testing.T) {
 	release := fillBulkLane(t, server, true)
 	client := startWaitingLoad(t, server, strings.Repeat("SET a 1\n", bulkLength))
 	testkit.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-	time.Sleep(maxWriteDelay + retryInterval)
+	time.Sleep(delayed.MaxWriteDelay + retryInterval)
 	release()
 	for range bulkLength {
 		client.ExpectReplies("-UNAVAILABLE ")

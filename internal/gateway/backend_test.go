@@ -3,11 +3,11 @@ package gateway
 import (
 	"context"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +15,9 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/client/transfer"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
+	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -160,7 +162,25 @@ func (b *memoryBackend) CheckReady() error { return nil }
 // SelectNamePerGroup lets every command pass its probe.
 func (b *memoryBackend) SelectNamePerGroup([][]byte) []string { return nil }
 
+// testPauseTime is the gap from which a test server has had a pause. A busy machine must cause none.
+const testPauseTime = time.Hour
+
+// shiftedClock is the system's clock, whose monotonic time a test can advance.
+type shiftedClock struct {
+	platform.System
+	offset atomic.Int64
+}
+
+func (c *shiftedClock) Now() time.Duration { return c.System.Now() + time.Duration(c.offset.Load()) }
+
+func (c *shiftedClock) advance(duration time.Duration) { c.offset.Add(int64(duration)) }
+
 func startServer(t testing.TB, config Config) *Server {
+	t.Helper()
+	return startServerWithClock(t, config, platform.System{})
+}
+
+func startServerWithClock(t testing.TB, config Config, clock delayed.Clock) *Server {
 	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -170,8 +190,7 @@ func startServer(t testing.TB, config Config) *Server {
 		config.Backend = newMemoryBackend()
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
-	// A busy machine must cause no pause. A test of pauses increases pauseDetector.pauseCount itself.
-	server, err := serveWithPauseTime(listener, config, math.MaxInt64)
+	server, err := serveWithClock(listener, config, clock, testPauseTime)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return server

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/fairshare"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
@@ -42,23 +43,18 @@ type access struct {
 // batch holds consecutive commands of one connection. Its accesses are in command order, and do not move once the
 // batch is scheduled.
 type batch struct {
-	commands       []command
-	accesses       []access
-	arena          []byte // arena holds names, small values and encoded replies. Growth leaves earlier slices valid.
-	results        []byte // results holds the buffers for small results.
-	readTime       time.Duration
-	inputTime      time.Duration // inputTime precedes readTime if the socketReader has queued the input.
-	inputDelay     time.Duration // inputDelay is the time from the arrival of the input to readTime.
-	deadline       time.Duration
-	arrival        arrivalBound
-	origin         inputOrigin
-	invocationTime uint64 // invocationTime is the wall clock of R2, in Unix microseconds.
-	memory         commandMemory
-	timeoutCount   uint32 // timeoutCount is throttle.timeoutCount when the batch was opened.
-	account        *userAccount
-	lease          fairshare.Lease
-	next           *batch
-	sizeClass      sizeClass
+	commands     []command
+	accesses     []access
+	arena        []byte // arena holds names, small values and encoded replies. Growth leaves earlier slices valid.
+	results      []byte // results holds the buffers for small results.
+	stamp        delayed.Stamp
+	deadline     time.Duration
+	memory       commandMemory
+	timeoutCount uint32 // timeoutCount is throttle.timeoutCount when the batch was opened.
+	account      *userAccount
+	lease        fairshare.Lease
+	next         *batch
+	sizeClass    sizeClass
 	slowestCall
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -15,6 +16,7 @@ type batchBuilder struct {
 	budgets   *budgets
 	clock     *turnClock
 	timing    *inputTiming
+	tracker   *delayed.Tracker
 	throttle  *throttle
 	admission *admission
 	batches   *batchQueue
@@ -72,7 +74,7 @@ func (b *batchBuilder) reserveCommand(size *commandSize, newProbe func() *quorum
 // waitForMemory follows a failed reservation of the connection's only command, and reports whether it is repeated.
 // After an expired wait, a pipelined command waits only for one attempt of its probe.
 func (b *batchBuilder) waitForMemory(wasProbeRunning bool, newProbe func() *quorumProbe) bool {
-	canWait := b.clock.waitForMemory(&b.waitStartTime, b.timing.inputTime)
+	canWait := b.clock.waitForMemory(&b.waitStartTime, b.timing.InputTime)
 	deadline := b.clock.computeDeadline()
 	if canWait {
 		deadline = b.waitStartTime + b.clock.timeout
@@ -125,20 +127,29 @@ func (b *batchBuilder) openNewBatch(class sizeClass) {
 	opened.sizeClass, opened.account = class, b.admission.session.account
 	opened.prefetchForCommands()
 	opened.deadline, opened.timeoutCount = b.clock.computeDeadline(), b.throttle.timeoutCount
-	b.timing.stampBatch(opened, b.clock.now)
+	b.tracker.SetStamp(&opened.stamp, &b.timing.Timing, b.timing.parseTime)
 	b.openBatch = opened
 }
 
 // addCommand appends a command whose accesses are already in the open batch.
 func (b *batchBuilder) addCommand(added command) {
 	open := b.openBatch
-	accesses := open.accesses[len(open.accesses)-added.accessCount:]
-	for range b.timing.delayed.refuseDelayedWrites(accesses) {
-		b.scheduler.countFailure(errDelayed)
+	if wasPaused := b.tracker.RecordCommand(); wasPaused {
+		b.refusePlainWrites(open.accesses[len(open.accesses)-added.accessCount:])
 	}
 	open.commands = append(reserveCapacity(open.commands, 1), added)
 	if max(len(open.commands), len(open.accesses)) >= maxBatchLength {
 		b.submitBatch()
+	}
+}
+
+// refusePlainWrites fails the accesses of a command that a pause has delayed, if it is a SET, DEL or QUOREG.CREATE.
+func (b *batchBuilder) refusePlainWrites(accesses []access) {
+	for index := range accesses {
+		if current := &accesses[index]; current.kind.IsPlainWrite() {
+			current.isDone, current.err = true, delayed.ErrPaused
+			b.scheduler.countFailure(current.err)
+		}
 	}
 }
 

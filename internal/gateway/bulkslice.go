@@ -35,9 +35,9 @@ func (s *bulkSlice) hasEnded() bool {
 // runOrPostponeTurn is a turn of the dispatcher. For R24, a postponed turn is like a late one of a long iteration.
 func (c *connection) runOrPostponeTurn() {
 	dispatcher := c.server.dispatcher
-	hasQueuedBulk := c.receiver.countUnparsedBytes() >= minReceiveWindowBytes
+	hasQueuedBulk := c.receiver.countUnparsedBytes() >= minBulkInputBytes
 	if c.phase == phaseOpen && dispatcher.slice.hasEnded() &&
-		(c.isPostponed || hasQueuedBulk || countUnreadBytes(c.socket.descriptor) >= minReceiveWindowBytes) {
+		(c.isPostponed || hasQueuedBulk || c.socket.CountUnreadBytes() >= minBulkInputBytes) {
 		c.isPostponed = true
 		dispatcher.postponeConnection(c)
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -32,13 +33,8 @@ type callOptions struct {
 	hasSuccessor   bool          // hasSuccessor is true if a later access waited for one of the runs at submission.
 	hasReservation bool          // hasReservation is true if the result's memory was reserved before submission.
 	fullDeadline   time.Duration // fullDeadline may be later than Call.Deadline. See callSet.submitCalls.
-	// hasOverdueInput is true if one of the writes has no valid clock unless its client is still connected.
-	hasOverdueInput bool
-	// assumesOpenClient is true if the clock of one of the writes is too late for a client that has closed.
-	assumesOpenClient bool
-	// The first accesses of the runs of a write call all have these times of their batches.
-	readTime, inputTime time.Duration
-	arrival             arrivalBound
+	// check has the age of the first accesses of all runs of a write call.
+	check delayed.Check
 }
 
 var callPool sizedPool[call]
@@ -51,7 +47,7 @@ func newCall(options callOptions, expectedRunCount int) *call {
 	c.prefetchForOperations(expectedRunCount)
 	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
 		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyOwner, c.checkAbandoned, c.reserveResult
-		c.IsEarlierVersion, c.MayBeLaterCreate = c.checkEarlierVersion, c.checkLaterCreate
+		c.IsEarlierVersion, c.MayBeLaterCreate = c.check.IsEarlierVersion, c.check.MayBeLaterCreate
 	}
 	c.callOptions, c.Deadline, c.Writer = options, options.fullDeadline, options.owner.writer
 	return c
@@ -65,14 +61,14 @@ func (c *call) addOperation(planned run, kind coordinator.Kind, source *access, 
 		// The last batch of the run is released last, so all accesses can share its buffer.
 		value = planned.last.batch.allocateResult(c.owner.results.smallResultBytes)
 	} else if kind.IsOverwrite() {
-		timestamp = c.selectClock(timestamp, planned.last.batch.origin)
+		timestamp = c.check.SelectClock(timestamp, &planned.last.batch.stamp)
 	}
 	c.runs = append(c.runs, planned)
 	c.hasSuccessor = c.hasSuccessor || planned.last.next != nil
 	c.Operations = slices.Grow(c.Operations, 1)[:index+1]
 	operation := &c.Operations[index]
 	operation.Kind, operation.Name, operation.Value, operation.Timestamp = kind, planned.first.name, value, timestamp
-	operation.EarliestTimestamp, operation.MinCounter, operation.Expiry = c.arrival.earliestTime, 0, source.expiry
+	operation.EarliestTimestamp, operation.MinCounter, operation.Expiry = c.check.Sent.EarliestTime, 0, source.expiry
 }
 
 func (c *call) hasTimedOutOperation() bool {
@@ -87,6 +83,19 @@ func (c *call) hasTimedOutOperation() bool {
 
 // notifyOwner is the coordinator.Call.Done of c.
 func (c *call) notifyOwner() { c.owner.addEndedCall(c) }
+
+// checkAbandoned is the coordinator.Call.IsAbandoned of c. It runs on a goroutine of the coordinator.
+func (c *call) checkAbandoned(hasLaterWrite bool) bool {
+	switch c.check.Decide(hasLaterWrite, c.isRetry) {
+	case delayed.Refuse:
+		c.wasAbandoned = true
+	case delayed.Wait:
+		c.wasDeferred = true
+	default:
+		return false
+	}
+	return true
+}
 
 // reserveResult is the coordinator.Call.ReserveResult of c. It runs on a goroutine of the coordinator.
 func (c *call) reserveResult(valueBytes int) bool {
@@ -109,6 +118,7 @@ func (c *call) release() *call {
 	next := c.nextEnded
 	clear(c.runs)
 	c.Operations, c.runs, c.owner, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil
+	c.check = delayed.Check{}
 	callPool[c.sizeClass].put(c)
 	return next
 }

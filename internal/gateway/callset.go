@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
@@ -12,7 +13,7 @@ import (
 type callSet struct {
 	server   *Server
 	notifier *notifier
-	socket   *clientSocket
+	tracker  *delayed.Tracker
 	throttle *throttle
 	results  *resultMeter
 	writer   *coordinator.Writer
@@ -25,17 +26,14 @@ type callSet struct {
 
 // getOpenCall keeps reads and writes in separate calls, so that the successor of a read does not wait for a sync.
 func (s *callSet) getOpenCall(first *access, deadline time.Duration) *call {
-	isWrite, source := isWriteKind(first.kind), first.batch
+	isWrite, age := isWriteKind(first.kind), &first.batch.stamp.Age
 	for _, open := range s.openCalls {
-		hasMatchingAge := !isWrite ||
-			(open.readTime == source.readTime && open.inputTime == source.inputTime && open.arrival == source.arrival)
-		if open.isWrite == isWrite && open.fullDeadline == deadline && hasMatchingAge {
+		if open.isWrite == isWrite && open.fullDeadline == deadline && (!isWrite || open.check.Age == *age) {
 			return open
 		}
 	}
 	open := newCall(callOptions{
-		owner: s, isWrite: isWrite, fullDeadline: deadline,
-		readTime: source.readTime, inputTime: source.inputTime, arrival: source.arrival,
+		owner: s, isWrite: isWrite, fullDeadline: deadline, check: s.tracker.NewCheck(*age),
 	}, s.expectedRunCount)
 	s.openCalls = append(s.openCalls, open)
 	return open

@@ -52,7 +52,7 @@ func (c *connection) checkTimeouts() {
 		c.close()
 	case hasLargeInput && c.receiver.getIdleTime() > stallTimeout && c.server.budgets.input.isExhausted():
 		c.closeWithWarning(c.server.budgets.input.newError())
-	case c.responder.hasBacklog() || hasLargeInput || c.phase == phaseLingering || c.receiver.isInputDelayed():
+	case c.responder.hasBacklog() || hasLargeInput || c.phase == phaseLingering || c.socket.tracker.IsCatchingUp():
 		c.clock.scheduleRetry()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/fairshare"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/platform"
@@ -53,12 +54,12 @@ type connection struct {
 }
 
 // newConnection takes the earliest moment at which the client may have connected.
-func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arrivalBound) *connection {
+func newConnection(server *Server, accepted *net.TCPConn, id uint64, connected delayed.Bound) *connection {
 	c := &connection{server: server, accepted: accepted}
 	c.linkParts()
-	c.socket.stream = rawsocket.NewStream(handshakeSocket{Conn: accepted, pauses: &server.pauses},
+	c.socket.stream = rawsocket.NewStream(handshakeSocket{Conn: accepted, monitor: server.monitor},
 		server.config.MaxOutputBytes+2*chunkBytes)
-	c.receiver.reader.emptyTime, c.receiver.timing.delayed.pauseCount = arrival.earliestTime, arrival.pauseCount
+	c.socket.tracker.Init(server.monitor, &c.socket, id, connected)
 	c.session = session{
 		server: server, id: id, remoteAddress: accepted.RemoteAddr(), localAddress: accepted.LocalAddr(),
 		abortConnection: c.abort, notifier: &c.notifier,
@@ -69,7 +70,7 @@ func newConnection(server *Server, accepted *net.TCPConn, id uint64, arrival arr
 
 // linkParts gives each part its dependencies. It sets eventScheduled, so no event causes a turn before the first one.
 func (c *connection) linkParts() {
-	server, budgets := c.server, c.server.budgets
+	server, budgets, tracker := c.server, c.server.budgets, &c.socket.tracker
 	c.notifier = notifier{dispatcher: server.dispatcher, owner: c}
 	c.notifier.addEvents(eventScheduled)
 	c.clock = turnClock{notifier: &c.notifier, timeout: server.config.Timeout}
@@ -80,19 +81,17 @@ func (c *connection) linkParts() {
 	}
 	c.results = resultMeter{budget: &budgets.results}
 	c.receiver = receiver{
-		budget: &budgets.input, notifier: &c.notifier, clock: &c.clock, socket: &c.socket, executor: &c.executor,
-		reader: socketReader{
-			budget: &budgets.input, clock: &c.clock, socket: &c.socket, slice: &server.dispatcher.slice,
-		},
+		budget: &budgets.input, notifier: &c.notifier, clock: &c.clock, tracker: tracker, executor: &c.executor,
+		reader: socketReader{budget: &budgets.input, socket: &c.socket, slice: &server.dispatcher.slice},
 	}
 	c.executor = executor{server: server, notifier: &c.notifier, session: &c.session, builder: batchBuilder{
-		budgets: budgets, clock: &c.clock, timing: &c.receiver.timing, throttle: &c.throttle,
+		budgets: budgets, clock: &c.clock, timing: &c.receiver.timing, tracker: tracker, throttle: &c.throttle,
 		admission: &c.admission, batches: &c.batches, scheduler: &c.scheduler,
 	}}
 	c.scheduler = scheduler{
 		clock: &c.clock, throttle: &c.throttle, batches: &c.batches, results: &c.results,
 		calls: callSet{
-			server: server, notifier: &c.notifier, socket: &c.socket, throttle: &c.throttle, results: &c.results,
+			server: server, notifier: &c.notifier, tracker: tracker, throttle: &c.throttle, results: &c.results,
 			writer: coordinator.NewWriter(platform.System{}.Random()),
 		},
 	}
@@ -146,14 +145,13 @@ func (c *connection) runTurn() {
 }
 
 func (c *connection) applyEvents(events eventSet, emptyTime uint64) {
-	var pauseCount uint64
-	c.clock.now, pauseCount = c.server.pauses.observeTime()
-	c.receiver.recordPauseCount(pauseCount, c.phase == phaseNew && c.server.config.TLS != nil)
+	followsHandshake := c.phase == phaseNew && c.server.config.TLS != nil
+	c.clock.now = c.socket.tracker.BeginTurn(c.receiver.reader.queuedBytes, followsHandshake)
 	if c.phase == phaseNew {
 		// The TLS handshake may have read the first commands, for which the socket then raises no event.
 		events |= eventReadable
 	}
-	c.receiver.applyEvents(events, emptyTime)
+	c.receiver.reader.applyEvents(events, emptyTime)
 	if c.phase == phaseNew {
 		c.phase = phaseOpen
 		if err := c.server.dispatcher.poller.addSocket(c.socket.descriptor); err != nil {

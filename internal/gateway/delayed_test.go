@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -20,7 +21,7 @@ func TestWriteOfDisconnectedClientFailsIfLateOrOutranked(t *testing.T) {
 		t.Error("IsAbandoned(true) = true for a connected client, expected false")
 	}
 	testkit.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-	time.Sleep(maxWriteDelay / 10)
+	time.Sleep(delayed.MaxWriteDelay / 10)
 	if !write.IsAbandoned(true) {
 		t.Error("IsAbandoned(true) = false after a FIN, expected true")
 	}
@@ -32,11 +33,11 @@ func TestWriteOfDisconnectedClientFailsIfLateOrOutranked(t *testing.T) {
 
 func TestPauseFailsWritesInQueuesAndIncompleteCommand(t *testing.T) {
 	backend := newHoldingBackend()
-	server := startServer(t, Config{Backend: backend})
-	client := connectClient(t, server)
+	clock := &shiftedClock{}
+	client := connectClient(t, startServerWithClock(t, Config{Backend: backend, Timeout: 10 * testPauseTime}, clock))
 	client.SendBytes("SET submitted 1\nGET queued\nSET queued 1\nSET incomplete")
 	write, read := backend.expectCall(t, "put submitted 1"), backend.expectCall(t, "get queued")
-	server.pauses.pauseCount.Add(1)
+	clock.advance(2 * testPauseTime)
 	backend.executeCall(write)
 	backend.executeCall(read)
 	backend.executeCall(backend.expectCall(t, "put queued 1"))
@@ -46,40 +47,12 @@ func TestPauseFailsWritesInQueuesAndIncompleteCommand(t *testing.T) {
 	client.ExpectReplies("-UNAVAILABLE ", resp.OK)
 }
 
-func TestDelayedInputEndsWhenSenderHasCaughtUp(t *testing.T) {
-	for _, testCase := range []struct {
-		name                string
-		firstBytes          int
-		laterBytes          int
-		interval, roundTrip time.Duration
-		expected            time.Duration
-	}{
-		{"socket did not fill", 7000, 0, time.Millisecond, 0, 0},
-		{"silent client", chunkBytes, 0, retryInterval, 0, catchUpTime},
-		{"client that sends continuously", chunkBytes, 1000, time.Millisecond, 0, catchUpTime},
-		{"distant client", chunkBytes, 0, time.Millisecond, 10 * time.Millisecond, 890 * time.Millisecond},
-		{"late gateway", chunkBytes, chunkBytes, 100 * time.Millisecond, 0, 6400 * time.Millisecond},
-		{"bulk load", chunkBytes, chunkBytes, time.Microsecond, 0, maxDelayedBytes / chunkBytes * time.Microsecond},
-	} {
-		const startTime = time.Hour
-		delayed, now := delayedInput{isActive: true}, startTime
-		delayed.recordRead(testCase.firstBytes, true, now)
-		for !delayed.hasCaughtUp(testCase.roundTrip) {
-			now += testCase.interval
-			delayed.recordRead(testCase.laterBytes, true, now)
-		}
-		if actual := now - startTime; actual != testCase.expected {
-			t.Errorf("%s: caught up after %v, expected %v", testCase.name, actual, testCase.expected)
-		}
-	}
-}
-
 func TestF184DeleteThatIsRefusedForOneNameHasAnUnknownOutcome(t *testing.T) {
 	backend := newHoldingBackend()
 	client, socket := connectAndGetSocket(t, startServer(t, Config{Backend: backend, Timeout: time.Minute}))
 	client.SendBytes("DEL a b\n")
 	write := <-backend.heldCalls
-	socket.isPeerClosed.Store(true)
+	socket.tracker.RecordClose()
 	if !write.IsAbandoned(true) {
 		t.Fatal("IsAbandoned(true) = false for a closed client, expected true")
 	}
@@ -94,14 +67,17 @@ func TestOnlyAGapAboveMaxWriteDelayIsAPause(t *testing.T) {
 	server, err := Serve(listener, Config{Backend: newMemoryBackend(), Logger: slog.New(slog.DiscardHandler)})
 	testkit.RequireNoError(t, err)
 	server.Shutdown(t.Context())
-	lastRunTime, _ := server.pauses.observeTime()
-	server.pauses.lastRunTime.Store(int64(lastRunTime))
-	server.pauses.pauseCount.Store(0)
-	for expected, gap := range []time.Duration{maxWriteDelay, maxWriteDelay + 1} {
-		lastRunTime += gap
-		server.pauses.recordRun(lastRunTime)
-		if actual := server.pauses.pauseCount.Load(); actual != uint64(expected) {
-			t.Errorf("pauseCount after a gap of %v = %d, expected %d", gap, actual, expected)
+	// The Monitor records a run only once per half of HeartbeatInterval, which can prolong a gap by that much.
+	for _, minGap := range []time.Duration{
+		delayed.MaxWriteDelay - delayed.HeartbeatInterval, delayed.MaxWriteDelay + 1,
+	} {
+		startTime, previousCount := server.monitor.ObserveTime()
+		time.Sleep(minGap)
+		endTime, pauseCount := server.monitor.ObserveTime()
+		gap, isPause := endTime-startTime, pauseCount > previousCount
+		if (isPause && gap <= delayed.MaxWriteDelay-delayed.HeartbeatInterval/2) ||
+			(!isPause && gap > delayed.MaxWriteDelay) {
+			t.Errorf("a gap of %v is a pause = %t, expected a limit of %v", gap, isPause, delayed.MaxWriteDelay)
 		}
 	}
 }

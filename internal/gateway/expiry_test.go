@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -148,15 +147,16 @@ func TestPutWithoutExpiryIsNotRefusedWithALaterExpiringOne(t *testing.T) {
 }
 
 func TestWriteThatWaitsForACloseKeepsItsDeadline(t *testing.T) {
-	backend := newHoldingBackend()
-	client, socket := connectAndGetSocket(t, startServer(t, Config{Backend: backend, Timeout: time.Hour}))
+	backend, clock := newHoldingBackend(), &shiftedClock{}
+	server := startServerWithClock(t, Config{Backend: backend, Timeout: time.Hour}, clock)
+	client, socket := connectAndGetSocket(t, server)
 	client.SendBytes("SET a 1 EX 5\n")
 	deferred := backend.expectCall(t, "put a 1")
-	socket.deferralEndTime.Store(math.MaxInt64)
+	reportLateRead(t, server, socket)
 	if !deferred.IsAbandoned(true) {
 		t.Fatal("IsAbandoned(true) = false during a deferral, expected true")
 	}
-	socket.deferralEndTime.Store(0)
+	clock.advance(lateReadDelay + time.Second)
 	expected := abd.ExpireAt(futureMilliseconds * 1000) // The query has converted the TTL.
 	deferred.Operations[0].Expiry, deferred.Operations[0].Err = expected, coordinator.ErrAbandoned
 	deferred.Done()

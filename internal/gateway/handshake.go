@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
@@ -74,6 +75,18 @@ func (c *connection) runHandshake(limited *handshake.Socket) error {
 		sendRefusal(secured, resp.AppendError(nil, "WRONGPASS "+err.Error()))
 	}
 	return err
+}
+
+// handshakeSocket records that the process runs at each step of a TLS handshake. Thousands of simultaneous handshakes
+// can keep the heartbeat from running, which is not a pause.
+type handshakeSocket struct {
+	net.Conn
+	monitor *delayed.Monitor
+}
+
+func (s handshakeSocket) Read(buffer []byte) (int, error) {
+	defer s.monitor.ObserveTime()
+	return s.Conn.Read(buffer)
 }
 
 // halfCloser is a TCP or TLS connection.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -28,6 +29,12 @@ const (
 	flushBytes = chunkBytes - 2*maxSmallValueBytes
 	// minInputBytes is the size of a read, and of an incomplete command, that is allowed while memory is short.
 	minInputBytes = 4 << 10
+	// basicReadAheadBytes is the input that a connection holds ahead of its parser while others hold much, and the
+	// most that one turn reads. It is the largest send buffer of Linux.
+	basicReadAheadBytes = 4 << 20
+	// maxReadAheadBytes is that input otherwise. It exceeds the buffers of a client and a proxy together, so a close
+	// arrives before the input that waited there is parsed.
+	maxReadAheadBytes = 32 << 20
 	// maxPooledBytes is the capacity above which a buffer is left to the garbage collector.
 	maxPooledBytes = 1 << 20
 )
@@ -119,7 +126,7 @@ const (
 	// soon, and the dispatcher then reads all requests that have arrived. A write may be waiting for those requests.
 	busyCallCount = 8
 	// maxPollDelay bounds the time for which such a request waits.
-	maxPollDelay = time.Millisecond
+	maxPollDelay = delayed.MaxPollDelay
 	// An iteration gets at least one goroutine for each maxWorkerTime of work, and at most one for each minWorkerTime.
 	// Waking a thread costs about 20 us.
 	minWorkerTime = 20 * time.Microsecond
@@ -129,56 +136,8 @@ const (
 	maxOwnedIterationTime = 2 * time.Millisecond
 	// bulkSliceTime is the length of a bulkSlice. A small write needs about five iterations.
 	bulkSliceTime = 500 * time.Microsecond
+	// minBulkInputBytes is the pending input from which a connection counts as a bulk load.
+	minBulkInputBytes = delayed.MinReceiveWindowBytes
 	// maxEventCount is the number of sockets that one poll reports.
 	maxEventCount = 1024
-)
-
-// Limits of R24.
-const (
-	// maxWriteDelay is the length of a pause, and the age of a disconnected client's write, above which a write fails.
-	maxWriteDelay = 200 * time.Millisecond
-	// heartbeatInterval is the period at which an idle gateway records that it runs, and that it has no input.
-	heartbeatInterval = 25 * time.Millisecond
-	// minHeartbeatsPerTimeout keeps that period from using up more than 5% of a short Config.Timeout.
-	minHeartbeatsPerTimeout = 20
-	// disconnectionPollInterval is how long the kernel's report of an open connection stays valid. A client needs
-	// longer to close its connection and complete a write elsewhere.
-	disconnectionPollInterval = 50 * time.Microsecond
-	// basicReadAheadBytes is the input that a connection holds ahead of its parser while others hold much, and the
-	// most that one turn reads. It is the largest send buffer of Linux.
-	basicReadAheadBytes = 4 << 20
-	// maxReadAheadBytes is that input otherwise. It exceeds the buffers of a client and a proxy together, so a close
-	// arrives before the input that waited there is parsed.
-	maxReadAheadBytes = 32 << 20
-	// minDeferralTime is the delay of a read up to which it counts as part of the network's.
-	minDeferralTime = 2 * maxPollDelay
-	// maxInFlightTime is the default timeout of a write.
-	maxInFlightTime = 2 * time.Second
-	// minStallTime exceeds the duration of an iteration on a busy gateway that meets the latency goal of 20 ms.
-	minStallTime = 25 * time.Millisecond
-	// maxKnownVersionCount is the size of each of the two generations of the versionCache, at about 100 bytes a name.
-	maxKnownVersionCount = 100_000
-	// minReceiveWindowBytes is a quarter of the initial TCP window. Less unread input cannot have blocked the sender.
-	minReceiveWindowBytes = 16 << 10
-	// maxDelayedBytes exceeds the largest socket buffers of Linux, 4 MiB to send and 32 MiB to receive.
-	maxDelayedBytes = 64 << 20
-	// A blocked sender has emptied its buffer once the gateway has waited for it for catchUpTime, which includes one
-	// retransmission timeout of 200 ms, and for catchUpRoundTripCount round trips, which carry 4 MiB at 64 KiB each.
-	catchUpTime           = 250 * time.Millisecond
-	catchUpRoundTripCount = 64
-	// A sender that is limited by its link sends full TCP segments, which have at least minFullSegmentBytes. In
-	// maxSlowLinkWaitTime, a link of 3.4 Mbit/s carries 4 MiB.
-	minFullSegmentBytes = 512
-	maxSlowLinkWaitTime = 10 * time.Second
-	// maxEthernetSegmentBytes is the MSS for an MTU of 1,500 bytes, which tunnels reduce.
-	maxEthernetSegmentBytes = 1460
-	// maxShortSampleCount is the longest run of reads with a short segment that a growing receive window causes.
-	maxShortSampleCount = 4
-	// fullSegmentIdleFactor prolongs catchUpTime after a full segment, with which a sender rarely ends. The product
-	// covers two retransmission timeouts, and the interval between bursts of 64 KiB at 1 Mbit/s.
-	fullSegmentIdleFactor = 3
-	// minIdleGapFactor times the longest gap within a burst exceeds the variation of the gaps on a saturated link.
-	minIdleGapFactor = 4
-	// maxBusyWaitTime is what a wait counts for if much input follows it, because the gateway may have been late.
-	maxBusyWaitTime = catchUpTime / catchUpRoundTripCount
 )

@@ -12,12 +12,13 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
 func (s *Server) acceptConnections() {
 	for {
-		arrival := s.acceptQueue.waitForConnection(&s.pauses)
+		connected := s.acceptQueue.waitForConnection(s.monitor)
 		conn, err := s.listener.AcceptTCP()
 		switch maxConnectionCount := s.computeConnectionLimit(); {
 		case errors.Is(err, net.ErrClosed):
@@ -28,7 +29,7 @@ func (s *Server) acceptConnections() {
 		case s.countConnections() >= maxConnectionCount:
 			s.refuseConnection(conn, maxConnectionCount)
 		default:
-			s.addConnection(newConnection(s, conn, s.acceptedConnectionCount.Add(1), arrival))
+			s.addConnection(newConnection(s, conn, s.acceptedConnectionCount.Add(1), connected))
 		}
 	}
 }
@@ -59,7 +60,7 @@ func (s *Server) handlePause() {
 	}
 	// A blocked log must not stop the heartbeat, whose absence would count as another pause.
 	go s.config.Logger.Warn("the process was paused; the writes without a timestamp that this delayed fail",
-		"min_duration", maxWriteDelay)
+		"min_duration", delayed.MaxWriteDelay)
 }
 
 func (s *Server) refuseConnection(conn *net.TCPConn, maxConnectionCount int) {

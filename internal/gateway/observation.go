@@ -33,7 +33,7 @@ func (s *slowestCall) recordCall(ended *call) {
 // recordBatch is called when the last reply of answered has been encoded. Each command counts with the duration of the
 // whole batch, so that the shared counters change once per batch and commandSpec.
 func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session) (hasFailure bool) {
-	duration := max(now-answered.readTime, 0)
+	duration := max(now-answered.stamp.ParseTime, 0)
 	s.commandCount.Add(uint64(len(answered.commands)))
 	var callCounts [commandSpecCount]uint32
 	lastSpecIndex, writeCount := 0, 0

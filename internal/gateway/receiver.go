@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -22,38 +23,26 @@ var (
 	chunkPool pool[[chunkBytes]byte]
 )
 
+// inputTiming belongs to the input that is being parsed.
+type inputTiming struct {
+	delayed.Timing
+	parseTime time.Duration // parseTime is the turn that passed the input to the parser.
+}
+
 // receiver reads the input of one connection, and passes each complete command to the executor.
 type receiver struct {
 	budget   *budget // budget is the input budget.
 	notifier *notifier
 	clock    *turnClock
-	socket   *clientSocket
+	tracker  *delayed.Tracker
 	executor *executor
 
 	reader              socketReader
 	hasUnparsedCommands bool // hasUnparsedCommands is true if parsing stopped at a limit before the end of the input.
-	isAwaitingClose     bool // isAwaitingClose is true if the next command is a plain write, and mayHaveLateClock.
+	isAwaitingClose     bool // isAwaitingClose is true if the next command is a plain write, which the tracker holds.
 	input               *input
 	inputBytes          int // inputBytes is the usage of budget.
 	timing              inputTiming
-}
-
-// applyEvents takes the results of notifier.beginTurn.
-func (r *receiver) applyEvents(events eventSet, emptyTime uint64) {
-	if r.timing.delayed.isActive {
-		events |= eventReadable
-	}
-	r.reader.applyEvents(events, emptyTime)
-}
-
-// recordPauseCount precedes applyEvents. See delayedInput.recordPauseCount.
-func (r *receiver) recordPauseCount(pauseCount uint64, isAfterHandshake bool) {
-	r.timing.delayed.recordPauseCount(pauseCount, r.reader.queuedBytes, isAfterHandshake)
-}
-
-// isInputDelayed reports whether a catchUpMeter needs further turns, even if no input arrives.
-func (r *receiver) isInputDelayed() bool {
-	return r.timing.delayed.isActive || r.socket.hasBacklog.Load()
 }
 
 func (r *receiver) hasPendingInput() bool { return r.reader.hasInput() || r.hasUnparsedCommands }
@@ -72,12 +61,12 @@ func (r *receiver) isAwaitingLargeCommand() bool {
 }
 
 // getIdleTime returns the time since input was last read.
-func (r *receiver) getIdleTime() time.Duration { return r.clock.now - r.timing.readTime }
+func (r *receiver) getIdleTime() time.Duration { return r.clock.now - r.timing.parseTime }
 
 // receiveCommands submits the commands of at most one segment, and reports whether the input has ended.
 func (r *receiver) receiveCommands() (isEOF bool) {
-	if r.isAwaitingClose && !r.mayHaveLateClock() {
-		r.isAwaitingClose, r.timing.readTime = false, r.clock.now
+	if r.isAwaitingClose && !r.tracker.HoldsWrite(&r.timing.Timing, r.reader.canAwaitClose) {
+		r.isAwaitingClose, r.timing.parseTime = false, r.clock.now
 	}
 	if r.hasUnparsedCommands && !r.isAwaitingClose && r.executor.canAcceptCommand() &&
 		!r.executor.builder.admission.isWaiting() {
@@ -89,19 +78,18 @@ func (r *receiver) receiveCommands() (isEOF bool) {
 		r.readAhead()
 	}
 	if r.isAwaitingClose {
-		r.socket.lastWaitTime.Store(int64(r.clock.now))
+		r.tracker.RecordHeldWrite()
 	}
 	if r.canTakeSegment() {
 		r.notifier.notify(eventProgress)
-	} else if r.isAwaitingClose || (len(r.reader.segments) > 0 && r.reader.segments[0].origin.isBehindBacklog) {
+	} else if r.isAwaitingClose || (len(r.reader.segments) > 0 && r.reader.segments[0].timing.IsBehindBacklog()) {
 		r.clock.scheduleRetry() // These waits can end by time alone.
 	}
 	return r.reader.hasEnded() && !r.hasUnparsedCommands
 }
 
 func (r *receiver) canTakeSegment() bool {
-	return r.reader.hasInput() && !r.hasUnparsedCommands && r.executor.canAcceptCommand() &&
-		(r.timing.delayed.isActive || !r.reader.isAwaitingOtherWrites())
+	return r.reader.hasInput() && !r.hasUnparsedCommands && r.executor.canAcceptCommand() && !r.reader.isHeld()
 }
 
 func (r *receiver) consumeSegment() {
@@ -114,16 +102,13 @@ func (r *receiver) consumeSegment() {
 	segment := r.reader.takeSegment(buffer)
 	r.readAhead()
 	if len(segment.data) > 0 {
-		r.timing.readTime, r.timing.arrival, r.timing.origin = r.clock.now, segment.arrival, segment.origin
-		r.timing.inputTime = segment.readTime
+		r.timing = inputTiming{Timing: segment.timing, parseTime: r.clock.now}
 		r.consumeInput(segment.data)
 	}
-	if delayed := &r.timing.delayed; delayed.isActive {
-		delayed.recordRead(len(segment.data), !r.reader.hasInput(), r.clock.now)
-		if !r.hasUnparsedCommands && delayed.hasCaughtUp(getRoundTrip(r.socket.descriptor)) {
-			delayed.deactivate(r.input != nil)
-		}
-	}
+	r.tracker.RecordParse(delayed.ParseResult{
+		ByteCount: len(segment.data), IsDrained: !r.reader.hasInput(),
+		HasUnparsedCommands: r.hasUnparsedCommands, HasIncompleteCommand: r.input != nil,
+	})
 }
 
 // skipInput replaces receiveCommands after the last command, so that later input hides no close from the writes that
@@ -180,7 +165,8 @@ func (r *receiver) parseCommands(data []byte) (offset int) {
 	for offset < len(data) && r.executor.canAcceptCommand() {
 		arguments, consumedBytes, err := parser.Parse(data[offset:], r.executor.getParserLimits())
 		switch {
-		case len(arguments) > 0 && r.mayHaveLateClock() && isPlainWriteCommand(arguments[0]):
+		case len(arguments) > 0 && r.tracker.HoldsWrite(&r.timing.Timing, r.reader.canAwaitClose) &&
+			isPlainWriteCommand(arguments[0]):
 			r.hasUnparsedCommands, r.isAwaitingClose = true, true
 			return offset
 		case len(arguments) > 0:
@@ -206,12 +192,6 @@ func (r *receiver) parseCommands(data []byte) (offset int) {
 	}
 	r.hasUnparsedCommands = offset < len(data)
 	return offset
-}
-
-// mayHaveLateClock reports whether a stall has kept the current input in the client's send buffer, and the client may
-// have closed before it arrived. Only that close would give its writes a clock that a newer write exceeds (R24).
-func (r *receiver) mayHaveLateClock() bool {
-	return r.timing.origin.followsStall && !r.timing.delayed.isActive && r.reader.mayPrecedeClose(r.timing.inputTime)
 }
 
 func isPlainWriteCommand(name []byte) bool {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -104,7 +105,8 @@ func (s *Server) appendError(buffer []byte, account *userAccount, err error, isO
 		}
 	case errors.Is(err, register.ErrUnknownOutcome):
 		code, suffix = "UNAVAILABLE ", " (this concerns the write that preceded this read)"
-	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed), errors.Is(err, errAbandoned):
+	case errors.Is(err, register.ErrUnavailable), errors.Is(err, register.ErrClosed),
+		errors.Is(err, delayed.ErrAbandoned):
 		code = "UNAVAILABLE "
 	case errors.Is(err, register.ErrOverloaded):
 		code = "OVERLOADED "

@@ -207,7 +207,7 @@ func (r *responder) prepareIncompleteReply() (shouldEncode bool) {
 	case holdsResults:
 		r.notifier.notify(eventProgress) // The read is resumed when the earlier results have been released.
 		return true
-	case !r.clock.waitForMemory(&r.waitStartTime, awaited.batch.inputTime):
+	case !r.clock.waitForMemory(&r.waitStartTime, awaited.batch.stamp.InputTime):
 		r.failRead(awaited, r.server.budgets.results.newError())
 	}
 	return due.isStarted

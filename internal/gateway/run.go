@@ -55,7 +55,7 @@ func planRun(first *access) (planned run, kind coordinator.Kind, source *access,
 			(first.kind == coordinator.KindGet && last.next.kind == coordinator.KindExists)) {
 			last = last.next
 		}
-		return run{first: first, last: last}, first.kind, first, last.batch.invocationTime
+		return run{first: first, last: last}, first.kind, first, last.batch.stamp.InvocationTime
 	}
 }
 
@@ -79,7 +79,7 @@ func planPutRun(first *access) (planned run, kind coordinator.Kind, stored *acce
 		}
 	}
 	// After a Delete and a Create, stored is the Delete, whose arguments are those of an empty value.
-	return planned, coordinator.KindPut, stored, stored.batch.invocationTime
+	return planned, coordinator.KindPut, stored, stored.batch.stamp.InvocationTime
 }
 
 // takeWhile returns the first access of r, and those after it up to the first for which isIncluded is false.
@@ -100,7 +100,7 @@ func (a *access) determinesResult(later *access) bool {
 	switch {
 	case later.kind == coordinator.KindPut:
 		return true
-	case a.isOverdue(later.batch.invocationTime):
+	case a.isOverdue(later.batch.stamp.InvocationTime):
 		return false
 	case later.kind == coordinator.KindGet:
 		return len(a.value) <= maxSmallValueBytes || later.batch == a.batch
@@ -152,7 +152,7 @@ func (r run) setReplacedDeadlines() {
 			continue
 		}
 		for read := replaced.next; read != current; read = read.next {
-			read.expiry = replaced.expiry.CountFrom(replaced.batch.invocationTime)
+			read.expiry = replaced.expiry.CountFrom(replaced.batch.stamp.InvocationTime)
 		}
 		replaced = current
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -18,8 +19,8 @@ type scheduler struct {
 
 	calls callSet
 	names *nameTable // names is nil unless accesses of several batches have overlapped.
-	// deferredWrites is in the order of the start times.
-	deferredWrites []deferredWrite
+
+	deferredWrites delayed.WaitQueue[deferredWrite]
 }
 
 // scheduleBatch queues the accesses of added, and starts those whose names have no earlier unfinished access.
@@ -105,7 +106,7 @@ func (s *scheduler) discardResults() (isIdle bool) {
 // releaseMemory requires that all calls have ended.
 func (s *scheduler) releaseMemory() {
 	s.results.releaseMemory()
-	s.names, s.deferredWrites = nil, nil
+	s.names, s.deferredWrites = nil, delayed.WaitQueue[deferredWrite]{}
 }
 
 func (s *scheduler) finishCall(ended *call) {
@@ -115,7 +116,7 @@ func (s *scheduler) finishCall(ended *call) {
 		s.throttle.recordTimeout()
 	}
 	if ended.isWrite {
-		ended.recordStoredVersions()
+		ended.check.RecordResults(ended.Operations)
 	}
 	var resultCount, resultBytes int
 	for index, endedRun := range ended.runs {
@@ -138,10 +139,10 @@ func (s *scheduler) finishCall(ended *call) {
 			s.finishRun(endedRun, operation)
 		case ended.wasDeferred && errors.Is(operation.Err, coordinator.ErrAbandoned) &&
 			s.clock.now < ended.fullDeadline:
-			s.deferWrite(endedRun, operation, ended.fullDeadline)
+			s.deferWrite(ended, endedRun, operation)
 		case ended.wasAbandoned && errors.Is(operation.Err, register.ErrUnavailable) &&
 			s.clock.now < ended.fullDeadline:
-			s.finishAbandonedRun(endedRun)
+			s.finishAbandonedRun(endedRun, ended.check.GetRefusal())
 		case operation.Kind == coordinator.KindPut &&
 			(errors.Is(operation.Err, register.ErrNoSpace) || errors.Is(operation.Err, register.ErrInvalidArgument)):
 			s.finishRefusedRun(endedRun, operation, ended.callOptions)
@@ -156,13 +157,9 @@ func (s *scheduler) finishCall(ended *call) {
 
 // finishAbandonedRun handles a refusal by R24. It fails the leading writes, to which the same refusal applies, and lets
 // the other accesses run.
-func (s *scheduler) finishAbandonedRun(ended run) {
+func (s *scheduler) finishAbandonedRun(ended run, refusal error) {
 	isRefused := func(next *access) bool { return next.kind.IsOverwrite() && next.batch == ended.first.batch }
-	refused := coordinator.Operation{Err: errAbandoned}
-	if s.calls.server.pauses.pauseCount.Load() != ended.first.batch.arrival.pauseCount {
-		refused.Err = errDelayed
-	}
-	s.finishRun(ended.takeWhile(isRefused), &refused)
+	s.finishRun(ended.takeWhile(isRefused), &coordinator.Operation{Err: refusal})
 }
 
 // finishRefusedRun gives the accesses of a run the results that they would have had one by one (R7). Only leading Puts
@@ -179,7 +176,7 @@ func (s *scheduler) finishRefusedRun(ended run, operation *coordinator.Operation
 	}
 	if first := ended.first; !isRefused(first) {
 		open := s.calls.getOpenCall(first, options.fullDeadline)
-		open.addOperation(run{first: first, last: first}, first.kind, first, first.batch.invocationTime)
+		open.addOperation(run{first: first, last: first}, first.kind, first, first.batch.stamp.InvocationTime)
 		return
 	}
 	s.finishRun(ended.takeWhile(isRefused), operation)

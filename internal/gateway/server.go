@@ -22,10 +22,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/pubsub"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 	"github.com/korimo/quoreg/internal/network/reactor"
+	"github.com/korimo/quoreg/internal/platform"
 )
 
 // Defaults for the zero fields of Config.
@@ -94,8 +96,7 @@ type Server struct {
 	accounts        accountTable
 	dispatcher      *dispatcher
 	hub             *pubsub.Hub
-	pauses          pauseDetector
-	versions        versionCache
+	monitor         *delayed.Monitor
 	stopHeartbeat   context.CancelFunc
 	backgroundTasks sync.WaitGroup
 	acceptTask      sync.WaitGroup
@@ -114,10 +115,13 @@ type Server struct {
 
 // Serve accepts connections on listener in the background until Shutdown.
 func Serve(listener *net.TCPListener, config Config) (*Server, error) {
-	return serveWithPauseTime(listener, config, maxWriteDelay)
+	return serveWithClock(listener, config, platform.System{}, delayed.MaxWriteDelay)
 }
 
-func serveWithPauseTime(listener *net.TCPListener, config Config, minPauseTime time.Duration) (*Server, error) {
+// serveWithClock is Serve with the arguments of delayed.NewMonitor.
+func serveWithClock(
+	listener *net.TCPListener, config Config, clock delayed.Clock, minPauseTime time.Duration,
+) (*Server, error) {
 	if err := rawsocket.EnableArrivalTimes(listener); err != nil {
 		return nil, fmt.Errorf("enable receive timestamps on %v: %w", listener.Addr(), err)
 	}
@@ -145,7 +149,7 @@ func serveWithPauseTime(listener *net.TCPListener, config Config, minPauseTime t
 		budgets:         newBudgets(config.MaxOutputBytes),
 		throttledTokens: tokenBucket{period: config.Timeout, tokenCount: maxThrottledBurstBytes},
 		accounts:        accountTable{accounts: make(map[string]*userAccount)},
-		pauses:          pauseDetector{minPauseTime: minPauseTime},
+		monitor:         delayed.NewMonitor(clock, config.Timeout, minPauseTime),
 		dispatcher:      dispatcher,
 		hub:             pubsub.NewHub(config.Backend),
 		stopHeartbeat:   stopHeartbeat,
@@ -154,7 +158,7 @@ func serveWithPauseTime(listener *net.TCPListener, config Config, minPauseTime t
 	server.configureCommands(&config)
 	server.backgroundTasks.Go(dispatcher.runIterations)
 	server.backgroundTasks.Go(func() {
-		server.pauses.runHeartbeat(heartbeatCtx, config.Timeout, dispatcher.requestPoll, server.handlePause)
+		server.monitor.RunHeartbeat(heartbeatCtx, dispatcher.requestPoll, server.handlePause)
 	})
 	server.acceptTask.Go(server.acceptConnections)
 	return server, nil

@@ -4,16 +4,18 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 )
 
-// readSegmentCounters returns zeros if the TCP socket is closed.
-func readSegmentCounters(descriptor int) segmentCounters {
-	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+// ReadSegmentCounters returns zeros if the socket is closed.
+func (s *clientSocket) ReadSegmentCounters() delayed.SegmentCounters {
+	info, err := unix.GetsockoptTCPConnectionInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	if err != nil {
-		return segmentCounters{}
+		return delayed.SegmentCounters{}
 	}
-	return segmentCounters{
-		receivedBytes: info.Rxbytes, sendMSS: uint64(info.Maxseg),
-		roundTrip: time.Duration(info.Srtt) * time.Millisecond,
+	return delayed.SegmentCounters{
+		ReceivedBytes: info.Rxbytes, SendMSS: uint64(info.Maxseg),
+		RoundTrip: time.Duration(info.Srtt) * time.Millisecond,
 	}
 }

@@ -2,33 +2,29 @@ package gateway
 
 import (
 	"errors"
-	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
-	"github.com/korimo/quoreg/internal/platform"
 )
 
 // inputSegment is at most chunkBytes of consecutive input.
 type inputSegment struct {
-	data     []byte
-	arrival  arrivalInterval
-	origin   inputOrigin
-	readTime time.Duration // readTime is the turn that read the first byte.
+	data   []byte
+	timing delayed.Timing
 }
 
-func (s *inputSegment) canInclude(next inputSegment) bool {
-	return len(s.data)+len(next.data) <= chunkBytes && s.origin == next.origin
+// tryExtendTiming prepares s for the data of next, or returns false if that needs its own segment.
+func (s *inputSegment) tryExtendTiming(next *inputSegment) bool {
+	return len(s.data)+len(next.data) <= chunkBytes && s.timing.TryExtend(&next.timing)
 }
 
-// socketReader reads the input of one connection, and bounds the time at which the client sent it (R24).
+// socketReader reads the input of one connection, and reports each read to the socket's delayed.Tracker.
 //
-// A FIN cannot overtake unsent data, so flow control would hide that the client has closed. The reader therefore
-// empties the socket in every turn, and queues what the parser cannot take yet. A sender that was blocked until that
-// turn catches up in a flowControlPeriod. If the queue cannot grow, a backlog begins: until the sender has caught up,
-// all input may be as old as the backlog, and may precede a close.
+// A FIN cannot overtake unsent data, so flow control would hide that the client has closed (R24). The reader therefore
+// empties the socket in every turn, and queues what the parser cannot take yet. If that queue cannot grow, the reader
+// starts a backlog, during which the tracker assumes that the client may have closed.
 type socketReader struct {
 	budget *budget // budget is the input budget.
-	clock  *turnClock
 	socket *clientSocket
 	slice  *bulkSlice
 
@@ -36,19 +32,7 @@ type socketReader struct {
 	isEOF       bool // isEOF is true once a read has returned the end of the input or an error.
 	isStopped   bool // isStopped is true if further input is discarded.
 	segments    []inputSegment
-	queuedBytes int    // queuedBytes is the usage of budget, which is the capacity of the segments.
-	emptyTime   uint64 // emptyTime is the last time at which the socket is known to have had no input.
-	flowControl flowControlPeriod
-	// stallEndTime is the wall clock at the first late read of the last stall that may have blocked the sender.
-	stallEndTime uint64
-
-	// These fields are valid while socket.hasBacklog is true.
-	backlogStartTime uint64
-	backlogMeter     backlogMeter
-	// Input cannot have been sent before the input that precedes it by maxDelayedBytes arrived. checkpointTime is such
-	// an arrival, and checkpointBytes have been read since.
-	checkpointTime  uint64
-	checkpointBytes int
+	queuedBytes int // queuedBytes is the usage of budget, which is the capacity of the segments.
 }
 
 // applyEvents takes the results of notifier.beginTurn.
@@ -57,15 +41,15 @@ func (r *socketReader) applyEvents(events eventSet, emptyTime uint64) {
 		r.socket.stream.MarkUrgentData()
 	}
 	if events&eventPeerClosed != 0 {
-		r.socket.isPeerClosed.Store(true)
+		r.socket.tracker.RecordClose()
 	}
 	if emptyTime != 0 && !r.isReadable {
-		r.emptyTime = max(r.emptyTime, emptyTime)
+		r.socket.tracker.RecordEmptySocket(emptyTime)
 		events |= eventReadable
 	}
-	if (events&(eventReadable|eventPeerClosed) != 0 || r.socket.hasBacklog.Load()) && !r.isEOF {
+	if (events&(eventReadable|eventPeerClosed) != 0 || r.socket.tracker.IsCatchingUp()) && !r.isEOF {
 		r.isReadable = true
-		r.socket.stream.MarkReadable(r.socket.isPeerClosed.Load())
+		r.socket.stream.MarkReadable(r.socket.tracker.IsClosed())
 	}
 }
 
@@ -75,27 +59,14 @@ func (r *socketReader) hasInput() bool { return len(r.segments) > 0 || (r.isRead
 // hasEnded reports whether takeSegment will never return data again.
 func (r *socketReader) hasEnded() bool { return len(r.segments) == 0 && (r.isEOF || r.isStopped) }
 
-// isAwaitingOtherWrites reports whether the first queued segment may have arrived after the client's close, and so
-// recently that a write which began between the two may still be in flight, where no query finds it.
-func (r *socketReader) isAwaitingOtherWrites() bool {
-	if len(r.segments) == 0 || !r.segments[0].origin.isBehindBacklog || r.isStopped {
-		return false
-	}
-	readTime := r.segments[0].readTime
-	return r.mayPrecedeClose(readTime) ||
-		(r.socket.isPeerClosed.Load() && r.clock.now-readTime < min(r.clock.timeout, maxInFlightTime))
+// isHeld reports whether the tracker keeps the first queued segment from the parser.
+func (r *socketReader) isHeld() bool {
+	return len(r.segments) > 0 && !r.isStopped && r.socket.tracker.HoldsInput(&r.segments[0].timing, r.canAwaitClose)
 }
 
-func (r *socketReader) hasRecentStall() bool {
-	return r.clock.now < time.Duration(r.socket.stallDeferralEndTime.Load())
-}
-
-// mayPrecedeClose reports whether a close that preceded the arrival of some input may still be crossing the link.
-// readTime is the turn that read that input.
-func (r *socketReader) mayPrecedeClose(readTime time.Duration) bool {
-	return !r.isStopped && !r.socket.isPeerClosed.Load() &&
-		r.queuedBytes <= basicReadAheadBytes && r.canExtendQueue(0) &&
-		r.clock.now < min(r.socket.saturation.getEndTime(), readTime+r.clock.timeout/2)
+// canAwaitClose reports whether r can queue the input that may precede a close.
+func (r *socketReader) canAwaitClose() bool {
+	return !r.isStopped && r.queuedBytes <= basicReadAheadBytes && r.canExtendQueue(0)
 }
 
 // takeSegment requires hasInput. It returns the first queued segment, or reads into buffer if there is none.
@@ -123,7 +94,7 @@ func (r *socketReader) readAhead(parsableBytes int) (needsTurn bool) {
 	defer chunkPool.put(chunk)
 	for totalBytes := 0; r.isReadable; {
 		if !r.isStopped && !r.canExtendQueue(parsableBytes) {
-			r.startBacklog()
+			r.socket.tracker.StartBacklog(r.socket.stream.GetArrivalTime())
 			return false
 		} else if totalBytes >= basicReadAheadBytes {
 			return true
@@ -151,23 +122,21 @@ func (r *socketReader) canExtendQueue(parsableBytes int) bool {
 
 // queueCopy extends the last segment if added fits, so that many small reads become one batch.
 func (r *socketReader) queueCopy(added inputSegment) {
-	if len(r.segments) == 0 || !r.segments[len(r.segments)-1].canInclude(added) {
-		r.segments = append(r.segments,
-			inputSegment{arrival: added.arrival, origin: added.origin, readTime: added.readTime})
+	if len(r.segments) == 0 || !r.segments[len(r.segments)-1].tryExtendTiming(&added) {
+		r.segments = append(r.segments, inputSegment{timing: added.timing})
 	}
 	last := &r.segments[len(r.segments)-1]
 	previousBytes := cap(last.data)
 	last.data = append(last.data, added.data...)
-	last.arrival.extendTo(added.arrival)
 	r.addUsage(cap(last.data) - previousBytes)
 }
 
 func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	// The kernel reports the arrival of the last byte of a read, which may have been sent after the read began.
-	byteCount, err := r.socket.stream.Read(buffer[:min(len(buffer), minReceiveWindowBytes)])
-	if byteCount == minReceiveWindowBytes {
+	byteCount, err := r.socket.stream.Read(buffer[:min(len(buffer), delayed.MinReceiveWindowBytes)])
+	if byteCount == delayed.MinReceiveWindowBytes {
 		r.slice.isUsed.Store(true)
-		r.recordFullWindow()
+		r.socket.tracker.RecordFullWindow(r.socket.stream.GetArrivalTime())
 		if err == nil {
 			byteCount, err = r.readRemainder(buffer, byteCount)
 		}
@@ -175,20 +144,11 @@ func (r *socketReader) readSocket(buffer []byte) inputSegment {
 	isDrained := errors.Is(err, rawsocket.ErrDrained)
 	r.isReadable, r.isEOF = err == nil, err != nil && !isDrained
 	if r.isEOF {
-		r.socket.isPeerClosed.Store(true)
+		r.socket.tracker.RecordClose()
 	}
-	segment := inputSegment{data: buffer[:byteCount], readTime: r.clock.now}
-	if r.socket.saturation.needsSample(byteCount) {
-		r.sampleSaturation(segment.data)
-	}
-	if byteCount > 0 {
-		segment.arrival, segment.origin = r.recordArrival(byteCount, isDrained)
-	}
-	if r.socket.hasBacklog.Load() {
-		r.backlogMeter.recordRead(byteCount, isDrained, r.clock.now)
-		r.socket.hasBacklog.Store(!r.backlogMeter.hasCaughtUp(getRoundTrip(r.socket.descriptor)))
-	}
-	return segment
+	data := buffer[:byteCount]
+	timing := r.socket.tracker.RecordRead(data, r.socket.stream.GetArrivalTime(), isDrained)
+	return inputSegment{data: data, timing: timing}
 }
 
 // readRemainder continues a read of byteCount bytes. A short read may have unblocked the sender, so it tries once more.
@@ -198,85 +158,9 @@ func (r *socketReader) readRemainder(buffer []byte, byteCount int) (totalBytes i
 	if !errors.Is(err, rawsocket.ErrDrained) {
 		return byteCount, err
 	}
-	r.socket.stream.MarkReadable(r.socket.isPeerClosed.Load())
+	r.socket.stream.MarkReadable(r.socket.tracker.IsClosed())
 	addedBytes, err = r.socket.stream.Read(buffer[byteCount:])
 	return byteCount + addedBytes, err
-}
-
-// sampleSaturation follows a read of data. If input kept arriving during a stall, its timestamp is recent,
-// so only emptyTime shows that stall. An idle dispatcher leaves that up to heartbeatInterval behind.
-func (r *socketReader) sampleSaturation(data []byte) {
-	coversStall := len(data) > 0 && readWallClock() > r.emptyTime+toMicroseconds(heartbeatInterval+minStallTime)
-	r.socket.saturation.recordSample(readSegmentCounters(r.socket.descriptor), data, coversStall, r.clock)
-	if coversStall {
-		r.socket.extendStallDeferral(r.clock.now + 1) // The input of this turn is late.
-	}
-}
-
-// recordFullWindow follows a read of minReceiveWindowBytes, behind which the sender may have been blocked.
-func (r *socketReader) recordFullWindow() {
-	readTime, arrivalTime := readWallClock(), r.socket.stream.GetArrivalTime()
-	r.emptyTime = min(r.emptyTime, arrivalTime) // The wall clock may have been set back.
-	delay := time.Duration(readTime-min(arrivalTime, readTime)) * time.Microsecond
-	r.flowControl.recordFullWindow(arrivalInterval{earliestTime: r.emptyTime, latestTime: arrivalTime}, delay, r.clock)
-	if delay <= minDeferralTime || r.socket.hasBacklog.Load() {
-		return
-	}
-	endTime := platform.System{}.Now() + min(delay, r.clock.getMaxDeferralTime())
-	r.socket.deferralEndTime.Store(max(r.socket.deferralEndTime.Load(), int64(endTime)))
-	if delay > minStallTime {
-		if !r.hasRecentStall() {
-			r.stallEndTime = readTime
-		}
-		r.socket.extendStallDeferral(endTime)
-	}
-	if delay > r.clock.getMaxReadDelay() {
-		r.startBacklog() // The sender may need longer to catch up than its writes can wait.
-	}
-}
-
-// recordArrival follows a read of byteCount bytes, and returns their bounds.
-func (r *socketReader) recordArrival(byteCount int, isDrained bool) (arrival arrivalInterval, origin inputOrigin) {
-	arrivalTime := r.socket.stream.GetArrivalTime()
-	r.emptyTime = min(r.emptyTime, arrivalTime) // The wall clock may have been set back.
-	arrival = arrivalInterval{earliestTime: r.emptyTime, latestTime: arrivalTime}
-	switch {
-	case r.socket.hasBacklog.Load():
-		r.advanceBacklog(byteCount, arrivalTime)
-		arrival.earliestTime, origin.isBehindBacklog = min(r.backlogStartTime, arrivalTime), true
-	case r.flowControl.includesTime(arrivalTime):
-		arrival.earliestTime = min(r.flowControl.start.earliestTime, r.emptyTime)
-		if r.flowControl.start.latestTime < arrivalTime {
-			origin = inputOrigin{blockedTime: r.flowControl.start.latestTime, isOverdue: r.flowControl.isOverdue}
-			origin.followsStall = r.hasRecentStall() && r.stallEndTime != 0 && arrivalTime > r.stallEndTime
-		}
-	}
-	if isDrained {
-		r.emptyTime = arrivalTime
-	}
-	return arrival, origin
-}
-
-// startBacklog records that the sender may be blocked. If it already was, the wait for its input starts again.
-func (r *socketReader) startBacklog() {
-	if !r.socket.hasBacklog.Swap(true) {
-		r.backlogStartTime = r.emptyTime
-		if r.flowControl.includesTime(r.socket.stream.GetArrivalTime()) {
-			r.backlogStartTime = min(r.emptyTime, r.flowControl.start.earliestTime)
-		}
-		r.checkpointTime, r.checkpointBytes = r.socket.stream.GetArrivalTime(), 0
-	}
-	r.backlogMeter = newBacklogMeter()
-}
-
-// advanceBacklog moves the start of a backlog forward, so that a sender that never catches up is not refused a name
-// forever.
-func (r *socketReader) advanceBacklog(byteCount int, arrivalTime uint64) {
-	r.backlogStartTime = min(r.backlogStartTime, arrivalTime) // The wall clock may have been set back.
-	r.checkpointBytes += byteCount
-	if r.checkpointBytes > maxDelayedBytes {
-		r.backlogStartTime, r.checkpointTime, r.checkpointBytes = r.checkpointTime, arrivalTime, 0
-	}
 }
 
 func (r *socketReader) addUsage(deltaBytes int) {

@@ -30,8 +30,8 @@ type stageHistograms [stageCount]histogram.Histogram
 func (h *stageHistograms) recordBatch(answered *batch, now time.Duration) {
 	trace := &answered.trace
 	for stage, duration := range [stageCount]time.Duration{
-		stageInput:    answered.inputDelay,
-		stageBatching: answered.submitTime + trace.Queue - answered.readTime,
+		stageInput:    answered.stamp.InputDelay,
+		stageBatching: answered.submitTime + trace.Queue - answered.stamp.ParseTime,
 		stageQuery:    trace.Query,
 		stageStore:    trace.Store,
 		stageReply:    now - answered.submitTime - sumPhases(trace),

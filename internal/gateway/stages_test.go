@@ -9,7 +9,8 @@ import (
 
 func TestStagesAddUpToTheTimeInTheGateway(t *testing.T) {
 	const second = time.Second
-	answered := &batch{accesses: make([]access, 10), inputDelay: 1 * second, readTime: 100 * second}
+	answered := &batch{accesses: make([]access, 10)}
+	answered.stamp.InputDelay, answered.stamp.ParseTime = 1*second, 100*second
 	answered.submitTime = 102 * second
 	answered.trace = coordinator.Trace{Queue: 3 * second, Query: 6 * second, Store: 7 * second}
 	var histograms stageHistograms

@@ -198,5 +198,5 @@ func (r *responder) confirmSubscription(current *command) bool {
 		return true
 	}
 	// Later commands may be keeping the receiver from the end of the input, at which the subscription would end.
-	return r.session.subscriber.Confirm(r.socket.isPeerClosed.Load() || r.clock.stopTime != 0)
+	return r.session.subscriber.Confirm(r.socket.tracker.IsClosed() || r.clock.stopTime != 0)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -108,12 +109,12 @@ func TestF191IdleTimeUsesLittleOfAShortTimeout(t *testing.T) {
 	client := connectClient(t, startServer(t, Config{Backend: backend, Timeout: timeout}))
 	consecutiveCount := 0 // A busy machine can delay any heartbeat, so the test waits for a series of good samples.
 	waitUntil(t, "new commands are not taken for old ones", func() bool {
-		time.Sleep(heartbeatInterval + timeout/2)
+		time.Sleep(delayed.HeartbeatInterval + timeout/2)
 		sendTime := readWallClock()
 		client.SendBytes("SET a 1\n")
 		write := backend.expectCall(t, "put a 1")
 		consecutiveCount++
-		if sendTime > write.Operations[0].EarliestTimestamp+toMicroseconds(timeout/2) {
+		if sendTime > write.Operations[0].EarliestTimestamp+uint64(timeout.Microseconds()/2) {
 			consecutiveCount = 0
 		}
 		write.Operations[0].Err = nil

@@ -22,14 +22,6 @@ func (c *turnClock) computeDeadline() time.Duration {
 	return c.now + c.timeout
 }
 
-// getMaxDeferralTime returns the part of its timeout for which a write may wait for a close (R24).
-func (c *turnClock) getMaxDeferralTime() time.Duration { return c.timeout / 4 }
-
-// getMaxReadDelay returns the delay of a full receive window above which a backlog replaces the flowControlPeriod.
-func (c *turnClock) getMaxReadDelay() time.Duration {
-	return max(maxWriteDelay, c.getMaxDeferralTime())
-}
-
 // scheduleRetry gives the connection another turn within retryInterval.
 func (c *turnClock) scheduleRetry() { c.scheduleTurn(c.now + retryInterval) }
 
