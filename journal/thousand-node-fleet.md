@@ -9,3 +9,61 @@ Written before the runs. One machine carries a fifth of this load, and its five 
 3. Why did a rolling restart of ten machines raise the median read to 1 s (`fleet-packets.md`)?
 
 50 machines of nodes and 50 workers are the fewest whose tunnels carry the bytes.
+
+## The first run failed 6% of the operations
+
+The machines had 8 cores for 20 nodes, or 6 for two gateways and a generator, all on AMD EPYC hosts that stole 55 to 86 of the 700 cores. Opening a connection took
+3.9 ms at p50, and 24 to 35 at p99.
+
+```sh
+quoreg bench acceptance --nodes 1000 --gateways 100 --regions 2000 --records 20000000 --rate 10000000 --readers 24000 --writers 6000 \
+  --warmup 6s --duration 7s --fault-duration 8s --faults pause,kill,cut,roll
+```
+
+16 of the 50 workers dropped operations. I had blamed such failures on stolen cores before (`fleet-packets.md`), but five of these workers lost under a quarter of a core when
+the run began. The seconds of one showed the cause: its gateways used 0.7 cores instead of 1.0 and sent half of the bytes, while commands waited 465 ms for a lease.
+**The window of `gateway-fairness.md` was the limit.** It allows 1.25 times the latency without load, plus 3 ms. On these machines a healthy gateway has twice that latency, because its batches grow with
+the load. One slow second restricted the only user, the window settled below the offered load, and the backlog kept it restricted. A worker that lost half of its CPU time completed a sixth of its load.
+
+| Change | In the model of `fairshare`, whose latency rises with the load | On the fleet |
+|---|---|---|
+| None | 0.57 of the capacity | 41.8 million of 750 million failed |
+| A single user's small requests are never restricted | Over 0.9 | |
+| Plus: beside a second user, a backlog may regain its earlier throughput | A load of 0.70 gets 0.55 before, and all of it after | 24,000 failed, all in one pause on a worker that lost 3 of its 6 cores |
+| Instead: small requests may always have the latency of a standing queue | The same user's probes had a p99 of 51 ms instead of under 20. Rejected. | |
+
+The generator has one user, so only the first change acts on the fleet. `BenchmarkFairness` ran twice per build with four loads on a busy machine. The probes' write p99 was 9–10 ms before and 11–14 after beside one
+pipeline of `SET`s, 12–13 and 13–14 beside 16, 112–122 and 102–108 beside 8,000 single `GET`s, and 79–87 and 71–160 beside 4,000 `MGET`s.
+
+That also answers the third question, as far as two runs can: during `roll`, the read median was 16 ms and the p99 73.
+
+## Where the time goes
+
+These are from the steady phase of a later run with 55 stolen cores. The machines were 43% busy, so requests mostly wait: for a flush, for a tunnel, or for a stolen core.
+
+| p50 / p99, ms | Read | Write | Role | Cores: user, kernel |
+|---|---|---|---|---|
+| Input and reply | 0.8 / 8 | 0.7 / 8 | Nodes | 23, 7 |
+| Waiting for the flush | 3.1 / 15 | 3.2 / 15 | Relays | 28, 22 |
+| Query, of which the network's floor is 3.9 / 25 | 5.9 / 20 | 8.0 / 25 | Gateways | 32, 18 |
+| Store, of which the commit is 2.5 / 15 | | 20 / 43 | Generators | 17, 16 |
+| In all | 12 / 36 | 35 / 78 | Tunnels | 56 in all |
+
+The limit is one round trip for a read and two and a commit for a write: 4 and 10 ms. The slowest workers were those with the most stolen time: 5 / 19 ms at the median with none, and 60 / 215 with 3 cores.
+A pipeline of writes needs most of the ten host sets, so in a pause it twice waits for the slowest of about 30 machines.
+
+The largest items that the product controls are the waits that save packets. ebd10e8 has switches for them. Each row is one run.
+
+| | Packets/s from a worker | Network p50 | Reads | Writes | Writes in the pause | Stolen |
+|---|---|---|---|---|---|---|
+| **Unchanged** | 14,600 | 3.9 | 12 / 36 | 35 / 78 | 75 / 196 | 55 |
+| No held replies | 14,700 | 5.0 | 14 / 44 | 36 / 78 | 142 / 2,100 | 69 |
+| A third of the wait for a queue | 16,800 | 5.2 | 13 / 65 | 38 / 160 | 77 / 630 | 60 |
+| Both | 17,600 | 6.3 | 15 / 51 | 40 / 96 | 89 / 285 | 63 |
+
+What a request saves before the flush, it loses in the tunnel, so nothing changed.
+
+## A question for 200 machines
+
+Written before the runs. The runs of `fleet-packets.md` on 200 one-core machines had that window too, and never measured what a request for 20 names takes there without load. Does the corrected gateway
+fail an operation in a pause, with and without hash tags? How far are its medians from that floor? Only that shape has a tunnel with 200 peers.
