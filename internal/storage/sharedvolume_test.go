@@ -10,16 +10,23 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
+// appendSharingNode starts a store on the volume of the first of nodes.
+func appendSharingNode(t *testing.T, nodes []*harness, volumeBytes int64) []*harness {
+	index := len(nodes)
+	h := newVirtualClockHarness(t, uint64(index))
+	nodes = append(nodes, h)
+	h.disk, h.options.Directory, h.options.MaxSegmentBytes = nodes[0].disk, fmt.Sprint("/", index), 0
+	h.disk.SetCapacity(volumeBytes)
+	h.restartStore()
+	return nodes
+}
+
 func TestF99StoresOnOneVolumeSustainLargeOverwritesAtTheirLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const volumeBytes, nodeCount, overwriteCount = 128 << 20, 5, 30
 		var nodes []*harness
-		for index := range nodeCount {
-			h := newVirtualClockHarness(t, uint64(index))
-			nodes = append(nodes, h)
-			h.disk, h.options.Directory, h.options.MaxSegmentBytes = nodes[0].disk, fmt.Sprint("/", index), 0
-			h.disk.SetCapacity(volumeBytes)
-			h.restartStore()
+		for range nodeCount {
+			nodes = appendSharingNode(t, nodes, volumeBytes)
 		}
 		commitAtEveryNode := func(number int, flags register.Flags, valueBytes int) {
 			var commits sync.WaitGroup
@@ -70,11 +77,8 @@ func checkReservedValueOnSharedVolume(t *testing.T, freeBytes int64) {
 		const volumeBytes, nodeCount, nameCount, valueBytes = 32 << 20, 5, 130, 700_000
 		var nodes []*harness
 		for index := range nodeCount {
-			h := newVirtualClockHarness(t, uint64(index))
-			nodes = append(nodes, h)
-			h.disk, h.options.Directory, h.options.MaxSegmentBytes = nodes[0].disk, fmt.Sprint("/", index), 0
-			h.disk.SetCapacity(volumeBytes)
-			h.restartStore()
+			nodes = appendSharingNode(t, nodes, volumeBytes)
+			h := nodes[index]
 			for number := range nameCount {
 				h.requireSuccess(h.commitWithTimeout(h.makeRecord(formatName(number), 0, smallValueBytes)))
 			}

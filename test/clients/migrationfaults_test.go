@@ -21,14 +21,24 @@ func (m *migration) runRedisCommand(server *redis.Client, command ...any) {
 	testkit.RequireNoError(m.t, server.Do(m.t.Context(), command...).Err())
 }
 
-// startFailoverProxy returns the URL of a proxy. It closes each connection to primary after 20 kB of replies, and from
-// then on connects to replica.
-func (m *migration) startFailoverProxy(primary, replica *redis.Client) string {
+// startProxy returns the URL of a listener that passes each connection to forwardConnection.
+func (m *migration) startProxy(forwardConnection func(client net.Conn)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(m.t, err)
 	m.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go forwardConnection(client)
+		}
+	}()
+	return "redis://default:" + password + "@" + listener.Addr().String()
+}
+
+// startFailoverProxy returns the URL of a proxy. It closes each connection to primary after 20 kB of replies, and from
+// then on connects to replica.
+func (m *migration) startFailoverProxy(primary, replica *redis.Client) string {
 	var hasFailedOver atomic.Bool
-	forwardConnection := func(client net.Conn) {
+	return m.startProxy(func(client net.Conn) {
 		defer client.Close()
 		address, maxReplyBytes := primary.Options().Addr, int64(20_000)
 		if hasFailedOver.Load() {
@@ -45,13 +55,7 @@ func (m *migration) startFailoverProxy(primary, replica *redis.Client) string {
 		if _, err := io.CopyN(client, server, maxReplyBytes); err == nil {
 			hasFailedOver.Store(true)
 		}
-	}
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go forwardConnection(client)
-		}
-	}()
-	return "redis://default:" + password + "@" + listener.Addr().String()
+	})
 }
 
 func TestF46ImportFailsAtAFailover(t *testing.T) {

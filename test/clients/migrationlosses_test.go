@@ -32,10 +32,7 @@ func (w observingWriter) Write(data []byte) (int, error) {
 
 // startObservingProxy returns the URL of a proxy that calls observe before it forwards input to server.
 func (m *migration) startObservingProxy(server *redis.Client, observe func(input []byte)) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testkit.RequireNoError(m.t, err)
-	m.t.Cleanup(func() { listener.Close() })
-	forwardConnection := func(client net.Conn) {
+	return m.startProxy(func(client net.Conn) {
 		defer client.Close()
 		upstream, err := net.Dial("tcp", server.Options().Addr)
 		if err != nil {
@@ -46,13 +43,7 @@ func (m *migration) startObservingProxy(server *redis.Client, observe func(input
 			_, _ = io.Copy(observingWriter{upstream, observe}, client)
 		}()
 		_, _ = io.Copy(client, upstream)
-	}
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go forwardConnection(client)
-		}
-	}()
-	return "redis://default:" + password + "@" + listener.Addr().String()
+	})
 }
 
 // injectCommands returns a URL of server, which executes injected before the first call of command through that URL.

@@ -108,11 +108,9 @@ func TestF77WriteBehindBacklogOutranksOlderWrite(t *testing.T) {
 	client.ExpectReplies(resp.OK, ":0\r\n")
 }
 
-func TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate(t *testing.T) {
-	gateway := startGateway(t)
-	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
-	replyCount := delayCommands(delayed, 500*time.Millisecond) + 1
-	delayed.SendBytes(paddingCommand + "DEL a\n")
+// expectCreateToSurviveDelete half-closes delayed, whose DEL of "a" follows replyCount replies, and creates that name.
+func expectCreateToSurviveDelete(t *testing.T, delayed, other *resptest.Client, replyCount int) {
+	t.Helper()
 	closeOutput(t, delayed)
 	other.RunCommand("QUOREG.CREATE", "a")
 	discardReplies(delayed, replyCount)
@@ -121,18 +119,21 @@ func TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate(t *testing.T) {
 	}
 }
 
+func TestF77QueuedDeleteOfClosedConnectionDoesNotUndoCreate(t *testing.T) {
+	gateway := startGateway(t)
+	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
+	replyCount := delayCommands(delayed, 500*time.Millisecond) + 1
+	delayed.SendBytes(paddingCommand + "DEL a\n")
+	expectCreateToSurviveDelete(t, delayed, other, replyCount)
+}
+
 func TestF77DeleteDoesNotUndoCreateAlthoughBacklogHidesFIN(t *testing.T) {
 	gateway := startGateway(t)
 	delayed, other := resptest.Dial(t, gateway.Address), resptest.Dial(t, gateway.Address)
 	replyCount := delayCommands(delayed, time.Second)
 	delayed.SendBytes("DEL a\nDBSIZE\n")
 	fillSendBuffer(t, delayed)
-	closeOutput(t, delayed)
-	other.RunCommand("QUOREG.CREATE", "a")
-	discardReplies(delayed, replyCount)
-	if reply, actual := delayed.ReadReply(), other.RunCommand("EXISTS", "a"); actual != ":1\r\n" {
-		t.Errorf("EXISTS after the reply %q = %q, expected 1", reply, actual)
-	}
+	expectCreateToSurviveDelete(t, delayed, other, replyCount)
 }
 
 // expectWriteInFlightToWin stands for a write that began at timestamp, and reaches the nodes only now.

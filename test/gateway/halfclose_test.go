@@ -34,10 +34,5 @@ func TestF182QueuedDeleteOfClosedConnectionDoesNotUndoCreateOfExistingName(t *te
 	delayed := resptest.Dial(t, gateway.Address)
 	replyCount := delayCommands(delayed, 500*time.Millisecond) + 1
 	delayed.SendBytes(paddingCommand + "DEL a\n")
-	closeOutput(t, delayed)
-	other.RunCommand("QUOREG.CREATE", "a")
-	discardReplies(delayed, replyCount)
-	if reply, actual := delayed.ReadReply(), other.RunCommand("EXISTS", "a"); actual != ":1\r\n" {
-		t.Errorf("EXISTS after the reply %q = %q, expected 1", reply, actual)
-	}
+	expectCreateToSurviveDelete(t, delayed, other, replyCount)
 }

@@ -1,14 +1,9 @@
 package gateway
 
 import (
-	"errors"
-	"net"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/gateway/resp"
@@ -21,20 +16,10 @@ const slowLinkRate = 140_000 // The unit is bytes per second.
 // slowLinkPadding fits into a send buffer, and takes about 1.8 s at slowLinkRate.
 var slowLinkPadding = resptest.EncodeCommand("SELECT", strings.Repeat("x", 250<<10))
 
-// dialSlowLink connects with the segment size of Ethernet, and lets the kernel send bytesPerSecond.
+// dialSlowLink returns once the gateway has accepted the connection.
 func dialSlowLink(t *testing.T, address string, bytesPerSecond int) *resptest.Client {
 	t.Helper()
-	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		controlErr := raw.Control(func(descriptor uintptr) {
-			err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460),
-				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 1<<20),
-				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond))
-		})
-		return errors.Join(controlErr, err)
-	}}
-	conn, err := dialer.Dial("tcp", address)
-	testkit.RequireNoError(t, err)
-	client := resptest.NewClient(t, conn)
+	client := resptest.DialSlowLink(t, address, bytesPerSecond)
 	client.RunCommand("PING")
 	return client
 }

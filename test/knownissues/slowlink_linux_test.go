@@ -3,16 +3,12 @@
 package knownissues_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/gateway/resp"
@@ -25,22 +21,6 @@ const slowLinkRate = 140_000 // The unit is bytes per second.
 // encodePadding returns a command that has about byteCount bytes and a short reply, and does not reach the nodes.
 func encodePadding(byteCount int) string {
 	return resptest.EncodeCommand("SELECT", strings.Repeat("x", byteCount))
-}
-
-// dialSlowLink connects with the segment size of Ethernet, and lets the kernel send bytesPerSecond.
-func dialSlowLink(t *testing.T, address string, bytesPerSecond int) *resptest.Client {
-	t.Helper()
-	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		controlErr := raw.Control(func(descriptor uintptr) {
-			err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460),
-				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 1<<20),
-				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond))
-		})
-		return errors.Join(controlErr, err)
-	}}
-	conn, err := dialer.Dial("tcp", address)
-	testkit.RequireNoError(t, err)
-	return resptest.NewClient(t, conn)
 }
 
 // expectNewerValue waits for the end of the abandoned connection, whose SET of name must not have replaced "new".
@@ -62,7 +42,7 @@ func closeOutput(t *testing.T, conn net.Conn) {
 func TestF159OpenConnectionOnSaturatedLinkOverwritesConcurrentWrite(t *testing.T) {
 	const countCommandCount = 4 // Each DBSIZE after the first delays the SET by 100 ms.
 	address := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1}).Gateways[0].Address
-	loader := dialSlowLink(t, address, slowLinkRate)
+	loader := resptest.DialSlowLink(t, address, slowLinkRate)
 	loader.SendBytes(strings.Repeat("DBSIZE\n", countCommandCount) + "SET a 1\n" + encodePadding(350<<10))
 	resptest.Dial(t, address).RunCommand("SET", "a", "2")
 	for range countCommandCount {
@@ -76,7 +56,7 @@ func TestF165WriteThatGatewayDelaysBrieflyReplacesNoNewerWrite(t *testing.T) {
 	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 2})
 	paused, other := cluster.Gateways[0], resptest.Dial(t, cluster.Gateways[1].Address)
 	for trial := 0; trial < trialCount && !t.Failed(); trial++ {
-		name, abandoned := fmt.Sprint(trial), dialSlowLink(t, paused.Address, slowLinkRate)
+		name, abandoned := fmt.Sprint(trial), resptest.DialSlowLink(t, paused.Address, slowLinkRate)
 		abandoned.RunCommand("GET", name)
 		startTime := time.Now()
 		testkit.RequireNoError(t, paused.Pause())
@@ -95,7 +75,7 @@ func TestF165WriteThatGatewayDelaysBrieflyReplacesNoNewerWrite(t *testing.T) {
 
 func TestF165WriteThatLinkDelaysReplacesNoNewerWrite(t *testing.T) {
 	address := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1}).Gateways[0].Address
-	abandoned, other := dialSlowLink(t, address, slowLinkRate), resptest.Dial(t, address)
+	abandoned, other := resptest.DialSlowLink(t, address, slowLinkRate), resptest.Dial(t, address)
 	abandoned.SendBytes(encodePadding(150<<10) + "SET a old\n")
 	closeOutput(t, abandoned.Conn)
 	other.RunCommand("SET", "a", "new")
@@ -183,7 +163,7 @@ func TestF182HalfClosingLoadOnSlowLinkSucceedsAfterShortStall(t *testing.T) {
 	cluster := localcluster.StartForTest(t, localcluster.Options{GatewayCount: 1})
 	stalled := cluster.Gateways[0]
 	resptest.Dial(t, stalled.Address).RunCommand("QUOREG.CREATE", "a")
-	loader := dialSlowLink(t, stalled.Address, 8<<20)
+	loader := resptest.DialSlowLink(t, stalled.Address, 8<<20)
 	loader.RunCommand("PING")
 	testkit.RequireNoError(t, stalled.Pause())
 	loader.SendBytes(encodePadding(250<<10) + "DEL a\n" + encodePadding(150<<10)) // The DEL is beyond the window.

@@ -13,14 +13,20 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
+// giveAddressToEmptyNode crashes member, and leads its address to a new node that advertises another one.
+func (s *schedule) giveAddressToEmptyNode(member *machine) (empty *machine) {
+	empty = s.addMachines(1)[0]
+	s.waitUntil("the empty node to start", func() bool { return empty.node != nil })
+	member.crash()
+	alias := empty.host.JoinNetwork(s.network)
+	alias.Address = member.address
+	alias.Listen(empty.node)
+	return empty
+}
+
 func TestF98EmptyNodeBehindAStaleAddressIsNotInvited(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
-		member, empty := s.groups[0][0], s.addMachines(1)[0]
-		s.waitUntil("the empty node to start", func() bool { return empty.node != nil })
-		member.crash()
-		alias := empty.host.JoinNetwork(s.network)
-		alias.Address = member.address
-		alias.Listen(empty.node)
+		empty := s.giveAddressToEmptyNode(s.groups[0][0])
 		s.RunFor(10 * time.Second)
 		if status := empty.node.Status(); status.State != wire.StateUninitialized || status.RefusalCount == 0 {
 			s.t.Errorf("state = %q after %d refusals, expected an uninitialized node that has refused heartbeats",

@@ -58,49 +58,43 @@ func TestF199FirstBurstAfterACongestionIsAdmitted(t *testing.T) {
 	}
 }
 
+// startLoadWithShortCalls starts a load of writes, and 5 s later adds calls that time out on a route of 600 ms.
+func (s *schedule) startLoadWithShortCalls(caller *client) *openLoad {
+	writes := []coordinator.Operation{{Kind: coordinator.KindPut, Name: "a"}, {Kind: coordinator.KindPut, Name: "b"}}
+	running := s.startOpenLoad([]*client{caller}, 50*time.Millisecond, writes)
+	s.RunFor(5 * time.Second)
+	var submitShortCall func()
+	submitShortCall = func() {
+		caller.coordinator.Submit(&coordinator.Call{
+			Operations: []coordinator.Operation{{Kind: coordinator.KindPut, Name: "c"}},
+			Deadline:   caller.Now() + 1100*time.Millisecond, Done: func() {},
+		})
+		s.Schedule(100*time.Millisecond, submitShortCall)
+	}
+	submitShortCall()
+	return running
+}
+
+func (s *schedule) expectLoadToSucceed(running *openLoad) {
+	if successCount, failureCount := s.measureLoad(running, 20*time.Second); failureCount > 0 || successCount < 350 {
+		s.t.Errorf("%d calls failed and %d succeeded, expected none and at least 350", failureCount, successCount)
+	}
+}
+
 func TestF201CallsThatAreTooShortForTheRouteRefuseNoOthers(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
 		caller := s.connectClient()
 		s.delayReplies(caller, 600*time.Millisecond)
-		writes := []coordinator.Operation{{Kind: coordinator.KindPut, Name: "a"}, {Kind: coordinator.KindPut, Name: "b"}}
-		running := s.startOpenLoad([]*client{caller}, 50*time.Millisecond, writes)
-		s.RunFor(5 * time.Second)
-		var submitShortCall func()
-		submitShortCall = func() {
-			caller.coordinator.Submit(&coordinator.Call{
-				Operations: []coordinator.Operation{{Kind: coordinator.KindPut, Name: "c"}},
-				Deadline:   caller.Now() + 1100*time.Millisecond, Done: func() {},
-			})
-			s.Schedule(100*time.Millisecond, submitShortCall)
-		}
-		submitShortCall()
-		if successCount, failureCount := s.measureLoad(running, 20*time.Second); failureCount > 0 || successCount < 350 {
-			s.t.Errorf("%d calls failed and %d succeeded, expected none and at least 350", failureCount, successCount)
-		}
+		s.expectLoadToSucceed(s.startLoadWithShortCalls(caller))
 	})
 }
 
 func TestF201CallsThatAreTooShortForALongerRouteRefuseNoOthers(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
 		caller := s.connectClient()
-		writes := []coordinator.Operation{
-			{Kind: coordinator.KindPut, Name: "a"}, {Kind: coordinator.KindPut, Name: "b"},
-		}
-		running := s.startOpenLoad([]*client{caller}, 50*time.Millisecond, writes)
-		s.RunFor(5 * time.Second)
-		var submitShortCall func()
-		submitShortCall = func() {
-			caller.coordinator.Submit(&coordinator.Call{
-				Operations: []coordinator.Operation{{Kind: coordinator.KindPut, Name: "c"}},
-				Deadline:   caller.Now() + 1100*time.Millisecond, Done: func() {},
-			})
-			s.Schedule(100*time.Millisecond, submitShortCall)
-		}
-		submitShortCall()
+		running := s.startLoadWithShortCalls(caller)
 		s.delayReplies(caller, 600*time.Millisecond)
 		s.RunFor(time.Minute)
-		if successCount, failureCount := s.measureLoad(running, 20*time.Second); failureCount > 0 || successCount < 350 {
-			s.t.Errorf("%d calls failed and %d succeeded, expected none and at least 350", failureCount, successCount)
-		}
+		s.expectLoadToSucceed(running)
 	})
 }

@@ -36,12 +36,8 @@ func TestF197StatusListsTheCopyOfARunningMember(t *testing.T) {
 
 func TestF197StatusExplainsAnEmptyMemberThatAdvertisesAnotherAddress(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
-		member, empty := s.groups[0][0], s.addMachines(1)[0]
-		s.waitUntil("the empty node to start", func() bool { return empty.node != nil })
-		member.crash()
-		alias := empty.host.JoinNetwork(s.network)
-		alias.Address = member.address
-		alias.Listen(empty.node)
+		member := s.groups[0][0]
+		empty := s.giveAddressToEmptyNode(member)
 		if report := s.fetchNodeReport(member.address); !strings.Contains(report.Error, "advertises "+empty.address) {
 			s.t.Errorf("status reports %+v, expected an error that names %s", report, empty.address)
 		}
