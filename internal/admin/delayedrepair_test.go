@@ -101,7 +101,7 @@ func checkMoveToDrainingGroup(t *testing.T, stoppedCount int) {
 }
 
 // The command has seen the group unused. It has since received shards, and lost the disks of three members.
-func TestF43DelayedRepairErasesNoGroupThatHasLostData(t *testing.T) {
+func TestDelayedRepairErasesNoGroupThatHasLostData(t *testing.T) {
 	c, _ := startTestCluster(t, 1)
 	added, _ := c.addProbedGroup()
 	delayed := c.newClientWithTimeout(2 * time.Second)

@@ -33,7 +33,7 @@ func TestRebuildRefusesNodesOfOlderReleases(t *testing.T) {
 	}
 }
 
-func TestF153RebuildExpiresNoTimestamp(t *testing.T) {
+func TestRebuildExpiresNoTimestamp(t *testing.T) {
 	c, groups, options := startLostCluster(t)
 	c.requireSuccess(getError(c.newClient().RecoverGroups(t.Context(), options)))
 	status, err := c.newClient().fetchStatus(t.Context(), getAddresses(groups[0])[0])

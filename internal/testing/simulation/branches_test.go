@@ -118,7 +118,7 @@ func TestF80CycleOfOneBranchErasesNoValueOfTheOther(t *testing.T) {
 }
 
 // One member misses some steps, and returns during a cycle of the last owner. No disk is lost, so there is one branch.
-func TestF80MemberThatMissedMovesAndRebuildsBringsNoDeletedNameBack(t *testing.T) {
+func TestMemberThatMissedMovesAndRebuildsBringsNoDeletedNameBack(t *testing.T) {
 	for name, steps := range map[string]struct{ seen, missed []branchStep }{
 		"the member has seen the rebuild": {seen: []branchStep{stepRecovery, 1}, missed: []branchStep{0, 2}},
 		"a second rebuild follows": {
@@ -148,7 +148,7 @@ func TestF80MemberThatMissedMovesAndRebuildsBringsNoDeletedNameBack(t *testing.T
 
 // One member misses two moves, and its whole group a cycle of the last owner. That owner then moves to new volumes, and
 // the shard at once moves back. The member may first learn only of an owner in between.
-func TestF216MoveAfterRecoveryBringsNoDeletedNameBack(t *testing.T) {
+func TestMoveAfterRecoveryBringsNoDeletedNameBack(t *testing.T) {
 	for name, learnsOutdatedOwner := range map[string]bool{"latest owner": false, "outdated owner": true} {
 		t.Run(name, func(t *testing.T) {
 			runOneSeed(t, 4, func(s *schedule) {

@@ -47,7 +47,7 @@ func isHostFrame(packet *network.Packet) bool {
 	return err == nil && !packet.IsReply && header.Kind.IsHostKind()
 }
 
-func TestF14CombinedAcknowledgementOfAWipedHostDoesNotCount(t *testing.T) {
+func TestCombinedAcknowledgementOfAWipedHostDoesNotCount(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(scheduleSeedCount) {
 		runHostSet(t, seed, 4, func(s *schedule, writer *client, names []string) {

@@ -55,7 +55,7 @@ func TestF79DisksThatMissedCycleKeepTheirValues(t *testing.T) {
 	})
 }
 
-func TestF79DisksThatMissedCycleKeepTheirValuesAfterGossip(t *testing.T) {
+func TestDisksThatMissedCycleKeepTheirValuesAfterGossip(t *testing.T) {
 	checkDisksThatMissedCycle(t, func(s *schedule, d *machine, _ *directory.Directory) {
 		s.waitUntil("D to learn of any sweep", func() bool { return d.snapshot.Directory.GetHighestSweep() > 0 })
 	})
@@ -406,7 +406,7 @@ func TestF196RolledBackDisksThatRestartBringNoDeletedNameBack(t *testing.T) {
 	})
 }
 
-func TestF154RecoveryAfterMissedRemovalNeedsNoNodeOfTheRemovedGroup(t *testing.T) {
+func TestRecoveryAfterMissedRemovalNeedsNoNodeOfTheRemovedGroup(t *testing.T) {
 	runSchedule(t, 2, func(s *schedule) {
 		a, b, c, d, e := s.getMembers()
 		s.runOperation(s.connectClient(), coordinator.KindPut, s.listNamesOfShard(0, 1)[0])

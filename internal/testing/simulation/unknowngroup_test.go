@@ -49,7 +49,7 @@ func TestF80RecoveryLearnsOfUnknownGroup(t *testing.T) {
 	})
 }
 
-func TestF80RecoveryNeedsThreeMembersOfEveryGroup(t *testing.T) {
+func TestRecoveryNeedsThreeMembersOfEveryGroup(t *testing.T) {
 	runSchedule(t, 2, func(s *schedule) {
 		a, b, c, d, e := s.getMembers()
 		applyToAll((*machine).crash, d, e)
@@ -193,7 +193,7 @@ func (s *unknownGroup) moveRepeatedly(moveCount int) (third []*machine) {
 }
 
 // Both sides write, and either may move the shard or run a cycle that marks only its own values.
-func TestF80NoWriteOfEitherSideIsLost(t *testing.T) {
+func TestRebuildWithAnUnknownGroupLosesNoWriteOfEitherSide(t *testing.T) {
 	cycleAfterMoves := func(moveCount int) func(*unknownGroup) {
 		return func(s *unknownGroup) { s.reclaimInIsolation(s.moveRepeatedly(moveCount), s.names[2]) }
 	}
@@ -267,7 +267,7 @@ func TestF80WritesSurviveRecoveryWithClocksBehindTheMove(t *testing.T) {
 }
 
 // Only A, B and C hold the value, and the sweep of the added group is above its mark.
-func TestF80ValueBelowTheSweepOfTheAddedGroupSurvivesFurtherFaults(t *testing.T) {
+func TestValueBelowTheSweepOfTheAddedGroupSurvivesFurtherFaults(t *testing.T) {
 	for name, fault := range map[string]func(a, b *machine){
 		"two holders stop":        func(a, b *machine) { applyToAll((*machine).crash, a, b) },
 		"two holders are paused":  func(a, b *machine) { applyToAll(outages["paused"].begin, a, b) },
@@ -291,7 +291,7 @@ func TestF80ValueBelowTheSweepOfTheAddedGroupSurvivesFurtherFaults(t *testing.T)
 }
 
 // The cycle of the added group has scanned only its own values, and ends after the partition.
-func TestF80DelayedSweepErasesNoValueOfTheSuccessor(t *testing.T) {
+func TestDelayedSweepErasesNoValueOfTheSuccessor(t *testing.T) {
 	runWithUnknownGroup(t, nil, func(s *unknownGroup) {
 		s.putInSuccessor(s.names[1])
 		s.scanInIsolation(s.added, s.names[2])()
@@ -304,7 +304,7 @@ func TestF80DelayedSweepErasesNoValueOfTheSuccessor(t *testing.T) {
 }
 
 // The removal of the added group is interrupted, and the recovered group moves the shard to a third one.
-func TestF80DrainingOwnerLosesNoWrite(t *testing.T) {
+func TestRebuildLosesNoWriteOfADrainingOwner(t *testing.T) {
 	interruptRemoval := func(s *unknownGroup) {
 		chunks := s.holdPackets(hasKind(wire.Move.Kind))
 		removal := s.startCommand(s.newGroupRemove(getGroupID(s.added)))
@@ -320,7 +320,7 @@ func TestF80DrainingOwnerLosesNoWrite(t *testing.T) {
 }
 
 // The added group holds the value, and never affects the successor.
-func TestF80NameThatTheSuccessorHasReclaimedStaysDeleted(t *testing.T) {
+func TestNameThatTheSuccessorHasReclaimedStaysDeleted(t *testing.T) {
 	runWithUnknownGroup(t, nil, func(s *unknownGroup) {
 		s.putInSuccessor(s.names[0])
 		s.reclaimInIsolation(s.recovered, s.names[0])
