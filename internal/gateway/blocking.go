@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/korimo/quoreg/internal/gateway/slowlog"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -118,7 +119,7 @@ func (t *blockingTask) computeReply(caller *session) ([]byte, error) {
 func (t *blockingTask) countListingBytes(server *Server) int64 {
 	switch t.spec.name {
 	case "slowlog":
-		return maxSlowLogEntries * listingBytesPerEntry
+		return slowlog.MaxEntryCount * listingBytesPerEntry
 	case "client":
 		return min(int64(server.countConnections())*listingBytesPerEntry, listingBudgetBytes)
 	default:

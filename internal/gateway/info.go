@@ -26,13 +26,13 @@ func handleInfo(caller *session, arguments []string) ([]byte, error) {
 		sections = append(sections, infoSection{"Commandstats", caller.server.formatCommandStats()})
 	}
 	if isNamed("keyspace") {
-		counts, err := caller.server.nameCounter.countNames()
+		counts, err := caller.server.nameCounter.CountNames()
 		if err != nil {
 			return nil, err
 		}
 		sections = append(sections, newKeyspaceSection(counts))
 	} else if includesDefault {
-		if counts, err := caller.server.nameCounter.getRecentCount(); err == nil {
+		if counts, err := caller.server.nameCounter.GetRecentCount(); err == nil {
 			sections = append(sections, newKeyspaceSection(counts))
 		}
 	}
@@ -41,6 +41,11 @@ func handleInfo(caller *session, arguments []string) ([]byte, error) {
 		texts = append(texts, "# "+section.title+"\n"+section.fields)
 	}
 	return encodeInfoText(caller.version, strings.Join(texts, "\n")), nil
+}
+
+func handleDBSize(caller *session, _ []string) ([]byte, error) {
+	counts, err := caller.server.nameCounter.CountNames()
+	return resp.AppendInteger(nil, int(counts.Total)), err
 }
 
 func encodeInfoText(version resp.Version, text string) []byte {

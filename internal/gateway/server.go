@@ -1,17 +1,9 @@
-// Package gateway serves the registers to Redis clients over RESP.
-//
-// A connection has no goroutine of its own. The dispatcher polls all sockets together and gives a turn to each
-// connection that has an event. In a turn, the receiver parses the bytes of one read, the executor turns the commands
-// into a batch, the scheduler submits its operations in order per name, and the responder writes the replies that are
-// ready. Buffers come from pools, and an idle connection holds none.
 package gateway
 
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"maps"
 	"net"
 	"slices"
@@ -23,70 +15,16 @@ import (
 
 	"github.com/korimo/quoreg/internal/gateway/acl"
 	"github.com/korimo/quoreg/internal/gateway/delayed"
+	"github.com/korimo/quoreg/internal/gateway/namecount"
 	"github.com/korimo/quoreg/internal/gateway/pubsub"
+	"github.com/korimo/quoreg/internal/gateway/slowlog"
 	"github.com/korimo/quoreg/internal/network/handshake"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
-	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
-// Defaults for the zero fields of Config.
-const (
-	DefaultTimeout            = 2 * time.Second
-	DefaultHandshakeTimeout   = 10 * time.Second
-	DefaultMaxConnectionCount = 50_000
-	DefaultMaxOutputBytes     = 64 << 20
-)
-
-// Config configures a Server. Only Backend is required.
-type Config struct {
-	Backend Backend
-	// Reactor, if not nil, has the sockets and the first loop of Backend. The dispatcher owns it unless it is saturated.
-	Reactor *reactor.Reactor
-	// ListenTime precedes the first connection of the listener (R24). The default is the time of Serve.
-	ListenTime time.Time
-	// TLS, if not nil, is required of every connection.
-	TLS *tls.Config
-	// Users holds the initial users. If it is nil, every client has all rights. See Server.SetUsers.
-	Users *acl.Users
-	// AdvertisedAddress is the HOST:PORT for cluster-mode clients. The default is the one that a client connected to.
-	AdvertisedAddress string
-	// SlowLogThreshold is the duration from which SLOWLOG lists a command.
-	SlowLogThreshold time.Duration
-	// Timeout limits a command, from the time at which the gateway reads it.
-	Timeout time.Duration
-	// HandshakeTimeout limits the TLS handshake and authentication together.
-	HandshakeTimeout time.Duration
-	// MaxConnectionCount is the number of open connections at which new ones are refused.
-	MaxConnectionCount int
-	// MaxOutputBytes is the size of unread replies above which a connection is closed.
-	MaxOutputBytes int
-	// Version is the release that INFO reports.
-	Version string
-	// Logger should limit the rate of each message, as logging.NewLogger does, because clients cause most records.
-	Logger *slog.Logger
-}
-
-// Stats is a snapshot of the counters of a Server. All but ConnectionCount and Subscriptions are cumulative.
-type Stats struct {
-	ConnectionCount            uint64
-	AcceptedConnectionCount    uint64
-	RefusedConnectionCount     uint64 // RefusedConnectionCount counts the refusals at Config.MaxConnectionCount.
-	CommandCount               uint64
-	ErrorReplyCount            uint64
-	FailedOperationCount       uint64 // FailedOperationCount counts final failures, and no attempt that is repeated.
-	ProtocolErrorCount         uint64
-	AuthenticationFailureCount uint64 // AuthenticationFailureCount counts wrong passwords and failed TLS handshakes.
-	PermissionRefusalCount     uint64 // PermissionRefusalCount counts the commands refused with NOPERM.
-	OutputLimitCount           uint64 // OutputLimitCount counts the connections closed at Config.MaxOutputBytes.
-	ReadStages, WriteStages    StageLatencies
-	Subscriptions              pubsub.Stats
-	Users                      map[string]UserStats // Users has the empty name for the connections that have not authenticated.
-}
-
 // Server accepts RESP connections.
 type Server struct {
-	commandState
 	config          Config
 	listener        *net.TCPListener
 	acceptQueue     *acceptQueue
@@ -104,13 +42,14 @@ type Server struct {
 	handshakes      handshake.Limiter
 	refusals        refusalLimiter
 
+	users       atomic.Pointer[acl.Users]
+	nameCounter *namecount.Counter
+	slowLog     slowlog.Log
+
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 
-	acceptedConnectionCount, refusedConnectionCount, commandCount, errorReplyCount atomic.Uint64
-	protocolErrorCount, authenticationFailureCount, outputLimitCount               atomic.Uint64
-	readStages, writeStages                                                        stageHistograms
-	failedOperationCount                                                           atomic.Uint64
+	counters
 }
 
 // Serve accepts connections on listener in the background until Shutdown.
@@ -134,11 +73,7 @@ func serveWithClock(
 		return nil, fmt.Errorf("create the poller for client connections: %w", err)
 	}
 	heartbeatCtx, stopHeartbeat := context.WithCancel(context.Background())
-	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
-	config.MaxConnectionCount = cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)
-	config.MaxOutputBytes = cmp.Or(config.MaxOutputBytes, DefaultMaxOutputBytes)
-	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.setDefaults()
 	server := &Server{
 		config:          config,
 		listener:        listener,
@@ -152,10 +87,11 @@ func serveWithClock(
 		monitor:         delayed.NewMonitor(clock, config.Timeout, minPauseTime),
 		dispatcher:      dispatcher,
 		hub:             pubsub.NewHub(config.Backend),
+		nameCounter:     namecount.NewCounter(config.Backend, config.Timeout),
 		stopHeartbeat:   stopHeartbeat,
 		connections:     make(map[*connection]struct{}),
 	}
-	server.configureCommands(&config)
+	server.users.Store(cmp.Or(config.Users, acl.NewOpenUsers()))
 	server.backgroundTasks.Go(dispatcher.runIterations)
 	server.backgroundTasks.Go(func() {
 		server.monitor.RunHeartbeat(heartbeatCtx, dispatcher.requestPoll, server.handlePause)
@@ -185,26 +121,6 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.dispatcher.stop()
 	s.backgroundTasks.Wait()
 	s.hub.Close()
-}
-
-// Stats returns the current counters.
-func (s *Server) Stats() Stats {
-	return Stats{
-		ConnectionCount:            uint64(s.countConnections()),
-		AcceptedConnectionCount:    s.acceptedConnectionCount.Load(),
-		RefusedConnectionCount:     s.refusedConnectionCount.Load(),
-		CommandCount:               s.commandCount.Load(),
-		ErrorReplyCount:            s.errorReplyCount.Load(),
-		FailedOperationCount:       s.failedOperationCount.Load(),
-		ProtocolErrorCount:         s.protocolErrorCount.Load(),
-		AuthenticationFailureCount: s.authenticationFailureCount.Load(),
-		PermissionRefusalCount:     s.permissionRefusalCount.Load(),
-		OutputLimitCount:           s.outputLimitCount.Load(),
-		ReadStages:                 s.readStages.takeSnapshot(),
-		WriteStages:                s.writeStages.takeSnapshot(),
-		Subscriptions:              s.hub.Stats(),
-		Users:                      s.accounts.takeSnapshot(),
-	}
 }
 
 func (s *Server) listConnections() []*connection {

@@ -2,14 +2,13 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"sync"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/delayed"
+	"github.com/korimo/quoreg/internal/gateway/namecount"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -24,81 +23,42 @@ func (b blockedCountBackend) CountNames(context.Context) (coordinator.NameCounts
 	return coordinator.NameCounts{}, nil
 }
 
-// slowCountBackend ends each count with err after duration. Without a quorum, that is the timeout.
-type slowCountBackend struct {
+// failingCountBackend fails each count after duration, as a cluster without a quorum does, until hasQuorum is true.
+type failingCountBackend struct {
 	*memoryBackend
-	duration time.Duration
-	err      error
+	duration  time.Duration
+	hasQuorum atomic.Bool
 }
 
-func (b slowCountBackend) CountNames(context.Context) (coordinator.NameCounts, error) {
+func (b *failingCountBackend) CountNames(context.Context) (coordinator.NameCounts, error) {
+	if b.hasQuorum.Load() {
+		return coordinator.NameCounts{}, nil
+	}
 	time.Sleep(b.duration)
-	return coordinator.NameCounts{}, b.err
+	return coordinator.NameCounts{}, register.ErrUnavailable
 }
 
 func TestF190CommandsReportAFailedCount(t *testing.T) {
 	const timeout = 50 * time.Millisecond
-	backend := slowCountBackend{memoryBackend: newMemoryBackend(), duration: timeout, err: register.ErrUnavailable}
+	backend := &failingCountBackend{memoryBackend: newMemoryBackend(), duration: timeout}
 	server := startServer(t, Config{Backend: backend, Timeout: timeout})
 	client := connectClient(t, server)
 	client.SendBytes("DBSIZE\nINFO keyspace\nINFO\n")
 	client.ExpectReplies("-UNAVAILABLE ", "-UNAVAILABLE ", "$")
-	<-server.nameCounter.scheduleCount().done
-}
-
-// lastEndedCounts holds each state of nameCounter.lastEnded.
-var lastEndedCounts = map[string]*countRequest{"none": nil, "successful": {}, "failed": {err: register.ErrUnavailable}}
-
-func TestF190CountBehindAFailingOneEndsAtItsOwnTimeout(t *testing.T) {
-	const timeout = time.Second
-	for name, lastEnded := range lastEndedCounts {
-		synctest.Test(t, func(t *testing.T) {
-			backend := slowCountBackend{duration: timeout, err: register.ErrUnavailable}
-			counter := nameCounter{backend: backend, timeout: timeout, lastEnded: lastEnded}
-			<-counter.scheduleCount().started
-			startTime := time.Now()
-			_, err := counter.countNames()
-			elapsed := time.Since(startTime)
-			if !errors.Is(err, register.ErrUnavailable) || elapsed > timeout+minCountInterval {
-				t.Errorf("last count %s: countNames = %v after %v, expected %v within the timeout",
-					name, err, elapsed, register.ErrUnavailable)
-			}
-			<-counter.latest.done
-		})
-	}
-}
-
-func TestF190SlowCountsOfAHealthyClusterSucceed(t *testing.T) {
-	const timeout = time.Second
-	for name, lastEnded := range lastEndedCounts {
-		synctest.Test(t, func(t *testing.T) {
-			backend := slowCountBackend{duration: 3 * timeout}
-			counter := nameCounter{backend: backend, timeout: timeout, lastEnded: lastEnded}
-			var callers sync.WaitGroup
-			for index := range 2 {
-				callers.Go(func() {
-					if _, err := counter.countNames(); err != nil {
-						t.Errorf("last count %s: count %d = %v, expected no error", name, index, err)
-					}
-				})
-				synctest.Wait()
-			}
-			callers.Wait()
-			<-counter.latest.done
-		})
-	}
+	backend.hasQuorum.Store(true)
+	waitUntil(t, "a count succeeds", func() bool { return client.RunCommand("DBSIZE") == ":0\r\n" })
 }
 
 func TestF190CountBehindASuccessfulOneHasItsWholeTimeout(t *testing.T) {
 	const timeout = 50 * time.Millisecond
 	backend := blockedCountBackend{memoryBackend: newMemoryBackend(), resume: make(chan struct{})}
 	server := startServer(t, Config{Backend: backend, Timeout: timeout})
-	previous := server.nameCounter.scheduleCount()
-	backend.resume <- struct{}{}
-	<-previous.done
 	client := connectClient(t, server)
 	client.SendBytes("DBSIZE\n")
-	time.Sleep(2 * (minCountInterval + timeout))
+	backend.resume <- struct{}{}
+	client.ExpectReplies(":0\r\n")
+	client.SendBytes("DBSIZE\n")
+	time.Sleep(2 * (namecount.MinCountInterval + timeout))
 	close(backend.resume)
 	client.ExpectReplies(":0\r\n")
 }

@@ -6,8 +6,57 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
+	"github.com/korimo/quoreg/internal/gateway/pubsub"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
+
+// Stats is a snapshot of the counters of a Server. All but ConnectionCount and Subscriptions are cumulative.
+type Stats struct {
+	ConnectionCount            uint64
+	AcceptedConnectionCount    uint64
+	RefusedConnectionCount     uint64 // RefusedConnectionCount counts the refusals at Config.MaxConnectionCount.
+	CommandCount               uint64
+	ErrorReplyCount            uint64
+	FailedOperationCount       uint64 // FailedOperationCount counts final failures, and no attempt that is repeated.
+	ProtocolErrorCount         uint64
+	AuthenticationFailureCount uint64 // AuthenticationFailureCount counts wrong passwords and failed TLS handshakes.
+	PermissionRefusalCount     uint64 // PermissionRefusalCount counts the commands refused with NOPERM.
+	OutputLimitCount           uint64 // OutputLimitCount counts the connections closed at Config.MaxOutputBytes.
+	ReadStages, WriteStages    StageLatencies
+	Subscriptions              pubsub.Stats
+	// Users has the empty name for the connections that have not authenticated.
+	Users map[string]UserStats
+}
+
+// counters is the source of Stats and INFO.
+type counters struct {
+	acceptedConnectionCount, refusedConnectionCount, commandCount, errorReplyCount atomic.Uint64
+	protocolErrorCount, authenticationFailureCount, outputLimitCount               atomic.Uint64
+	readStages, writeStages                                                        stageHistograms
+	failedOperationCount                                                           atomic.Uint64
+	permissionRefusalCount, supersededWriteCount, expiredWriteCount                atomic.Uint64
+	commandCounters                                                                [commandSpecCount]commandCounters
+}
+
+// Stats returns the current counters.
+func (s *Server) Stats() Stats {
+	return Stats{
+		ConnectionCount:            uint64(s.countConnections()),
+		AcceptedConnectionCount:    s.acceptedConnectionCount.Load(),
+		RefusedConnectionCount:     s.refusedConnectionCount.Load(),
+		CommandCount:               s.commandCount.Load(),
+		ErrorReplyCount:            s.errorReplyCount.Load(),
+		FailedOperationCount:       s.failedOperationCount.Load(),
+		ProtocolErrorCount:         s.protocolErrorCount.Load(),
+		AuthenticationFailureCount: s.authenticationFailureCount.Load(),
+		PermissionRefusalCount:     s.permissionRefusalCount.Load(),
+		OutputLimitCount:           s.outputLimitCount.Load(),
+		ReadStages:                 s.readStages.takeSnapshot(),
+		WriteStages:                s.writeStages.takeSnapshot(),
+		Subscriptions:              s.hub.Stats(),
+		Users:                      s.accounts.takeSnapshot(),
+	}
+}
 
 // commandCounters holds the figures of INFO commandstats for one commandSpec.
 type commandCounters struct{ callCount, microseconds, rejectedCount, failedCount atomic.Uint64 }
@@ -65,14 +114,14 @@ func (s *Server) recordBatch(answered *batch, now time.Duration, caller *session
 	default:
 		s.writeStages.recordBatch(answered, now)
 	}
-	if duration >= s.slowLog.threshold {
-		s.slowLog.addBatch(answered, duration, caller)
+	if duration >= s.config.SlowLogThreshold {
+		s.logSlowBatch(answered, duration, caller)
 	}
 	return hasFailure
 }
 
 // countUnstoredWrite counts a timestamped write whose reply is 0 or err.
-func (s *commandState) countUnstoredWrite(err error) {
+func (s *Server) countUnstoredWrite(err error) {
 	if err == nil {
 		s.supersededWriteCount.Add(1)
 	} else if errors.Is(err, register.ErrExpired) {
