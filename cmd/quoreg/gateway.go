@@ -128,7 +128,7 @@ func (c *gatewayCommand) startBackend(
 		Logger: logger,
 	}
 	if reactor.IsSupported {
-		shared, err = reactor.New(runtime)
+		shared, err = reactor.New()
 		if err != nil {
 			return nil, nil, fmt.Errorf("create the poller for node connections: %w", err)
 		}

@@ -49,9 +49,6 @@ func (d *dispatcher) adjustOwnership() {
 		ProcessorCount: runtime.GOMAXPROCS(0),
 		LargeValueRate: float64(meter.largeValueBytes.Swap(0)) / elapsed.Seconds(),
 	}
-	if d.ownsReactor { // After a release, the next owner thus starts with the longest flush interval.
-		d.reactor.GetTask().SetUtilization(load.Utilization)
-	}
 	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, load))
 	meter.startTime, meter.startCPUTime, meter.waitTime = now, cpuTime, 0
 }

@@ -9,15 +9,14 @@ import (
 
 	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/pacing"
-	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestSaturatedDispatcherReleasesTheReactorUntilTheLoadEnds(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	shared, err := reactor.New(platform.System{})
+	shared, err := reactor.New()
 	testkit.RequireNoError(t, err)
-	t.Cleanup(shared.Acquire) // This ends its goroutines after the shutdown of the server.
+	t.Cleanup(shared.Acquire) // This ends its goroutine after the shutdown of the server.
 	server := startServer(t, Config{Reactor: shared})
 	client, dispatcher := connectClient(t, server), server.dispatcher
 	isOwned := func() bool {

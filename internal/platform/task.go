@@ -5,7 +5,7 @@ type Task interface {
 	Signal
 	// Start runs body concurrently. It may be called once.
 	Start(body func())
-	// GetUtilization returns the share of the recent time in which the goroutine was busy, or 0 while it has no other
-	// work. Any goroutine may call it.
+	// GetUtilization returns the share of the recent time in which the goroutine was busy. Any goroutine may
+	// call it.
 	GetUtilization() float64
 }

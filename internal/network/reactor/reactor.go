@@ -2,7 +2,7 @@
 //
 // While a processor is idle, the Go scheduler wakes a thread for each goroutine that becomes runnable, and the data of
 // a request then moves between the caches of two cores. Stages that together need less than one core are cheaper and
-// no slower on one goroutine (journal/gateway-speed.md). Without an owner, a Reactor uses goroutines of its own.
+// no slower on one goroutine (journal/gateway-speed.md). Without an owner, one goroutine of the Reactor does both.
 package reactor
 
 import (
@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 )
 
@@ -18,7 +19,7 @@ type Reactor struct {
 	poller *poller
 	task   Task
 
-	// isOwned is true from Acquire to Release, and ends the goroutines of background.
+	// isOwned is true from Acquire to Release, and ends the goroutine of background.
 	isOwned    atomic.Bool
 	background sync.WaitGroup
 	// isBlocked is true during a wait, except while that reads sockets.
@@ -27,19 +28,21 @@ type Reactor struct {
 	checkCallback func(uintptr) bool
 	// readTime is the part of the current wait in which it has read sockets.
 	readTime time.Duration
+	// idleTime is the sum of the waits since windowStartTime, without their reads.
+	idleTime, windowStartTime time.Duration
 
 	mutex   sync.Mutex
 	sockets map[int]*socket // sockets is keyed by descriptor.
 }
 
 // New returns a Reactor without an owner, or an error unless IsSupported.
-func New(runtime platform.Runtime) (*Reactor, error) {
+func New() (*Reactor, error) {
 	created, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
 	r := &Reactor{poller: created, sockets: map[int]*socket{}}
-	r.task = Task{reactor: r, signal: runtime.NewSignal(), deadline: platform.NoTimeout}
+	r.task = Task{reactor: r, deadline: platform.NoTimeout}
 	r.checkCallback = r.checkEvents
 	r.Release()
 	return r, nil
@@ -57,23 +60,18 @@ func (r *Reactor) AddOwnerDescriptor(descriptor int) error {
 func (r *Reactor) Acquire() {
 	r.isOwned.Store(true)
 	r.Interrupt()
-	r.task.signal.Notify()
 	r.background.Wait()
+	// The other work of the owner is still unknown, and must not saturate it before the first window ends.
+	r.startWindow(platform.System{}.Now(), 1)
 }
 
-// Release ends the ownership, so that the sockets and the task can each use another core.
+// Release ends the ownership, so that the sockets and the task use another core than the owner's other work.
 func (r *Reactor) Release() {
 	r.isOwned.Store(false)
 	r.background.Go(func() {
 		for !r.isOwned.Load() {
-			r.waitForEvents(false, platform.NoTimeout)
-		}
-	})
-	r.background.Go(func() {
-		for !r.isOwned.Load() {
-			if !r.task.resumeIfDue() {
-				r.task.waitUntilDue()
-			}
+			r.Wait(false, platform.NoTimeout)
+			r.Poll()
 		}
 	})
 }
@@ -81,7 +79,17 @@ func (r *Reactor) Release() {
 // Poll reads the sockets that have input, and then resumes the task if that is due. It does not wait.
 func (r *Reactor) Poll() {
 	r.readSockets()
-	r.task.resumeIfDue()
+	now := platform.System{}.Now()
+	if elapsed := now - r.windowStartTime; elapsed >= pacing.OwnershipWindow {
+		r.startWindow(now, 1-float64(r.idleTime)/float64(elapsed))
+	}
+	r.task.resumeIfDue(now)
+}
+
+// startWindow starts a measurement at now. Until it ends, the task has utilization.
+func (r *Reactor) startWindow(now time.Duration, utilization float64) {
+	r.idleTime, r.windowStartTime = 0, now
+	r.task.setUtilization(utilization)
 }
 
 // readSockets reports whether an event was that of the timer or of the owner's descriptor, or further ones are pending.
@@ -105,14 +113,12 @@ func (r *Reactor) Wait(includesOwnerDescriptor bool, deadline time.Duration) (id
 		return 0
 	}
 	r.readTime = 0
-	r.waitForEvents(includesOwnerDescriptor, deadline)
-	return platform.System{}.Now() - startTime - r.readTime
-}
-
-func (r *Reactor) waitForEvents(includesOwnerDescriptor bool, deadline time.Duration) {
 	r.poller.waitForEvents(includesOwnerDescriptor, deadline, r.checkCallback)
 	r.isBlocked.Store(false)
 	r.isInterrupted.Store(false)
+	idleTime = platform.System{}.Now() - startTime - r.readTime
+	r.idleTime += idleTime
+	return idleTime
 }
 
 // checkEvents runs at the start of a wait and after each wakeup. It sets isBlocked before it loads the flags, and the
@@ -123,7 +129,7 @@ func (r *Reactor) checkEvents(uintptr) (isFinished bool) {
 	isFinished = r.readSockets()
 	r.readTime += platform.System{}.Now() - startTime
 	r.isBlocked.Store(true)
-	return isFinished || r.isInterrupted.Load() || (r.task.isNotified.Load() && r.isOwned.Load())
+	return isFinished || r.isInterrupted.Load() || r.task.isNotified.Load()
 }
 
 // Interrupt ends the current or next Wait. Any goroutine may call it.

@@ -23,9 +23,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func newReactor(t *testing.T) *Reactor {
 	t.Helper()
-	r, err := New(platform.System{})
+	r, err := New()
 	testkit.RequireNoError(t, err)
-	t.Cleanup(r.Acquire) // This ends its goroutines.
+	t.Cleanup(r.Acquire) // This ends its goroutine.
 	return r
 }
 
