@@ -15,6 +15,7 @@ type ownershipMeter struct {
 	policy                  pacing.OwnershipPolicy
 	startTime, startCPUTime time.Duration
 	waitTime                time.Duration
+	iterationCount          int
 	// largeValueBytes is the size of the values above maxSmallValueBytes whose operations have ended in this window.
 	largeValueBytes atomic.Int64
 }
@@ -38,6 +39,7 @@ func (d *dispatcher) waitInReactor(state waitState) {
 // adjustOwnership follows each iteration of a dispatcher that has a reactor.
 func (d *dispatcher) adjustOwnership() {
 	meter, now := &d.ownership, platform.System{}.Now()
+	meter.iterationCount++
 	elapsed := now - meter.startTime
 	if elapsed < pacing.OwnershipWindow {
 		return
@@ -46,11 +48,12 @@ func (d *dispatcher) adjustOwnership() {
 	load := pacing.OwnerLoad{
 		Utilization:    1 - float64(meter.waitTime)/float64(elapsed),
 		CoreCount:      float64(cpuTime-meter.startCPUTime) / float64(elapsed),
+		IterationTime:  (elapsed - meter.waitTime) / time.Duration(meter.iterationCount),
 		ProcessorCount: runtime.GOMAXPROCS(0),
 		LargeValueRate: float64(meter.largeValueBytes.Swap(0)) / elapsed.Seconds(),
 	}
 	d.setOwnership(meter.policy.ChooseOwnership(d.ownsReactor, load))
-	meter.startTime, meter.startCPUTime, meter.waitTime = now, cpuTime, 0
+	meter.startTime, meter.startCPUTime, meter.waitTime, meter.iterationCount = now, cpuTime, 0, 0
 }
 
 // setOwnership is called only between two waits, when no other goroutine reads ownsReactor.

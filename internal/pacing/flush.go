@@ -19,10 +19,13 @@ const (
 	sectionCost = 1400 * time.Nanosecond
 	// From minBusyUtilization to maxBusyUtilization, the interval grows by up to busyCostFactor times the cost of an
 	// empty flush, and at most maxBusyWait. Larger batches are cheaper than a second thread (journal/gateway-speed.md).
-	minBusyUtilization = 0.6
-	maxBusyUtilization = 0.85
-	busyCostFactor     = 3
-	maxBusyWait        = time.Millisecond
+	// The sections of hundreds of groups exceed Parameters.MaxCost, so that bound is at least maxBusySectionFactor times
+	// their cost.
+	minBusyUtilization   = 0.6
+	maxBusyUtilization   = 0.85
+	busyCostFactor       = 3
+	maxBusyWait          = time.Millisecond
+	maxBusySectionFactor = 2
 	// connectionCost is the time of one write to a socket, without that of its bytes.
 	connectionCost = 10 * time.Microsecond
 )
@@ -52,9 +55,11 @@ type Flush struct {
 
 // computeBusyWait ignores the time for the bytes of f, which a larger batch would not save.
 func (f *Flush) computeBusyWait() time.Duration {
-	fixedCost := time.Duration(f.ConnectionCount)*connectionCost + time.Duration(f.SectionCount)*sectionCost
+	totalSectionCost := time.Duration(f.SectionCount) * sectionCost
+	fixedCost := time.Duration(f.ConnectionCount)*connectionCost + totalSectionCost
+	maxWait := max(maxBusyWait, maxBusySectionFactor*totalSectionCost)
 	busyShare := (f.Utilization - minBusyUtilization) / (maxBusyUtilization - minBusyUtilization)
-	return scaleDuration(min(busyCostFactor*fixedCost, maxBusyWait), min(max(busyShare, 0), 1))
+	return scaleDuration(min(busyCostFactor*fixedCost, maxWait), min(max(busyShare, 0), 1))
 }
 
 // RecordFlush starts the next interval.

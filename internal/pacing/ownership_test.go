@@ -18,17 +18,43 @@ func TestOwnershipEndsAtSaturationAndReturnsAfterFourLowWindows(t *testing.T) {
 		{OwnerLoad{Utilization: 1, ProcessorCount: 1}, true},
 		{OwnerLoad{Utilization: 1, ProcessorCount: 2}, true},
 		{OwnerLoad{Utilization: 1, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.6, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 0.9, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 1.1, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 0.9, ProcessorCount: 2}, false},
 		{OwnerLoad{Utilization: 0.9, CoreCount: 0.6, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, false},
-		{OwnerLoad{CoreCount: 1.2, ProcessorCount: 2}, true},
+		{OwnerLoad{CoreCount: 0.9, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 0.9, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 0.9, ProcessorCount: 2}, false},
+		{OwnerLoad{CoreCount: 0.9, ProcessorCount: 2}, true},
 	} {
 		if isOwned = policy.ChooseOwnership(isOwned, window.load); isOwned != window.expected {
 			t.Fatalf("window %d with %+v: isOwned = %v, expected %v", index, window.load, isOwned, window.expected)
+		}
+	}
+}
+
+func TestOwnershipEndsBeforeSaturationOnlyWithLongIterations(t *testing.T) {
+	const maxWindowCount = 1000
+	for _, testCase := range []struct {
+		utilizations  []float64
+		iterationTime time.Duration
+		expected      int
+	}{
+		{[]float64{0.9}, time.Millisecond, 6},
+		{[]float64{0.84, 0.96}, time.Millisecond, 6},
+		{[]float64{0.65, 1}, time.Millisecond, maxWindowCount},
+		{[]float64{0.95}, 150 * time.Microsecond, maxWindowCount},
+	} {
+		var policy OwnershipPolicy
+		actual := 0
+		for isOwned := true; isOwned && actual < maxWindowCount; actual++ {
+			isOwned = policy.ChooseOwnership(true, OwnerLoad{
+				Utilization:   testCase.utilizations[actual%len(testCase.utilizations)],
+				IterationTime: testCase.iterationTime, ProcessorCount: 2,
+			})
+		}
+		if actual != testCase.expected {
+			t.Errorf("%+v: the ownership lasted for %d windows", testCase, actual)
 		}
 	}
 }
@@ -80,7 +106,9 @@ func TestBusyThreadLengthensTheIntervalByTheFixedCostOfAFlush(t *testing.T) {
 		{Flush{ConnectionCount: 5, Utilization: 0.725}, 75 * us},
 		{Flush{ConnectionCount: 5, Utilization: 1, EndTime: 900 * us}, 150 * us},
 		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 200}, 990 * us},
-		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 2000}, 1000 * us},
+		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 320}, 1000 * us},
+		{Flush{ConnectionCount: 5, Utilization: 1, SectionCount: 1000}, 2800 * us},
+		{Flush{ConnectionCount: 200, Utilization: 1}, 1000 * us},
 	} {
 		busy, idle := FlushPolicy{Parameters: DefaultParameters}, FlushPolicy{Parameters: DefaultParameters}
 		flush := testCase.flush
