@@ -15,6 +15,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/korimo/quoreg/internal/network/rawsocket"
+	"github.com/korimo/quoreg/internal/pacing"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
@@ -186,6 +187,30 @@ func TestTaskMissesNoNotificationOrTimeoutWhileOwnershipChanges(t *testing.T) {
 	})
 	for range requests {
 		task.Notify()
+	}
+}
+
+func TestUtilizationFollowsTheTaskWithoutAnOwner(t *testing.T) {
+	task := newReactor(t).GetTask()
+	var isIdle atomic.Bool
+	ended := make(chan struct{})
+	t.Cleanup(func() { <-ended })
+	task.Start(func() {
+		defer close(ended)
+		for t.Context().Err() == nil {
+			if isIdle.Load() {
+				task.Wait(pacing.OwnershipWindow)
+			} else {
+				time.Sleep(pacing.OwnershipWindow)
+				task.Wait(0)
+			}
+		}
+	})
+	for range 2 {
+		testkit.WaitUntil(t, "a high utilization", func() bool { return task.GetUtilization() > 0.9 })
+		isIdle.Store(true)
+		testkit.WaitUntil(t, "a low utilization", func() bool { return task.GetUtilization() < 0.5 })
+		isIdle.Store(false)
 	}
 }
 
