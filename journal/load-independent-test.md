@@ -72,4 +72,4 @@ runs each. The difference follows the client, with either build of the servers. 
 
 Hot names and new names have no cliff at these rates. Large `MGET`s have one in both builds: once their results reach the gateway's 256 MiB for fetched values, it can
 stall for 5 to 28 s and close connections. With 256 to 1,000 connections that happened in 3 of 3 runs of the old build, and 1 of 7 of the new one. The likely cause, which was not
-confirmed, is that partly fetched replies hold all of that memory while each waits for more.
+confirmed, is that partly fetched replies hold all of that memory while each waits for more. It was [found and fixed later](large-mget-stall.md).

@@ -3,9 +3,11 @@ package gateway
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
 	"github.com/korimo/quoreg/internal/protocol/register"
@@ -87,6 +89,80 @@ func TestMGETLargerThanAvailableMemoryIsStreamed(t *testing.T) {
 	server.budgets.results.addUsage(-2 * register.MaxValueBytes)
 	if actual := connectClient(t, server).RunCommand(request...); actual != strings.Join(expected, "") {
 		t.Errorf("MGET = %.100q with %d bytes, expected the %d values", actual, len(actual), nameCount)
+	}
+}
+
+// observedBackend passes each call to observeCall before its memoryBackend runs it.
+type observedBackend struct {
+	*memoryBackend
+	observeCall func(call *coordinator.Call)
+}
+
+func (b observedBackend) Submit(call *coordinator.Call) {
+	b.observeCall(call)
+	b.memoryBackend.Submit(call)
+}
+
+// prepareMGET stores nameCount values of valueBytes, and returns the MGET of all of them with its expected reply.
+func (b *memoryBackend) prepareMGET(nameCount, valueBytes int) (request []string, expected string) {
+	request, replies := []string{"MGET"}, []string{fmt.Sprintf("*%d\r\n", nameCount)}
+	for index := range nameCount {
+		name := fmt.Sprintf("%04d", index)
+		b.values[name] = strings.Repeat(name, valueBytes/len(name))
+		request, replies = append(request, name), append(replies, resptest.EncodeBulk(b.values[name]))
+	}
+	return request, strings.Join(replies, "")
+}
+
+func TestMGETFetchesEachValueAtMostTwiceWhileMemoryIsShort(t *testing.T) {
+	const nameCount = 500
+	var readCount atomic.Int64
+	backend := observedBackend{newMemoryBackend(), func(call *coordinator.Call) {
+		readCount.Add(int64(len(call.Operations)))
+	}}
+	request, expected := backend.prepareMGET(nameCount, 4000)
+	server := startServer(t, Config{Backend: backend})
+	release := occupyBudget(t, &server.budgets.results, priorityLow)
+	if actual := connectClient(t, server).RunCommand(request...); actual != expected {
+		t.Errorf("MGET = %.100q with %d bytes, expected the %d values", actual, len(actual), nameCount)
+	}
+	if actual := readCount.Load(); actual > 2*nameCount {
+		t.Errorf("the backend received %d reads, expected at most %d", actual, 2*nameCount)
+	}
+	release()
+	waitUntilMemoryIsReleased(t, server)
+}
+
+func TestLargeMGETTakesNoMemoryOfSmallRequests(t *testing.T) {
+	const valueBytes = 2000
+	for _, nameCount := range []int{smallRequestBytes / valueBytes, smallRequestBytes/valueBytes + 1} {
+		backend := newHoldingBackend()
+		request, _ := backend.prepareMGET(nameCount, valueBytes)
+		server := startServer(t, Config{Backend: backend})
+		occupyBudget(t, &server.budgets.results, priorityLow)
+		connectClient(t, server).SendBytes(resptest.EncodeCommand(request...))
+		held := <-backend.heldCalls
+		expected := nameCount*valueBytes <= smallRequestBytes
+		if actual := held.ReserveResult(valueBytes); actual != expected {
+			t.Errorf("ReserveResult for the first of %d values = %t, expected %t", nameCount, actual, expected)
+		}
+		held.Done()
+	}
+}
+
+func TestStreamedMGETContinuesWhileNewOnesGetNoMemory(t *testing.T) {
+	var results atomic.Pointer[budget]
+	backend := observedBackend{newMemoryBackend(), func(call *coordinator.Call) {
+		if isFirstResumed := len(call.Operations) == 1 && call.Operations[0].Name == "0000"; isFirstResumed {
+			results.Load().addUsage(resultBudgetBytes / int(priorityHigh)) // The usage reaches priorityNormal.
+		}
+	}}
+	request, expected := backend.prepareMGET(2, register.MaxValueBytes)
+	server := startServer(t, Config{Backend: backend})
+	results.Store(&server.budgets.results)
+	occupyBudget(t, &server.budgets.results, priorityLow)
+	if actual := connectClient(t, server).RunCommand(request...); actual != expected {
+		t.Errorf("MGET = %.100q with %d bytes, expected both values", actual, len(actual))
 	}
 }
 

@@ -18,6 +18,7 @@ type call struct {
 	runs          []run
 	submitTime    time.Duration
 	reservedBytes atomic.Int64 // reservedBytes is the usage of the result budget.
+	creditBytes   atomic.Int64 // creditBytes is the part of reservedBytes that no result has taken yet.
 	nextEnded     *call
 	sizeClass     sizeClass
 }
@@ -31,7 +32,6 @@ type callOptions struct {
 	isRetry        bool
 	isExpectedSoon bool          // isExpectedSoon is true if the call counts in dispatcher.readCallCount.
 	hasSuccessor   bool          // hasSuccessor is true if a later access waited for one of the runs at submission.
-	hasReservation bool          // hasReservation is true if the result's memory was reserved before submission.
 	fullDeadline   time.Duration // fullDeadline may be later than Call.Deadline. See callSet.submitCalls.
 	// check has the age of the first accesses of all runs of a write call.
 	check delayed.Check
@@ -97,12 +97,19 @@ func (c *call) checkAbandoned(hasLaterWrite bool) bool {
 	return true
 }
 
+// setCredit passes the connection's reservation of byteCount to c, before c is submitted.
+func (c *call) setCredit(byteCount int) {
+	c.reservedBytes.Store(int64(byteCount))
+	c.creditBytes.Store(int64(byteCount))
+}
+
 // reserveResult is the coordinator.Call.ReserveResult of c. It runs on a goroutine of the coordinator.
 func (c *call) reserveResult(valueBytes int) bool {
-	if c.hasReservation {
+	if c.creditBytes.Add(-int64(valueBytes)) >= 0 {
 		return true
 	}
-	if !c.owner.results.tryReserveEarly(valueBytes) {
+	c.creditBytes.Add(int64(valueBytes))
+	if !c.owner.results.tryReserveEarly(valueBytes, len(c.runs)) {
 		return false
 	}
 	c.reservedBytes.Add(int64(valueBytes))

@@ -84,6 +84,9 @@ func (s *callSet) takeEndedCalls() *call {
 // releaseCall releases ended and its reservation, and returns the next call that was taken with it, or nil.
 func (s *callSet) releaseCall(ended *call) *call {
 	s.submittedCount--
-	s.results.addUsage(-int(ended.reservedBytes.Swap(0)))
+	if reservedBytes := ended.reservedBytes.Load(); reservedBytes != 0 {
+		s.results.addUsage(-int(reservedBytes))
+		ended.setCredit(0)
+	}
 	return ended.release()
 }

@@ -22,6 +22,9 @@ const (
 	// maxResultBytes limits the large values that a connection fetches before their replies are due. A few bytes of
 	// request can ask for 1 MiB of reply.
 	maxResultBytes = 4 << 20
+	// scarceResultBytes replaces it for the reads that are resumed while over half of resultBudgetBytes is in use. The
+	// third quarter then serves 50 connections at once.
+	scarceResultBytes = 256 << 10
 	// chunkBytes is the size of one read, and of the buffer in which replies are encoded.
 	chunkBytes = rawsocket.ChunkBytes
 	// flushBytes is the size at which replies are written without waiting for more. The remaining 2 KiB of a chunk
@@ -65,6 +68,9 @@ const (
 	unprobedCommandBudgetBytes = commandBudgetBytes / 8 * 5
 	// resultBudgetBytes is for the results above maxSmallValueBytes.
 	resultBudgetBytes = 256 << 20
+	// startedResultBudgetBytes is the usage up to which a partly sent reply continues. It exceeds the limit of
+	// priorityNormal, because such a reply cannot become an error, and would fail by closing its connection.
+	startedResultBudgetBytes = resultBudgetBytes / 8 * 7
 	// listingBudgetBytes is for the SCANs that are building a reply, and again for CLIENT LIST and SLOWLOG.
 	listingBudgetBytes = 256 << 20
 	// scanListingBytes covers a page, which ends with the chunk that takes it above 4 MiB, and either its reply or the

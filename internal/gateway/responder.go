@@ -202,13 +202,15 @@ func (r *responder) prepareIncompleteReply() (shouldEncode bool) {
 	postponed := unanswered[due.doneCount:]
 	switch {
 	case !isTooLarge && !r.admission.renewLease(awaited.batch, r.results.estimateLargeResultBytes(len(postponed))):
-	case !isTooLarge && r.scheduler.resumeReads(postponed):
+	case !isTooLarge && r.scheduler.resumeReads(postponed, due.isStarted):
 		r.waitStartTime = 0
 	case holdsResults:
 		r.notifier.notify(eventProgress) // The read is resumed when the earlier results have been released.
 		return true
 	case !r.clock.waitForMemory(&r.waitStartTime, awaited.batch.stamp.InputTime):
 		r.failRead(awaited, r.server.budgets.results.newError())
+	default:
+		r.admission.endLease(&awaited.batch.lease) // The connections that hold the memory may be waiting for a lease.
 	}
 	return due.isStarted
 }

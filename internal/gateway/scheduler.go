@@ -235,9 +235,10 @@ func (s *scheduler) startRun(first *access, deadline time.Duration) *call {
 }
 
 // resumeReads starts the postponed read accesses[0], whose reply is due, or returns false if memory is short. It also
-// starts as many later ones as are likely to fit into maxResultBytes.
-func (s *scheduler) resumeReads(accesses []access) bool {
-	if !s.results.tryReserve(register.MaxValueBytes, priorityNormal) {
+// starts as many later ones as it can reserve memory for. isStarted is true if a part of the reply has been sent.
+func (s *scheduler) resumeReads(accesses []access, isStarted bool) bool {
+	laterCount, laterBytes, isReserved := s.results.tryReserveResumed(len(accesses)-1, isStarted)
+	if !isReserved {
 		return false
 	}
 	// The read runs alone, because a later access that shared its result would keep the memory beyond maxResultBytes.
@@ -245,16 +246,20 @@ func (s *scheduler) resumeReads(accesses []access) bool {
 	first.isRunnable = false
 	due := s.calls.getOpenCall(first, s.clock.computeDeadline())
 	due.addOperation(run{first: first, last: first}, coordinator.KindGet, first, 0)
-	due.hasReservation = true
-	due.reservedBytes.Add(register.MaxValueBytes)
+	due.setCredit(register.MaxValueBytes)
 	s.calls.submitCalls()
 
-	remainingCount := s.results.estimateFittingCount()
-	for index := 1; index < len(accesses) && remainingCount > 0; index++ {
+	var later *call
+	for index := 1; index < len(accesses) && laterCount > 0; index++ {
 		if accesses[index].isRunnable {
-			s.startRun(&accesses[index], s.clock.computeDeadline())
-			remainingCount--
+			later = s.startRun(&accesses[index], s.clock.computeDeadline())
+			laterCount--
 		}
+	}
+	if later == nil {
+		s.results.addUsage(-laterBytes)
+	} else {
+		later.setCredit(laterBytes)
 	}
 	s.calls.submitCalls()
 	return true
