@@ -7,9 +7,10 @@ Procedures, flag tables that repeated `--help`, and corner cases stood in the sa
 |---|---|
 | Tighten the sentences further | Not tried again. The earlier pass had already produced sentences that a newcomer could not read. |
 | Keep only the common path of each page | 9,100 words. That was too few: the failover recipe, the exact exceptions of the guarantees, the rules for users and the reasons of spares had left the guide, and users need those. |
-| **Keep the common path, and whatever affects safety. Put the details of a command into its `--help`, and corner cases into docs/internals.** | About 10,200 words. |
+| **Keep the common path, and whatever affects safety. Put the details of a command into its `--help`, and corner cases into docs/internals.** | About 10,400 words. |
 
-About half of the reduction is text that moved, and half repetition. To find facts that were lost, a script listed each old sentence of which under 27% of the word triples remained anywhere in the docs or in `--help`.
+Most of the reduction is text that moved: docs/internals and the examples gained about 4,100 words, and `--help` 1,300.
+To find facts that were lost, a script listed each old sentence of which under 27% of the word triples remained anywhere in the docs or in `--help`.
 Of about 120 such sentences, 14 held a limit or advice that was missing, and are back.
 
 ## What following the guide found
