@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	benchmarkGroupCount = 40
 	benchmarkValueBytes = 100
-	// A flush has the calls of about one millisecond of a gateway in the main job. One in four writes.
-	benchmarkCallCount, benchmarkCallLength = 12, 20
+	benchmarkCallLength = 20
 )
 
 // relayStub is a connection to a relay that keeps the frames of a flush, and answers them when the benchmark asks.
@@ -79,10 +77,10 @@ func (s *relayStub) prepareReplies() {
 	s.replies.frames, s.requests = replies, replyBuffer{frames: s.requests.frames[:0], ends: s.requests.ends[:0]}
 }
 
-// newBenchmarkLoop returns a loop without a task, whose groups are one host set with known relays.
-func newBenchmarkLoop(b *testing.B, relays *relayStubs) *loop {
-	groups := make([]directory.GroupManifest, benchmarkGroupCount)
-	for index := range benchmarkGroupCount * quorum.MemberCount {
+// newBenchmarkLoop returns a loop without a task, whose groups are on five hosts with known relays.
+func newBenchmarkLoop(b *testing.B, relays *relayStubs, groupCount int) *loop {
+	groups := make([]directory.GroupManifest, groupCount)
+	for index := range groupCount * quorum.MemberCount {
 		groupIndex, memberIndex := index/quorum.MemberCount, index%quorum.MemberCount
 		address := hostport.Format(formatHost((memberIndex+groupIndex)%quorum.MemberCount), groupIndex+1)
 		groups[groupIndex].Founders[memberIndex] = directory.Founder{
@@ -106,13 +104,17 @@ func newBenchmarkLoop(b *testing.B, relays *relayStubs) *loop {
 }
 
 // BenchmarkHostSet measures a coordinator's own time per operation. The cold case empties the second-level cache before
-// each iteration, as the other work of a busy machine does.
+// each iteration, as the other work of a busy machine does. A flush has as many calls as one of a gateway in the main
+// job, of which one in four writes.
 func BenchmarkHostSet(b *testing.B) {
-	for name, evictedBytes := range map[string]int{"warm": 0, "cold": 4 << 20} {
+	for name, shape := range map[string]struct{ groupCount, callCount, evictedBytes int }{
+		"warm": {40, 12, 0}, "cold": {40, 12, 4 << 20}, "cold with 200 groups": {200, 36, 4 << 20},
+	} {
 		b.Run(name, func(b *testing.B) {
 			var relays relayStubs
-			first, evicted := newBenchmarkLoop(b, &relays), make([]byte, evictedBytes)
-			calls := make([]Call, 16*benchmarkCallCount)
+			first := newBenchmarkLoop(b, &relays, shape.groupCount)
+			evicted := bytes.Repeat([]byte{2}, shape.evictedBytes) // Unwritten pages would all be the kernel's zero page.
+			calls := make([]Call, 16*shape.callCount)
 			for index := range len(calls) * benchmarkCallLength {
 				call := &calls[index/benchmarkCallLength]
 				operation := Operation{Name: fmt.Sprintf("driver/%08d", index)}
@@ -138,8 +140,8 @@ func BenchmarkHostSet(b *testing.B) {
 				parameters := pacing.Parameters{CostFactor: 1e6, MaxCost: time.Second}
 				first.flusher.policy = pacing.FlushPolicy{Parameters: parameters}
 				runIteration(func() {
-					for index := range benchmarkCallCount {
-						first.coordinator.Submit(&calls[(flushIndex*benchmarkCallCount+index)%len(calls)])
+					for index := range shape.callCount {
+						first.coordinator.Submit(&calls[(flushIndex*shape.callCount+index)%len(calls)])
 					}
 				})
 				for _, relay := range relays {
