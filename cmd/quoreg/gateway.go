@@ -12,6 +12,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway"
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/gateway/clusterbackend"
 	"github.com/korimo/quoreg/internal/metrics"
 	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/network/security"
@@ -116,7 +117,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 // startBackend also returns the reactor of the coordinator, which is nil on macOS.
 func (c *gatewayCommand) startBackend(
 	credentials *security.Credentials, logger *slog.Logger,
-) (backend *gateway.ClusterBackend, shared *reactor.Reactor, err error) {
+) (backend *clusterbackend.Backend, shared *reactor.Reactor, err error) {
 	runtime, err := platform.NewPreciseSystem()
 	if err != nil {
 		return nil, nil, err
@@ -135,7 +136,7 @@ func (c *gatewayCommand) startBackend(
 		dialer.Reactor, config.FirstLoop = shared, shared.GetTask()
 	}
 	config.Network = dialer
-	return gateway.StartClusterBackend(config), shared, nil
+	return clusterbackend.Start(config), shared, nil
 }
 
 func (c *gatewayCommand) startServer(

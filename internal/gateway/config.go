@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"time"
 
+	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/acl"
+	"github.com/korimo/quoreg/internal/gateway/pubsub"
 	"github.com/korimo/quoreg/internal/network/reactor"
 )
 
@@ -18,6 +21,19 @@ const (
 	DefaultMaxOutputBytes     = 64 << 20
 	DefaultSlowLogThreshold   = 20 * time.Millisecond
 )
+
+// Backend runs operations, with deadlines on the clock of platform.System. Package clusterbackend implements it.
+type Backend interface {
+	pubsub.Source
+	Submit(call *coordinator.Call)
+	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
+	CountNames(ctx context.Context) (coordinator.NameCounts, error)
+	// CheckReady returns the reason why no operation can succeed, or nil. It may block.
+	CheckReady() error
+	// SelectNamePerGroup returns copies of at most one of names for each group that they need. It returns none if the
+	// command would fail without a wait.
+	SelectNamePerGroup(names [][]byte) []string
+}
 
 // Config configures a Server. Only Backend is required.
 type Config struct {

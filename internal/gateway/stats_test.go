@@ -9,13 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/korimo/quoreg/internal/gateway/clusterbackend"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 	"github.com/korimo/quoreg/internal/testing/testkit"
 )
 
 func TestF124UnconnectedBackendCountsErrors(t *testing.T) {
-	server := startServer(t, Config{Backend: new(ClusterBackend)})
+	server := startServer(t, Config{Backend: new(clusterbackend.Backend)})
 	client := connectClient(t, server)
 	client.SendBytes("GET a\nGET b\n")
 	client.ExpectReplies("-UNAVAILABLE ", "-UNAVAILABLE ")

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/korimo/quoreg/internal/client/watch"
+	"github.com/korimo/quoreg/internal/gateway/clusterbackend"
 	"github.com/korimo/quoreg/internal/gateway/pubsub"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/gateway/resp/resptest"
@@ -17,7 +18,9 @@ import (
 )
 
 // NewWatcher fails as it does before the gateway has reached its cluster.
-func (b *memoryBackend) NewWatcher(func()) (pubsub.Watcher, error) { return nil, errNotConnected }
+func (b *memoryBackend) NewWatcher(func()) (pubsub.Watcher, error) {
+	return new(clusterbackend.Backend).NewWatcher(nil) // It has not reached a cluster.
+}
 
 // watchingBackend is a Backend whose watchers have the events that the test gives them.
 type watchingBackend struct {

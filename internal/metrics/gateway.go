@@ -9,10 +9,11 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway"
+	"github.com/korimo/quoreg/internal/gateway/clusterbackend"
 )
 
 // NewGatewaySource reports the statistics of a gateway and of its backend.
-func NewGatewaySource(getGatewayStats func() gateway.Stats, backend *gateway.ClusterBackend) Source {
+func NewGatewaySource(getGatewayStats func() gateway.Stats, backend *clusterbackend.Backend) Source {
 	return func(s scrape) {
 		stats := getGatewayStats()
 		s.addGatewayStats(stats)

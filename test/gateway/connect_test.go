@@ -8,7 +8,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 	"github.com/korimo/quoreg/internal/client/coordinator"
-	"github.com/korimo/quoreg/internal/gateway"
+	"github.com/korimo/quoreg/internal/gateway/clusterbackend"
 	"github.com/korimo/quoreg/internal/network/transport"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/testing/testkit"
@@ -22,7 +22,7 @@ func TestF189GatewayConnectsAlthoughAHandshakeExceedsItsTimeout(t *testing.T) {
 		time.Sleep(2 * timeout)
 		return cluster.ClientTLS.VerifyConnection(state)
 	}
-	backend := gateway.StartClusterBackend(coordinator.Config{
+	backend := clusterbackend.Start(coordinator.Config{
 		Runtime: platform.System{}, Network: transport.Dialer{TLS: slowTLS}, Seeds: cluster.Seeds(), Timeout: timeout,
 		Logger: slog.New(slog.DiscardHandler),
 	})

@@ -1,4 +1,4 @@
-package gateway
+package clusterbackend
 
 import (
 	"context"
@@ -24,7 +24,7 @@ const (
 
 // CheckReady returns nil if the gateway reaches a quorum of any group, and logs each change of that condition.
 // Requiring every group would take all gateways out of service when one group fails.
-func (b *ClusterBackend) CheckReady() error {
+func (b *Backend) CheckReady() error {
 	connected := b.connected.Load()
 	if connected == nil {
 		return b.getConnectError()
@@ -47,7 +47,7 @@ func (b *ClusterBackend) CheckReady() error {
 	return err
 }
 
-func (b *ClusterBackend) probeCluster(connected *coordinator.Coordinator) error {
+func (b *Backend) probeCluster(connected *coordinator.Coordinator) error {
 	before := connected.Stats()
 	err := b.findResponsiveGroup(connected)
 	if err == nil {
@@ -63,7 +63,7 @@ func (b *ClusterBackend) probeCluster(connected *coordinator.Coordinator) error 
 }
 
 // findResponsiveGroup sets b.responsiveGroup, or returns the error of one of the groups.
-func (b *ClusterBackend) findResponsiveGroup(connected *coordinator.Coordinator) error {
+func (b *Backend) findResponsiveGroup(connected *coordinator.Coordinator) error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	groups := connected.ListShardOwners()
@@ -98,7 +98,7 @@ func (b *ClusterBackend) findResponsiveGroup(connected *coordinator.Coordinator)
 }
 
 // monitorReadiness calls CheckReady until ctx ends, so that the log reports a failure even if nothing polls /readyz.
-func (b *ClusterBackend) monitorReadiness(ctx context.Context) {
+func (b *Backend) monitorReadiness(ctx context.Context) {
 	for ticks := time.Tick(backgroundProbeInterval); ; {
 		select {
 		case <-ctx.Done():

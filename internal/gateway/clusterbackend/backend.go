@@ -1,4 +1,5 @@
-package gateway
+// Package clusterbackend connects a gateway to its cluster, and tells whether the gateway can serve.
+package clusterbackend
 
 import (
 	"cmp"
@@ -24,28 +25,15 @@ import (
 
 const (
 	connectRetryInterval = time.Second
-	// maxStartDelay bounds the wait of StartClusterBackend for seeds that do not answer.
+	// maxStartDelay bounds the wait of Start for seeds that do not answer.
 	maxStartDelay = 2 * time.Second
 )
 
 var errNotConnected = fmt.Errorf("%w: the gateway has not reached any of its seeds yet", register.ErrUnavailable)
 
-// Backend runs operations, with deadlines on the clock of platform.System.
-type Backend interface {
-	pubsub.Source
-	Submit(call *coordinator.Call)
-	ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error)
-	CountNames(ctx context.Context) (coordinator.NameCounts, error)
-	// CheckReady returns the reason why no operation can succeed, or nil. It may block.
-	CheckReady() error
-	// SelectNamePerGroup returns copies of at most one of names for each group that they need. It returns none if the
-	// command would fail without a wait.
-	SelectNamePerGroup(names [][]byte) []string
-}
-
-// ClusterBackend is the Backend of a gateway that may start before its cluster. Operations fail with
+// Backend implements gateway.Backend. A gateway may start before its cluster, so operations fail with
 // register.ErrUnavailable until a seed has answered.
-type ClusterBackend struct {
+type Backend struct {
 	logger    *slog.Logger
 	stopTask  context.CancelFunc
 	task      sync.WaitGroup
@@ -60,11 +48,11 @@ type ClusterBackend struct {
 	responsiveGroup directory.GroupID
 }
 
-// StartClusterBackend connects in the background, and then monitors the cluster until Close. It waits for the first
+// Start connects in the background, and then monitors the cluster until Close. It waits for the first
 // attempt, so that a restarted gateway does not fail the commands that arrive at once. config.Logger is required.
-func StartClusterBackend(config coordinator.Config) *ClusterBackend {
+func Start(config coordinator.Config) *Backend {
 	ctx, stopTask := context.WithCancel(context.Background())
-	backend := &ClusterBackend{logger: config.Logger, stopTask: stopTask}
+	backend := &Backend{logger: config.Logger, stopTask: stopTask}
 	startCtx, endStart := context.WithTimeout(ctx, maxStartDelay)
 	backend.task.Go(func() {
 		backend.connectToCluster(ctx, config, endStart)
@@ -76,7 +64,7 @@ func StartClusterBackend(config coordinator.Config) *ClusterBackend {
 
 // connectToCluster tries the seeds until one answers or ctx ends. config.Timeout limits each attempt. It may be too
 // short for a handshake, so the next attempt continues the pending ones.
-func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinator.Config, afterAttempt func()) {
+func (b *Backend) connectToCluster(ctx context.Context, config coordinator.Config, afterAttempt func()) {
 	defer afterAttempt()
 	newConnector := func() *cluster.Connector {
 		return cluster.NewConnector(rpc.NewPool(config.Runtime, config.Network), config.Seeds)
@@ -104,12 +92,12 @@ func (b *ClusterBackend) connectToCluster(ctx context.Context, config coordinato
 	connector.Pool.Close()
 }
 
-func (b *ClusterBackend) getConnectError() error {
+func (b *Backend) getConnectError() error {
 	return *cmp.Or(b.connectErr.Load(), &errNotConnected)
 }
 
-// Submit implements Backend.
-func (b *ClusterBackend) Submit(call *coordinator.Call) {
+// Submit implements gateway.Backend.
+func (b *Backend) Submit(call *coordinator.Call) {
 	if connected := b.connected.Load(); connected != nil {
 		connected.Submit(call)
 		return
@@ -120,24 +108,24 @@ func (b *ClusterBackend) Submit(call *coordinator.Call) {
 	call.Done()
 }
 
-// ScanPage implements Backend.
-func (b *ClusterBackend) ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error) {
+// ScanPage implements gateway.Backend.
+func (b *Backend) ScanPage(ctx context.Context, request coordinator.ScanRequest) (coordinator.ScanPage, error) {
 	if connected := b.connected.Load(); connected != nil {
 		return connected.ScanPage(ctx, request)
 	}
 	return coordinator.ScanPage{}, b.getConnectError()
 }
 
-// CountNames implements Backend.
-func (b *ClusterBackend) CountNames(ctx context.Context) (coordinator.NameCounts, error) {
+// CountNames implements gateway.Backend.
+func (b *Backend) CountNames(ctx context.Context) (coordinator.NameCounts, error) {
 	if connected := b.connected.Load(); connected != nil {
 		return connected.CountNames(ctx)
 	}
 	return coordinator.NameCounts{}, b.getConnectError()
 }
 
-// SelectNamePerGroup implements Backend.
-func (b *ClusterBackend) SelectNamePerGroup(names [][]byte) (selected []string) {
+// SelectNamePerGroup implements gateway.Backend.
+func (b *Backend) SelectNamePerGroup(names [][]byte) (selected []string) {
 	connected := b.connected.Load()
 	if connected == nil {
 		return nil
@@ -158,8 +146,8 @@ func (b *ClusterBackend) SelectNamePerGroup(names [][]byte) (selected []string) 
 	return selected
 }
 
-// NewWatcher implements Backend.
-func (b *ClusterBackend) NewWatcher(notify func()) (pubsub.Watcher, error) {
+// NewWatcher implements gateway.Backend.
+func (b *Backend) NewWatcher(notify func()) (pubsub.Watcher, error) {
 	if watches := b.watches.Load(); watches != nil {
 		return watches.NewWatcher(notify), nil
 	}
@@ -167,7 +155,7 @@ func (b *ClusterBackend) NewWatcher(notify func()) (pubsub.Watcher, error) {
 }
 
 // WatchStats returns the counters of the watch engine.
-func (b *ClusterBackend) WatchStats() watch.Stats {
+func (b *Backend) WatchStats() watch.Stats {
 	if watches := b.watches.Load(); watches != nil {
 		return watches.Stats()
 	}
@@ -175,7 +163,7 @@ func (b *ClusterBackend) WatchStats() watch.Stats {
 }
 
 // Stats returns the counters of the coordinator.
-func (b *ClusterBackend) Stats() coordinator.Stats {
+func (b *Backend) Stats() coordinator.Stats {
 	if connected := b.connected.Load(); connected != nil {
 		return connected.Stats()
 	}
@@ -183,7 +171,7 @@ func (b *ClusterBackend) Stats() coordinator.Stats {
 }
 
 // Close closes the connections to the nodes.
-func (b *ClusterBackend) Close() {
+func (b *Backend) Close() {
 	b.stopTask()
 	b.task.Wait()
 	if connected := b.connected.Load(); connected != nil {
