@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/korimo/quoreg/internal/gateway/delayed"
+	"github.com/korimo/quoreg/internal/gateway/poller"
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
@@ -32,10 +33,10 @@ func newAcceptQueue(listener *net.TCPListener, listenTime time.Time) (*acceptQue
 }
 
 // addToPoller makes sockets report each new connection.
-func (q *acceptQueue) addToPoller(sockets *poller) (err error) {
+func (q *acceptQueue) addToPoller(sockets *poller.Poller) (err error) {
 	controlErr := q.listener.Control(func(descriptor uintptr) {
 		q.descriptor = int(descriptor)
-		err = sockets.addSocket(q.descriptor)
+		err = sockets.AddSocket(q.descriptor)
 	})
 	return errors.Join(controlErr, err)
 }

@@ -154,7 +154,7 @@ func (c *connection) applyEvents(events eventSet, emptyTime uint64) {
 	c.receiver.reader.applyEvents(events, emptyTime)
 	if c.phase == phaseNew {
 		c.phase = phaseOpen
-		if err := c.server.dispatcher.poller.addSocket(c.socket.descriptor); err != nil {
+		if err := c.server.dispatcher.poller.AddSocket(c.socket.descriptor); err != nil {
 			c.closeWithWarning(err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/korimo/quoreg/internal/gateway/fairshare"
+	"github.com/korimo/quoreg/internal/gateway/poller"
 	"github.com/korimo/quoreg/internal/network/reactor"
 	"github.com/korimo/quoreg/internal/platform"
 )
@@ -14,14 +15,20 @@ import (
 type eventSet = uint32
 
 const (
+	eventReadable   = poller.Readable
+	eventUrgentData = poller.UrgentData
+	eventPeerClosed = poller.PeerClosed
+)
+
+// These events have the bits above those of the poller.
+const (
 	// eventScheduled is set from when a connection is queued until its turn ends, so its turns never overlap.
-	eventScheduled eventSet = 1 << iota
+	eventScheduled eventSet = 1 << (16 + iota)
 	// eventProgress reports an ended call or task, free space in the socket, or the expiry of the timer.
 	eventProgress
-	eventReadable
-	eventUrgentData
-	eventPeerClosed
+	// eventStop closes the connection once the commands that it has read are answered.
 	eventStop
+	// eventAbort closes it at once.
 	eventAbort
 	// eventDelivery lets the turn change subscriptions and send messages. See notifier.runDelivery.
 	eventDelivery
@@ -39,7 +46,7 @@ const (
 // dispatcher gives turns to the connections that have events. It works in iterations: it polls all sockets with one
 // system call and serves every ready connection, so that a moderate load wakes one thread for many requests.
 type dispatcher struct {
-	poller        *poller
+	poller        *poller.Poller
 	acceptQueue   *acceptQueue
 	signal        platform.Signal
 	readCallCount atomic.Int64
@@ -64,21 +71,21 @@ type dispatcher struct {
 }
 
 func newDispatcher(acceptQueue *acceptQueue, shared *reactor.Reactor) (*dispatcher, error) {
-	poller, err := newPoller()
+	sockets, err := poller.New()
 	if err != nil {
 		return nil, err
 	}
-	err = acceptQueue.addToPoller(poller)
+	err = acceptQueue.addToPoller(sockets)
 	if err == nil && shared != nil {
-		err = shared.AddOwnerDescriptor(poller.descriptor)
+		err = shared.AddOwnerDescriptor(sockets.GetDescriptor())
 	}
 	if err != nil {
-		poller.close()
+		sockets.Close()
 		return nil, err
 	}
 	return &dispatcher{
 		acceptQueue: acceptQueue,
-		poller:      poller,
+		poller:      sockets,
 		reactor:     shared,
 		signal:      platform.System{}.NewSignal(),
 		runner:      iterationRunner{neededWorkerCount: 1},
@@ -137,14 +144,14 @@ func (d *dispatcher) unlockAndWake() {
 	case isInReactor:
 		d.reactor.Interrupt()
 	case state == waitingForSockets:
-		d.poller.interruptWait()
+		d.poller.InterruptWait()
 	case state == waitingForCalls:
 		d.signal.Notify()
 	}
 }
 
 func (d *dispatcher) runIterations() {
-	defer d.poller.close()
+	defer d.poller.Close()
 	d.setOwnership(d.reactor != nil)
 	defer d.setOwnership(false)
 	var ready []*connection
@@ -167,21 +174,21 @@ func (d *dispatcher) runIterations() {
 	}
 }
 
-// waitForEvents returns the result of poller.pollEvents.
+// waitForEvents returns the result of poller.Poll.
 func (d *dispatcher) waitForEvents(state waitState) (eventCount int) {
 	if state == notWaiting {
-		return d.poller.pollEvents(false)
+		return d.poller.Poll(false)
 	}
 	if d.ownsReactor {
 		d.waitInReactor(state)
-		return d.poller.pollEvents(false)
+		return d.poller.Poll(false)
 	}
 	startTime := platform.System{}.Now()
 	if state == waitingForCalls {
-		d.poller.setWakeups(false)
+		d.poller.SetWakeups(false)
 		d.signal.Wait(maxPollDelay)
 	}
-	eventCount = d.poller.pollEvents(state == waitingForSockets)
+	eventCount = d.poller.Poll(state == waitingForSockets)
 	d.ownership.waitTime += platform.System{}.Now() - startTime
 	return eventCount
 }
@@ -208,12 +215,12 @@ func (d *dispatcher) takeReadyConnections(eventCount int, spare []*connection) [
 	d.postponed = slices.Delete(d.postponed, 0, len(d.postponed))
 	d.queue, d.state = spare, notWaiting
 	for index := range eventCount {
-		descriptor, events := d.poller.getEvent(index)
+		descriptor, events := d.poller.GetEvent(index)
 		if descriptor == d.acceptQueue.descriptor {
-			d.acceptQueue.wakeAcceptLoop(d.poller.emptyTime)
+			d.acceptQueue.wakeAcceptLoop(d.poller.GetEmptyTime())
 		}
 		polled := d.connections[descriptor]
-		if polled != nil && polled.notifier.addPolledEvents(events, d.poller.emptyTime) {
+		if polled != nil && polled.notifier.addPolledEvents(events|eventProgress, d.poller.GetEmptyTime()) {
 			ready = append(ready, polled)
 		}
 	}

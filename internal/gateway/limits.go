@@ -144,6 +144,4 @@ const (
 	bulkSliceTime = 500 * time.Microsecond
 	// minBulkInputBytes is the pending input from which a connection counts as a bulk load.
 	minBulkInputBytes = delayed.MinReceiveWindowBytes
-	// maxEventCount is the number of sockets that one poll reports.
-	maxEventCount = 1024
 )

@@ -62,7 +62,7 @@ func (d *dispatcher) setOwnership(ownsReactor bool) {
 	case ownsReactor == d.ownsReactor:
 		return
 	case ownsReactor:
-		d.poller.setWakeups(false)
+		d.poller.SetWakeups(false)
 		d.reactor.Acquire()
 	default:
 		d.reactor.Release()

@@ -2,6 +2,9 @@ package gateway
 
 import "time"
 
+// readWallClock returns the time in Unix microseconds, the unit of the counters of tags.
+func readWallClock() uint64 { return uint64(time.Now().UnixMicro()) }
+
 // turnClock holds the time of a connection's current turn, and the timer that causes a later turn.
 type turnClock struct {
 	notifier   *notifier

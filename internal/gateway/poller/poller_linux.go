@@ -1,4 +1,4 @@
-package gateway
+package poller
 
 import (
 	"errors"
@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// poller reports edge-triggered readiness of sockets.
+// Poller reports edge-triggered readiness of sockets.
 //
 // It waits in the poller of the Go runtime, so that waiting occupies no thread. The runtime watches gate, an epoll
 // instance whose only member is the epoll instance of the sockets. While that membership is disabled, events accumulate
 // without waking a thread.
-type poller struct {
+type Poller struct {
 	pollClock
 	descriptor     int
 	gateDescriptor int
@@ -28,7 +28,8 @@ type poller struct {
 	events          [maxEventCount]unix.EpollEvent
 }
 
-func newPoller() (*poller, error) {
+// New returns a Poller without sockets.
+func New() (*Poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -39,33 +40,33 @@ func newPoller() (*poller, error) {
 	}
 	setupErr := errors.Join(unix.SetNonblock(gateDescriptor, true),
 		unix.EpollCtl(gateDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{}))
-	p := &poller{descriptor: descriptor, gateDescriptor: gateDescriptor}
+	p := &Poller{descriptor: descriptor, gateDescriptor: gateDescriptor}
 	p.gate = os.NewFile(uintptr(gateDescriptor), "epoll")
 	p.collectCallback = p.collectEvents
 	p.rawGate, err = p.gate.SyscallConn()
 	// Setting a deadline fails if the runtime cannot watch the gate.
 	if err := errors.Join(setupErr, err, p.gate.SetReadDeadline(time.Time{})); err != nil {
-		p.close()
+		p.Close()
 		return nil, err
 	}
 	return p, nil
 }
 
-// addSocket watches descriptor until it is closed.
-func (p *poller) addSocket(descriptor int) error {
+// AddSocket watches descriptor until it is closed.
+func (p *Poller) AddSocket(descriptor int) error {
 	const events = unix.EPOLLIN | unix.EPOLLPRI | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
-// pollEvents returns the number of events, which getEvent then describes. If shouldWait is true, it waits for an event
-// or for interruptWait.
-func (p *poller) pollEvents(shouldWait bool) int {
+// Poll returns the number of events, which GetEvent then describes. If shouldWait is true, it waits for an event
+// or for InterruptWait.
+func (p *Poller) Poll(shouldWait bool) int {
 	if !shouldWait {
 		p.collectEvents(0)
 		return p.eventCount
 	}
-	p.setWakeups(true)
+	p.SetWakeups(true)
 	p.eventCount = 0
 	if p.rawGate.Read(p.collectCallback) != nil {
 		_ = p.gate.SetReadDeadline(time.Time{}) // It fails only after close.
@@ -74,7 +75,7 @@ func (p *poller) pollEvents(shouldWait bool) int {
 }
 
 // collectEvents makes a raw system call, because one that the scheduler accounts for wakes its monitor thread.
-func (p *poller) collectEvents(uintptr) (hasEvents bool) {
+func (p *Poller) collectEvents(uintptr) (hasEvents bool) {
 	startTime := readWallClock()
 	eventCount, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
 		uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
@@ -83,22 +84,23 @@ func (p *poller) collectEvents(uintptr) (hasEvents bool) {
 	return p.eventCount > 0
 }
 
-func (p *poller) getEvent(index int) (descriptor int, events eventSet) {
+// GetEvent describes one event of the last Poll.
+func (p *Poller) GetEvent(index int) (descriptor int, events Events) {
 	event := &p.events[index]
 	if event.Events&unix.EPOLLIN != 0 {
-		events |= eventReadable
+		events |= Readable
 	}
 	if event.Events&unix.EPOLLPRI != 0 {
-		events |= eventUrgentData
+		events |= UrgentData
 	}
 	if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
-		events |= eventPeerClosed
+		events |= PeerClosed
 	}
-	return int(event.Fd), events | eventProgress
+	return int(event.Fd), events
 }
 
-// setWakeups selects whether an event wakes a thread of the runtime.
-func (p *poller) setWakeups(isEnabled bool) {
+// SetWakeups selects whether an event wakes a thread of the runtime.
+func (p *Poller) SetWakeups(isEnabled bool) {
 	if p.isGateOpen == isEnabled {
 		return
 	}
@@ -111,12 +113,13 @@ func (p *poller) setWakeups(isEnabled bool) {
 	_ = unix.EpollCtl(p.gateDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &event)
 }
 
-// interruptWait ends the current or next wait of pollEvents. Any goroutine may call it.
-func (p *poller) interruptWait() {
+// InterruptWait ends the current or next wait of Poll. Any goroutine may call it.
+func (p *Poller) InterruptWait() {
 	_ = p.gate.SetReadDeadline(time.Unix(1, 0)) // It fails only after close.
 }
 
-func (p *poller) close() {
+// Close closes the descriptors of p, but not its sockets.
+func (p *Poller) Close() {
 	_ = p.gate.Close()
 	_ = unix.Close(p.descriptor)
 }
