@@ -8,6 +8,7 @@ import (
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/delayed"
 	"github.com/korimo/quoreg/internal/gateway/fairshare"
+	"github.com/korimo/quoreg/internal/gateway/pool"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 )
 
@@ -54,12 +55,12 @@ type batch struct {
 	account      *userAccount
 	lease        fairshare.Lease
 	next         *batch
-	sizeClass    sizeClass
+	sizeClass    pool.SizeClass
 	slowestCall
 }
 
 // batchPool is indexed by the sizeClass of the first command.
-var batchPool sizedPool[batch]
+var batchPool pool.Sized[batch]
 
 // copyBytes returns a copy of data that is valid until the batch is released.
 func (b *batch) copyBytes(data []byte) []byte {
@@ -67,7 +68,7 @@ func (b *batch) copyBytes(data []byte) []byte {
 		return bytes.Clone(data)
 	}
 	start := len(b.arena)
-	b.arena = append(reserveCapacity(b.arena, len(data)), data...)
+	b.arena = append(pool.ReserveCapacity(b.arena, len(data)), data...)
 	return b.arena[start:]
 }
 
@@ -109,5 +110,5 @@ func (b *batch) release() {
 	clear(b.accesses)
 	items := &batchPool[b.sizeClass]
 	*b = batch{commands: b.commands[:0], accesses: b.accesses[:0], arena: b.arena[:0], results: b.results[:0]}
-	items.put(b)
+	items.Put(b)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/delayed"
+	"github.com/korimo/quoreg/internal/gateway/pool"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -117,13 +118,13 @@ func (b *batchBuilder) extendReservation(minBytes int) bool {
 // getOpenBatch returns the batch that receives the next command, which has accessCount accesses.
 func (b *batchBuilder) getOpenBatch(accessCount int) *batch {
 	if b.openBatch == nil {
-		b.openNewBatch(computeSizeClass(accessCount))
+		b.openNewBatch(pool.ComputeSizeClass(accessCount))
 	}
 	return b.openBatch
 }
 
-func (b *batchBuilder) openNewBatch(class sizeClass) {
-	opened := batchPool[class].get()
+func (b *batchBuilder) openNewBatch(class pool.SizeClass) {
+	opened := batchPool[class].Get()
 	opened.sizeClass, opened.account = class, b.admission.session.account
 	opened.prefetchForCommands()
 	opened.deadline, opened.timeoutCount = b.clock.computeDeadline(), b.throttle.timeoutCount
@@ -137,7 +138,7 @@ func (b *batchBuilder) addCommand(added command) {
 	if wasPaused := b.tracker.RecordCommand(); wasPaused {
 		b.refusePlainWrites(open.accesses[len(open.accesses)-added.accessCount:])
 	}
-	open.commands = append(reserveCapacity(open.commands, 1), added)
+	open.commands = append(pool.ReserveCapacity(open.commands, 1), added)
 	if max(len(open.commands), len(open.accesses)) >= maxBatchLength {
 		b.submitBatch()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
 	"github.com/korimo/quoreg/internal/gateway/delayed"
+	"github.com/korimo/quoreg/internal/gateway/pool"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
 
@@ -20,7 +21,7 @@ type call struct {
 	reservedBytes atomic.Int64 // reservedBytes is the usage of the result budget.
 	creditBytes   atomic.Int64 // creditBytes is the part of reservedBytes that no result has taken yet.
 	nextEnded     *call
-	sizeClass     sizeClass
+	sizeClass     pool.SizeClass
 }
 
 // callOptions holds the fields of a call that are set anew for each use.
@@ -37,13 +38,14 @@ type callOptions struct {
 	check delayed.Check
 }
 
-var callPool sizedPool[call]
+var callPool pool.Sized[call]
 
 func newCall(options callOptions, expectedRunCount int) *call {
-	class := computeSizeClass(expectedRunCount)
-	c := callPool[class].get()
+	class := pool.ComputeSizeClass(expectedRunCount)
+	c := callPool[class].Get()
 	c.sizeClass = class
-	c.runs, c.Operations = reserveCapacity(c.runs, expectedRunCount), reserveCapacity(c.Operations, expectedRunCount)
+	c.runs = pool.ReserveCapacity(c.runs, expectedRunCount)
+	c.Operations = pool.ReserveCapacity(c.Operations, expectedRunCount)
 	c.prefetchForOperations(expectedRunCount)
 	if c.Done == nil { // The callbacks are bound once, because a method value allocates.
 		c.Done, c.IsAbandoned, c.ReserveResult = c.notifyOwner, c.checkAbandoned, c.reserveResult
@@ -126,6 +128,6 @@ func (c *call) release() *call {
 	clear(c.runs)
 	c.Operations, c.runs, c.owner, c.nextEnded = c.Operations[:0], c.runs[:0], nil, nil
 	c.check = delayed.Check{}
-	callPool[c.sizeClass].put(c)
+	callPool[c.sizeClass].Put(c)
 	return next
 }

@@ -28,8 +28,8 @@ func (c *connection) advanceClosing() {
 }
 
 func (c *connection) discardInput() {
-	chunk := chunkPool.get()
-	defer chunkPool.put(chunk)
+	chunk := chunkPool.Get()
+	defer chunkPool.Put(chunk)
 	byteCount, err := rawsocket.Read(uintptr(c.socket.descriptor), chunk[:])
 	if c.clock.now >= c.lingerEndTime || (byteCount <= 0 && !errors.Is(err, unix.EAGAIN)) {
 		c.close()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/korimo/quoreg/internal/gateway/pool"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -147,7 +148,7 @@ func (e *executor) addDataCommand(spec *commandSpec, arguments [][]byte) error {
 		}
 	}
 	open := e.builder.getOpenBatch(len(names))
-	open.accesses = reserveCapacity(open.accesses, len(names))
+	open.accesses = pool.ReserveCapacity(open.accesses, len(names))
 	prefetchCapacity(open.accesses, len(names)+prefetchedCommandCount)
 	for _, name := range names {
 		added := open.addAccess(spec.kind, name, parsed.value)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"hash/maphash"
 
+	"github.com/korimo/quoreg/internal/gateway/pool"
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 )
 
@@ -14,7 +15,7 @@ const (
 
 var (
 	nameHashSeed  = maphash.MakeSeed()
-	nameTablePool pool[nameTable]
+	nameTablePool pool.Pool[nameTable]
 )
 
 // nameTable maps a name to the last unfinished access to it. It is an intrusive chained hash table: unlike a Go map,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/korimo/quoreg/internal/gateway/delayed"
+	"github.com/korimo/quoreg/internal/gateway/pool"
 	"github.com/korimo/quoreg/internal/gateway/resp"
 	"github.com/korimo/quoreg/internal/protocol/register"
 )
@@ -19,8 +20,8 @@ type input struct {
 const maxPooledInputBytes = 2 * (register.MaxValueBytes + 2*chunkBytes)
 
 var (
-	inputPool pool[input]
-	chunkPool pool[[chunkBytes]byte]
+	inputPool pool.Pool[input]
+	chunkPool pool.Pool[[chunkBytes]byte]
 )
 
 // inputTiming belongs to the input that is being parsed.
@@ -93,8 +94,8 @@ func (r *receiver) canTakeSegment() bool {
 }
 
 func (r *receiver) consumeSegment() {
-	chunk := chunkPool.get()
-	defer chunkPool.put(chunk)
+	chunk := chunkPool.Get()
+	defer chunkPool.Put(chunk)
 	buffer := chunk[:]
 	if r.budget.isExhausted() {
 		buffer = buffer[:minInputBytes]
@@ -132,7 +133,7 @@ func (r *receiver) readAhead() {
 // consumeInput submits the commands that data completes, as far as the limits allow, and keeps the remainder.
 func (r *receiver) consumeInput(data []byte) {
 	if r.input == nil {
-		r.input = inputPool.get()
+		r.input = inputPool.Get()
 	}
 	unparsed := &r.input.unparsed
 	availableBytes := unparsed.Len() + len(data)
@@ -148,7 +149,7 @@ func (r *receiver) consumeInput(data []byte) {
 	inputBytes := unparsed.Cap() + parserBytes
 	if unparsed.Len() == 0 && r.input.parser.IsIdle() {
 		if unparsed.Cap() <= maxPooledInputBytes {
-			inputPool.put(r.input)
+			inputPool.Put(r.input)
 		}
 		r.input, inputBytes = nil, 0
 	} else if unparsed.Len() == 0 { // The parser skips a refused command, which needs no buffer.

@@ -54,8 +54,8 @@ func (r *responder) sendReplies() error {
 	if r.batches.count == 0 || r.isAboveOutputLimit() {
 		return nil
 	}
-	chunk := chunkPool.get()
-	defer chunkPool.put(chunk)
+	chunk := chunkPool.Get()
+	defer chunkPool.Put(chunk)
 	output := r.appendReplies(chunk[:0])
 	var err error
 	if len(output) > 0 {

@@ -47,7 +47,7 @@ func (s *scheduler) linkAccesses(added *batch) (newRunCount int) {
 		return 0
 	}
 	if s.names == nil {
-		s.names = nameTablePool.get()
+		s.names = nameTablePool.Get()
 		for earlier := s.batches.first; earlier != added; earlier = earlier.next {
 			s.names.prepareInsertion(earlier.accesses)
 			s.names.addLastAccesses(earlier.accesses)
@@ -75,7 +75,7 @@ func (s *scheduler) linkAccesses(added *batch) (newRunCount int) {
 
 func (s *scheduler) releaseEmptyNameTable() {
 	if s.names != nil && s.names.entryCount == 0 {
-		nameTablePool.put(s.names)
+		nameTablePool.Put(s.names)
 		s.names = nil
 	}
 }

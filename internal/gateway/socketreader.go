@@ -90,8 +90,8 @@ func (r *socketReader) readAhead(parsableBytes int) (needsTurn bool) {
 	if !r.isReadable {
 		return false
 	}
-	chunk := chunkPool.get()
-	defer chunkPool.put(chunk)
+	chunk := chunkPool.Get()
+	defer chunkPool.Put(chunk)
 	for totalBytes := 0; r.isReadable; {
 		if !r.isStopped && !r.canExtendQueue(parsableBytes) {
 			r.socket.tracker.StartBacklog(r.socket.stream.GetArrivalTime())

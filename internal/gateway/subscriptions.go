@@ -166,8 +166,8 @@ func (r *responder) canSendMessages() bool {
 
 // sendMessages writes at most one chunk. After an error, the caller must close the connection.
 func (r *responder) sendMessages() error {
-	chunk := chunkPool.get()
-	defer chunkPool.put(chunk)
+	chunk := chunkPool.Get()
+	defer chunkPool.Put(chunk)
 	var output []byte
 	output, r.unsentValue = r.session.subscriber.AppendMessages(chunk[:0], flushBytes-pubsub.MaxOverrunBytes)
 	if len(output) == 0 {
@@ -181,8 +181,8 @@ func (r *responder) continueMessage() error {
 	if r.hasBacklog() {
 		return nil
 	}
-	chunk := chunkPool.get()
-	defer chunkPool.put(chunk)
+	chunk := chunkPool.Get()
+	defer chunkPool.Put(chunk)
 	output := append(chunk[:0], r.unsentValue[:min(len(r.unsentValue), flushBytes)]...)
 	r.unsentValue = r.unsentValue[len(output):]
 	if len(r.unsentValue) == 0 {
