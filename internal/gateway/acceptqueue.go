@@ -13,7 +13,11 @@ import (
 	"github.com/korimo/quoreg/internal/network/rawsocket"
 )
 
-// acceptQueue tracks since when the connections of a listener may have waited to be accepted (R24).
+// acceptQueue tracks since when the connections of a listener may have waited to be accepted (R24). The time of
+// the accept would not do as the start of a connection:
+//  1. The gateway stalls. The kernel completes a client's connection, and receives its SET a old.
+//  2. The client times out, closes, and completes SET a new elsewhere.
+//  3. The gateway accepts the connection, and SET a old looks newer than that write.
 type acceptQueue struct {
 	listener   syscall.RawConn
 	descriptor int

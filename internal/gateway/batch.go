@@ -32,13 +32,16 @@ type access struct {
 	needsTimestamp bool
 	nameHash       uint32
 	name           string
-	value          []byte             // value is the argument of a Put, the result of a Get, or the JSON result of a Lookup.
-	timestamp      uint64             // timestamp is the version of a PutAt or the result of needsTimestamp, in Unix microseconds.
-	expiry         coordinator.Expiry // expiry is the argument of a Put or PutAt, or the deadline that a read has found.
-	err            error
-	batch          *batch
-	next           *access // next is the connection's next access to name.
-	bucketNext     *access // bucketNext is the next entry in the same bucket of the nameTable.
+	// value is the argument of a Put, the result of a Get, or the JSON result of a Lookup.
+	value []byte
+	// timestamp is the version of a PutAt or the result of needsTimestamp, in Unix microseconds.
+	timestamp uint64
+	// expiry is the argument of a Put or PutAt, or the deadline that a read has found.
+	expiry     coordinator.Expiry
+	err        error
+	batch      *batch
+	next       *access // next is the connection's next access to name.
+	bucketNext *access // bucketNext is the next entry in the same bucket of the nameTable.
 }
 
 // batch holds consecutive commands of one connection. Its accesses are in command order, and do not move once the

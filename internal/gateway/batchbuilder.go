@@ -93,6 +93,11 @@ func (b *batchBuilder) waitForMemory(wasProbeRunning bool, newProbe func() *quor
 }
 
 // extendReservation at least doubles the reservation of the open batch, so that few commands access the shared budget.
+//
+// Commands for a group without a quorum keep their memory for a whole timeout, and could fill the budget. The usage up
+// to which a reservation succeeds therefore depends on the command: half of the budget if it is behind others of its
+// connection, five eighths if it is the only one or the request is small, and three quarters once it has passed its
+// quorumProbe. The last quarter, smallCommands, is only for small requests.
 func (b *batchBuilder) extendReservation(minBytes int) bool {
 	addedBytes := max(minBytes, b.memory.totalBytes)
 	commands := &b.budgets.commands

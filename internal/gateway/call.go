@@ -28,9 +28,9 @@ type call struct {
 type callOptions struct {
 	owner          *callSet
 	isWrite        bool
-	wasAbandoned   bool // wasAbandoned is true if checkAbandoned has refused one of the writes.
-	wasDeferred    bool // wasDeferred is true if checkAbandoned needs one of the writes to start again.
-	isRetry        bool
+	wasAbandoned   bool          // wasAbandoned is true if checkAbandoned has refused one of the writes.
+	wasDeferred    bool          // wasDeferred is true if checkAbandoned needs one of the writes to start again.
+	isRetry        bool          // isRetry is true if the call repeats a timed-out read or a deferred write.
 	isExpectedSoon bool          // isExpectedSoon is true if the call counts in dispatcher.readCallCount.
 	hasSuccessor   bool          // hasSuccessor is true if a later access waited for one of the runs at submission.
 	fullDeadline   time.Duration // fullDeadline may be later than Call.Deadline. See callSet.submitCalls.

@@ -25,6 +25,7 @@ type callSet struct {
 }
 
 // getOpenCall keeps reads and writes in separate calls, so that the successor of a read does not wait for a sync.
+// Writes share a call only if they have the same age, because R24 decides for the call as a whole.
 func (s *callSet) getOpenCall(first *access, deadline time.Duration) *call {
 	isWrite, age := isWriteKind(first.kind), &first.batch.stamp.Age
 	for _, open := range s.openCalls {
@@ -39,9 +40,11 @@ func (s *callSet) getOpenCall(first *access, deadline time.Duration) *call {
 	return open
 }
 
-// submitCalls first gives reads with successors only a part of the timeout, and the scheduler retries those that
-// fail. Otherwise one unavailable name would hold the call until the writes that wait for its other names had
-// timed out.
+// submitCalls submits the open calls. One whose reads have successors first gets only a quarter of the timeout, and the
+// scheduler retries those reads that fail. Otherwise:
+//  1. A client sends GET a, GET b and SET a 1. The group of b has no quorum.
+//  2. The two reads share a call, which ends only when that of b has timed out.
+//  3. SET a 1 has waited for that call, and fails too, although its group is healthy.
 func (s *callSet) submitCalls() {
 	for index, open := range s.openCalls {
 		if open.hasSuccessor && !open.isWrite && !open.isRetry && len(open.runs) > 1 {

@@ -39,7 +39,9 @@ type waitState uint8
 
 const (
 	notWaiting waitState = iota
+	// waitingForSockets ends with any input.
 	waitingForSockets
+	// waitingForCalls ignores input for up to maxPollDelay, because a call will end soon. See busyCallCount.
 	waitingForCalls
 )
 
@@ -135,6 +137,7 @@ func (d *dispatcher) stop() {
 	d.unlockAndWake()
 }
 
+// unlockAndWake releases mutex, and ends the wait of the dispatcher if it is in one.
 func (d *dispatcher) unlockAndWake() {
 	state := d.state
 	isInReactor := state != notWaiting && d.ownsReactor

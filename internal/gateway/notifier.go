@@ -29,6 +29,7 @@ func (n *notifier) runDelivery() {
 	}
 }
 
+// addPolledEvents is addEvents for the result of a poll. If several polls precede a turn, the first emptyTime applies.
 func (n *notifier) addPolledEvents(events eventSet, emptyTime uint64) (needsTurn bool) {
 	if events&(eventReadable|eventPeerClosed) != 0 {
 		n.polledEmptyTime.CompareAndSwap(0, emptyTime)
@@ -36,6 +37,7 @@ func (n *notifier) addPolledEvents(events eventSet, emptyTime uint64) (needsTurn
 	return n.addEvents(events)
 }
 
+// addEvents returns true if no turn was due or running, in which case the caller has to cause one.
 func (n *notifier) addEvents(events eventSet) (needsTurn bool) {
 	return n.events.Or(events|eventScheduled)&eventScheduled == 0
 }

@@ -40,7 +40,7 @@ type receiver struct {
 
 	reader              socketReader
 	hasUnparsedCommands bool // hasUnparsedCommands is true if parsing stopped at a limit before the end of the input.
-	isAwaitingClose     bool // isAwaitingClose is true if the next command is a plain write, which the tracker holds.
+	isAwaitingClose     bool // isAwaitingClose is true if the next command is a write that the tracker holds (R24).
 	input               *input
 	inputBytes          int // inputBytes is the usage of budget.
 	timing              inputTiming

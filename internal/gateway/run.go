@@ -15,8 +15,9 @@ import (
 // (R7). The whole run therefore takes effect, in order, at the operation's linearization point.
 //
 // A run that starts with a Put determines the register's state, so it includes the reads and writes that follow, and
-// its operation stores only the final state. timestamped.go describes the runs of PutAt. Any other run consists of
-// accesses of one kind, except that a Get also answers an Exists.
+// its operation stores only the final state: SET a 1, GET a, SET a 2 stores 2, and replies OK, 1, OK. timestamped.go
+// describes the runs of PutAt. Any other run consists of accesses of one kind, except that a Get also answers an
+// Exists.
 type run struct {
 	first, last *access
 	queueEnd    *access // queueEnd is the last access for which the query of a PutAt that runs alone is valid.

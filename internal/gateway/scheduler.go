@@ -109,6 +109,7 @@ func (s *scheduler) releaseMemory() {
 	s.names, s.deferredWrites = nil, delayed.WaitQueue[deferredWrite]{}
 }
 
+// finishCall completes each run of ended, or repeats it if its error is not final.
 func (s *scheduler) finishCall(ended *call) {
 	ended.prefetchResults(s.batches)
 	ended.runs[0].first.batch.recordCall(ended)
@@ -162,9 +163,12 @@ func (s *scheduler) finishAbandonedRun(ended run, refusal error) {
 	s.finishRun(ended.takeWhile(isRefused), &coordinator.Operation{Err: refusal})
 }
 
-// finishRefusedRun gives the accesses of a run the results that they would have had one by one (R7). Only leading Puts
-// are known to fail: without space those that are at least as large as the refused value, and otherwise those with an
-// expiry, which is the only argument that the gateway cannot validate.
+// finishRefusedRun gives the accesses of a run the results that they would have had one by one (R7). In a nearly full
+// group, SET a small and SET a large share an operation that stores only the large value. Its refusal says nothing
+// about the small one, which therefore runs again alone.
+//
+// Only leading Puts are known to fail: without space those that are at least as large as the refused value, and
+// otherwise those with an expiry, which is the only argument that the gateway cannot validate.
 func (s *scheduler) finishRefusedRun(ended run, operation *coordinator.Operation, options callOptions) {
 	refusedBytes := operation.Expiry.GetContentBytes(operation.Value)
 	lacksSpace := errors.Is(operation.Err, register.ErrNoSpace)
@@ -218,6 +222,7 @@ func (s *scheduler) startSuccessor(done *access) {
 	s.startOrPostponeRun(successor, deadline)
 }
 
+// startOrPostponeRun leaves a read to resumeReads while the connection holds maxResultBytes of results.
 func (s *scheduler) startOrPostponeRun(first *access, deadline time.Duration) {
 	if first.kind == coordinator.KindGet && s.results.isFull() {
 		first.isRunnable = true
