@@ -11,15 +11,8 @@ import (
 
 // startHandshakeRead sends one byte to a new Socket, which then reads as a handshake does until an error.
 func startHandshakeRead(t *testing.T, limiter *Limiter, handleRead func(err error)) (client net.Conn) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	testkit.RequireNoError(t, err)
-	defer listener.Close()
-	client, err = net.Dial("tcp", listener.Addr().String())
-	testkit.RequireNoError(t, err)
-	accepted, err := listener.AcceptTCP()
-	testkit.RequireNoError(t, err)
-	t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
-	_, err = client.Write([]byte{0x16})
+	client, accepted := testkit.ConnectLoopback(t)
+	_, err := client.Write([]byte{0x16})
 	testkit.RequireNoError(t, err)
 	go func() {
 		for socket := (&Socket{Conn: accepted, accepted: accepted, limiter: limiter}); err == nil; {

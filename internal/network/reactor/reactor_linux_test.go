@@ -53,16 +53,10 @@ func changeOwnership(t *testing.T, r *Reactor) {
 
 func connectSockets(t *testing.T, r *Reactor) (adopted *socket, remote net.Conn) {
 	t.Helper()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	testkit.RequireNoError(t, err)
-	defer listener.Close()
-	remote, err = net.Dial("tcp", listener.Addr().String())
-	testkit.RequireNoError(t, err)
-	accepted, err := listener.AcceptTCP()
-	testkit.RequireNoError(t, err)
+	remote, accepted := testkit.ConnectLoopback(t)
 	local, err := r.Adopt(accepted)
 	testkit.RequireNoError(t, err)
-	t.Cleanup(func() { _, _ = local.Close(), remote.Close() })
+	t.Cleanup(func() { _ = local.Close() })
 	return local.(*socket), remote
 }
 

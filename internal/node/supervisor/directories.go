@@ -56,10 +56,7 @@ func CheckOmittedNodes(hostDirectory, firstAddress string, nodeCount int) error 
 }
 
 func checkNotMember(dataDirectory, address string) error {
-	opened, err := replica.Open(replica.Config{
-		Runtime: platform.System{}, Storage: storage.Options{FileSystem: vfs.OS{}, Directory: dataDirectory},
-		Member: directory.Member{Address: address}, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
-	})
+	opened, err := openStoppedReplica(dataDirectory, address)
 	if err != nil {
 		return err
 	}
@@ -71,4 +68,12 @@ func checkNotMember(dataDirectory, address string) error {
 			address, dataDirectory, current.Target.MemberIndex, current.Target.Group)
 	}
 	return errors.Join(err, opened.Store.Close())
+}
+
+// openStoppedReplica opens dataDirectory without running its node. The caller closes the store.
+func openStoppedReplica(dataDirectory, address string) (*replica.Replica, error) {
+	return replica.Open(replica.Config{
+		Runtime: platform.System{}, Storage: storage.Options{FileSystem: vfs.OS{}, Directory: dataDirectory},
+		Member: directory.Member{Address: address}, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
+	})
 }

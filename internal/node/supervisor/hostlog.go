@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/korimo/quoreg/internal/node/replica"
 	"github.com/korimo/quoreg/internal/platform"
 	"github.com/korimo/quoreg/internal/storage"
 	"github.com/korimo/quoreg/internal/storage/hostlog"
@@ -122,9 +120,7 @@ func Detach(dataDirectory string) (wasAttached bool, _ error) {
 			"release, which recovers from its peers", damage, storage.GetLogDirectory(dataDirectory))
 	}
 	// The merge of the replayed records needs the node's sweeps (R28).
-	opened, err := replica.Open(replica.Config{
-		Runtime: platform.System{}, Storage: options, Logger: slog.New(slog.DiscardHandler), OnStateChange: func() {},
-	})
+	opened, err := openStoppedReplica(dataDirectory, "")
 	if err != nil {
 		return true, err
 	}
