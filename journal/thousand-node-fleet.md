@@ -67,3 +67,38 @@ What a request saves before the flush, it loses in the tunnel, so nothing change
 
 Written before the runs. The runs of `fleet-packets.md` on 200 one-core machines had that window too, and never measured what a request for 20 names takes there without load. Does the corrected gateway
 fail an operation in a pause, with and without hash tags? How far are its medians from that floor? Only that shape has a tunnel with 200 peers.
+
+## The answer on 200 machines
+
+Each row is one run of fd2b492 or release 0.4.0, with `--gateways 10 --readers 12000 --writers 4000`, in this order. The hosts stole 6 to 12 of the 260 cores. No operation failed in any run.
+
+| | Network p50 / p99 | Reads | Writes | Reads, 2 of 5 paused | Writes | Cores: nodes and relays, gateways | Packets per operation |
+|---|---|---|---|---|---|---|---|
+| Now | 5.8 / 20 | 36 / 79 | 56 / 118 | 28 / 89 | 58 / 148 | 33, 9.0 | 0.18 |
+| Now, at 1% of the load | 3.3 / 12 | 9.6 / 28 | 15 / 40 | 11 / 54 | 16 / 56 | 15, 3.4 | 12 |
+| 0.4.0 | 6.5 / 35 | 30 / 1,480 | 64 / 1,100 | 26 / 99 | 67 / 210 | 51, 12 | 0.16 |
+| Now, `--regions 400` | 4.2 / 13 | 20 / 49 | 38 / 82 | 18 / 59 | 44 / 205 | 29, 8.0 | 0.15 |
+| 0.4.0, `--regions 400` | 4.5 / 22 | 17 / 69 | 42 / 162 | 16 / 54 | 52 / 152 | 47, 11 | 0.15 |
+| Now, `--divide-writes` | 5.3 / 16 | 34 / 81 | 59 / 138 | 35 / 116 | 65 / 172 | 13, 9.1 | 0.24, with the generators' |
+
+The goal was half of the medians and cores of 0.4.0. The cores are two thirds, or a third with divided writes, where each node syncs for one gateway instead of ten. The read median is a fifth worse, and the
+write median a tenth better. At 1% of the load, a read already takes a third of the 30 ms.
+
+| A median read | Input | Waiting for the flush | Query | Reply |
+|---|---|---|---|---|
+| 1% of the load | 0.1 | 1.6 | 6.7 | 0.2 |
+| The full load | 1.6 | 8.7 | 19 | 4.3 |
+
+A flush writes to about 160 sockets, which I estimated at 4 ms, on the thread that also serves the clients. I expected other threads to remove the input and reply stages, and part of the query.
+c5bdb00 has the switches. The cells are the medians of the five workers that lost least time, in one run each.
+
+| | Read | Write | Input, flush, query, reply |
+|---|---|---|---|
+| Unchanged, first and last | 32, 30 | 48, 46 | 1.1, 7.9, 15, 3.3 |
+| One other goroutine writes the sockets | 31 | 49 | 0.9, 9.2, 17, 1.9 |
+| Two do | 32 | 51 | 1.1, 8.7, 17, 2.1 |
+| The dispatcher never owns the event loop | 28 | 44 | 1.2, 7.8, 14, 2.6 |
+| The first and the third | 30 | 46 | 1.4, 8.3, 16, 1.7 |
+
+The time only moves between the stages. A worker's tunnel takes 0.53 cores in each case, in bursts of one flush, and the next flush waits for the last reply. None is in the product.
+What stands in the way is one packet per node and flush through a single-threaded tunnel: 13 us each, and 8 ms for the 600 of one round.
