@@ -98,7 +98,7 @@ c5bdb00 has the switches. The cells are the medians of the five workers that los
 | One other goroutine writes the sockets | 31 | 49 | 0.9, 9.2, 17, 1.9 |
 | Two do | 32 | 51 | 1.1, 8.7, 17, 2.1 |
 | The dispatcher never owns the event loop | 28 | 44 | 1.2, 7.8, 14, 2.6 |
-| The first and the third | 30 | 46 | 1.4, 8.3, 16, 1.7 |
+| That, and one other goroutine | 30 | 46 | 1.4, 8.3, 16, 1.7 |
 
 The time only moves between the stages. A worker's tunnel takes 0.53 cores in each case, in bursts of one flush, and the next flush waits for the last reply. None is in the product.
-What stands in the way is one packet per node and flush through a single-threaded tunnel: 13 us each, and 8 ms for the 600 of one round.
+What stands in the way is one packet per node and flush through a single-threaded tunnel: about 15 us each, or 8 ms for the packets of one round.
