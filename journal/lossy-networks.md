@@ -44,6 +44,22 @@ That wait now ends when their connections are in backoff.
 Only overdue requests run the new code. Two runs of the main job with the final code retransmitted 505 and 521 of 4.9 million segments. Their steady p99 was 14 and 5.5 ms for reads, and 33 and 16 ms for
 writes. The first missed its targets, with batches that waited over 200 ms for an unknown reason. The second equals the runs of other builds in that hour. There was no paired run without the change.
 
+## Backoff at the node's end
+
+If a host loses only its large outgoing packets, its acknowledgements still arrive. Only the node's end of a connection is then in backoff, so the client dials no standby. If two other
+hosts fail just after 6 s or more of such loss, calls time out for up to 5 s although a quorum is reachable.
+
+Capping the timeout with `TCP_RTO_MAX_MS` at 1 s removed that: a recorded history of 45 s had 64 such failures without the cap, and none with it. **The cap was rejected**, because it also applies when the round trip
+exceeds it. Plain TCP connections each repeated one request over 8 Mbit/s with a queue of 3 s, with the lower bound of 8 ms in both columns. Each cell is one run of 25 s.
+
+| Connections and request | Goodput and retransmitted segments without the cap | With it |
+|---|---|---|
+| 5, 1 MB | 936 kB/s, 27 | 936 kB/s, 20 |
+| 200, 10 KB | 930 kB/s, 2,300 | 335 kB/s, 11,546 |
+| 900, 2 KB | 852 kB/s, 5,630 | 265 kB/s, 22,679 |
+
+With the cap, a connection that is cut off also ends after 15 s. A standby for a silent member, once the other two that a quorum could use have failed, might cover the case without that cost. It was not built.
+
 ## What remains
 
 100 clients with 8 operations per second each, on the same four cores, had 60 to 626 ms in the seconds in which the partition moved. They made up to 1,100 handshakes in such a second, which saturated the cores. At least 200 are needed;
