@@ -154,6 +154,7 @@ func TestWriteThatWaitsForACloseKeepsItsDeadline(t *testing.T) {
 	deferred := backend.expectCall(t, "put a 1")
 	reportLateRead(t, server, socket)
 	if !deferred.IsAbandoned(true) {
+		deferred.Done() // The shutdown waits for it.
 		t.Fatal("IsAbandoned(true) = false during a deferral, expected true")
 	}
 	clock.advance(lateReadDelay + time.Second)

@@ -119,6 +119,7 @@ func TestF165WriteWaitsWhileFlowControlMayHideAClose(t *testing.T) {
 	endTime := clock.Now() + lateReadDelay
 	reportLateRead(t, server, socket)
 	if !submitted.IsAbandoned(true) {
+		submitted.Done() // The shutdown waits for it.
 		t.Fatal("IsAbandoned(true) = false during a deferral, expected true")
 	}
 	clock.advance(lateReadDelay - 300*time.Millisecond)

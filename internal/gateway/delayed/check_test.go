@@ -2,12 +2,15 @@ package delayed
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 )
 
 func TestVerdictOnAWrite(t *testing.T) {
 	const aboveMaxDelay = MaxWriteDelay + 1
+	writeAndMore := "SET a old\n" + strings.Repeat("x", testMSS)
+	receiveByte := func(s *scenario) { s.unreadBytes++ }
 	for _, testCase := range []struct {
 		name  string
 		steps []step
@@ -46,6 +49,11 @@ func TestVerdictOnAWrite(t *testing.T) {
 			[]step{readWrite, readFullSegments, elapse(minStallTime + 1)}, Apply, Wait, Apply},
 		{"late write on a link that has become idle",
 			[]step{readWrite, readFullSegments, elapse(fullSegmentIdleFactor * CatchUpTime)}, Apply, Apply, Apply},
+		{"late write on a link that only looks idle, because its input is unread",
+			[]step{readWrite, readFullSegments, elapse(fullSegmentIdleFactor * CatchUpTime), receiveByte},
+			Apply, Wait, Apply},
+		{"write that a stall left in the socket of a saturated link",
+			[]step{readInput(writeAndMore, HeartbeatInterval+minStallTime+millisecond)}, Apply, Wait, Apply},
 
 		{"close after the write has got the clock of a connected client",
 			[]step{readFullWindow(10 * millisecond), readWrite, receiveFIN}, Wait, Refuse, Refuse},

@@ -16,6 +16,10 @@ func TestOnlyAGapAboveTheLimitIsAPause(t *testing.T) {
 func TestCommandsThatAPauseHasDelayed(t *testing.T) {
 	longPause := pause(time.Second)
 	endHandshake := func(s *scenario) { s.tracker.BeginTurn(0, true) }
+	stopParser := func(s *scenario) {
+		beginTurn(s)
+		s.tracker.RecordParse(ParseResult{ByteCount: 100, IsDrained: true, HasUnparsedCommands: true})
+	}
 	for _, testCase := range []struct {
 		name     string
 		steps    []step
@@ -26,6 +30,7 @@ func TestCommandsThatAPauseHasDelayed(t *testing.T) {
 		{"command that began before the socket was empty",
 			[]step{longPause, readInput("incomplete", 0), readWrite}, true},
 		{"command after that one", []step{longPause, readInput("incomplete", 0), readWrite, readWrite}, false},
+		{"command that was read, and waited for the parser", []step{longPause, stopParser, readWrite}, true},
 		{"command that a full window kept in the send buffer", []step{longPause, readFullWindow(0), readWrite}, true},
 		{"command that waited for a handshake", []step{longPause, endHandshake, readNothing, readWrite}, true},
 		{"command after the sender has caught up",
