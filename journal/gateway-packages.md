@@ -19,7 +19,7 @@ The gateway keeps the I/O, the memory and the timers, and reports facts. The pac
 | `Clock`, `Socket` | What the caller provides | 2, 3 |
 
 `Tracker` is larger than intended, because R24 acts at three points: the read, the parser and the decision. Its tests are lists of events on a
-simulated clock and socket, and run in 50 ms.
+simulated clock and socket, and run in 50 ms. Of 24 conditions that were removed one at a time, the first tables missed three, which now have rows.
 
 These interfaces were rejected by reasoning, and not built:
 
@@ -46,7 +46,8 @@ medians and ranges of `go test -bench 'Request$|ManyTLS' -benchtime 0.3s -benchm
 | `ManyTLSConnections/SET50` | 20.7 (19.7 to 34.8) | 21.0 (20.1 to 22.5) |
 
 The medians differ by -2.2% to +2.5%, which this noise cannot resolve, and those of the allocations are equal. A first series of five runs on four
-shared cores varied by up to 78% within one binary. The clock is now read through an interface, once per turn and once per batch. The checks per command are inlined.
+shared cores varied by up to 78% within one binary. After all the moves below, 12 further pairs, which include other changes, differed by -4.0% to +3.7%.
+A plain `GET` was about 1% slower in both long series, so a cost of that size is possible. The clock is now read through an interface, once per turn and once per batch. The checks per command are inlined.
 
 Nine scripts that reproduce earlier faults on real processes passed before and after. A model acting as an independent tester compared the decision
 clause by clause, and lost none of 2,200 newer writes behind pauses and slow links.
