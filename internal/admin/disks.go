@@ -12,7 +12,7 @@ import (
 // disk is an answering node of the cluster or of one of its predecessors.
 type disk struct {
 	wire.NodeStatus
-	// mayAdopt reports that its directory can be brought into the successor (R19).
+	// mayAdopt reports that its directory has no register that would be unsafe in the successor.
 	mayAdopt bool
 	// earlier is the directory of a node of a predecessor, if it was read.
 	earlier *directory.Directory
@@ -49,7 +49,8 @@ func (c *Client) readDirectories(ctx context.Context, s *probeRound) {
 	})
 }
 
-// isTrusted reports whether d counts toward R17 under current, or would after it has adopted that.
+// isTrusted reports whether d is one of the trusted disks of its group under current, or would be after it has adopted
+// that. A group needs three to serve again by itself (R17).
 func (d *disk) isTrusted(current *directory.Directory) bool {
 	manifest, incarnation := current.Manifest, current.GetGroup(d.Group).View[d.MemberIndex]
 	isContinued := d.Cluster == manifest.ClusterID || manifest.Ancestry.ContinuesGroup(d.Cluster, d.Group)

@@ -26,7 +26,7 @@ type Salvage struct {
 	round  *probeRound
 }
 
-// PrepareSalvage finds the disks from which step 4 of R19 would merge each shard. It seals nothing.
+// PrepareSalvage finds the disks from which a rebuild would merge each shard. It seals nothing.
 func (c *Client) PrepareSalvage(ctx context.Context) (*Salvage, error) {
 	isSeed := func(address string) bool { return slices.Contains(c.config.Seeds, address) }
 	s, err := requireCluster(c.probeLatestCluster(ctx, c.getCallTimeout(), isSeed))
