@@ -82,6 +82,9 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 		return result, err
 	}
 	if len(founders) > 0 {
+		if err := c.awaitFinishedRebuild(ctx, s.connection); err != nil {
+			return result, err
+		}
 		requests, _ := prepareJoins(founders, groups, s.getSecret())
 		if err := c.joinFounders(ctx, founders, requests, extended); errors.Is(err, wire.StatusRefused) {
 			return result, errors.Join(err, c.removeIncompleteGroups(ctx, s.connection, groups))
@@ -97,6 +100,17 @@ func (c *Client) AddGroup(ctx context.Context, options AddOptions) (result AddRe
 	}
 	err = m.executePlan(ctx, plan)
 	return AddResult{Groups: result.Groups, MoveResult: m.result}, err
+}
+
+// awaitFinishedRebuild fails if the cluster is a successor that does not serve yet (R19). The next run of group recover
+// may miss the few nodes that have adopted it, and form another. A group in the abandoned one would serve all the same,
+// and the clients that follow it would never reach a shard again. No run can miss a successor with a serving quorum.
+func (c *Client) awaitFinishedRebuild(ctx context.Context, connection *cluster.Client) error {
+	current := connection.Directory()
+	if len(current.Manifest.Ancestry.Predecessors) == 0 {
+		return nil
+	}
+	return c.syncGroup(ctx, connection, current.GetPlacement(0).Owner.Group)
 }
 
 // describeGroupsInUse returns an error that names each group with shards that has a member among addresses or

@@ -549,6 +549,31 @@ func TestNodesThatHaveMetTheSuccessorAreNeitherUnsealedNorRebuilt(t *testing.T) 
 	})
 }
 
+// A later run that misses the only adopter forms another successor. A group in the first one would serve for good, and
+// lead clients into a cluster whose shards never get a quorum.
+func TestGroupAddFoundsNoGroupInAnUnfinishedSuccessor(t *testing.T) {
+	runRebuildSchedule(t, func(s *rebuildSchedule) {
+		adopter := s.intact[0]
+		recovery, joins := s.holdCommandAt(s.loseDisks(), hasKind(wire.Join.Kind), negate(isTo(adopter)))
+		recovery.Crash()
+		joins.Discard()
+		founders := s.addMachines(quorum.MemberCount)
+		addition := s.startCommand(newGroupAdd(founders))
+		s.waitUntil("the command", addition.IsTerminated)
+		if !errors.Is(addition.err, register.ErrUnavailable) {
+			s.t.Errorf("group add = %v, expected %v", addition.err, register.ErrUnavailable)
+		}
+		for _, founder := range founders {
+			if state := founder.getState(); state != wire.StateUninitialized {
+				s.t.Fatalf("%s is %s, expected it to join no unfinished successor", founder.address, state)
+			}
+		}
+		s.runCommand(recovery.procedure)
+		s.runCommand(addition.procedure)
+		s.readAllNames()
+	})
+}
+
 // One node adopts the successor and stops. The abort succeeds without it, and the intact group sweeps meanwhile.
 func TestRebuildFinishesAfterAnAbortThatMissedAnAdoption(t *testing.T) {
 	runRebuildSchedule(t, func(s *rebuildSchedule) {
