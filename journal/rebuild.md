@@ -99,3 +99,15 @@ itself, by gossip with one random node per minute, and sealed nodes answer that 
 
 A node that knows of a successor now says so in its reply to a heartbeat, and its group is sealed within one heartbeat interval of 4 s. The reply to gossip is unchanged, because
 `group recover` and `salvage` read the directory of a sealed node with the same request.
+
+## A group in an abandoned successor
+
+Simulator seed 9100191, one of 400 new ones, left a client without a quorum for good. Of several concurrent runs, one had reached a single adopter. `group add` found that
+successor, which is the latest cluster, and founded a group in it, because it needed a quorum only afterward. The next run did not see that adopter and formed another successor.
+The new group served, so it told a client of the predecessor that the cluster was rebuilt. The client followed it into a cluster that no other node knew. No answer was wrong.
+
+`group add` now waits for a serving quorum of the first shard's owner before it joins a founder to a successor. Every later run meets that quorum, and so lists that cluster as a
+predecessor. Refusing while any node is sealed would not do: an excluded node stays sealed in a healthy cluster. The seed and the 2,999 around it then passed.
+
+An independent tester, a model, killed `group recover` on real processes 15 times, and then ran `group add`. No data was lost, and the new check refused in 4 runs. In 7, the
+nodes were only sealed, so the group was founded in the predecessor, and the next run missed it. That remains: such a group has no shards, and `group add` refuses its nodes until they are erased.
