@@ -20,8 +20,8 @@ import (
 const minRecordCount = 10_000
 
 type compareCommand struct {
-	Scenarios   []string `placeholder:"NAME" help:"Any of ${scenarios} (default: all that fit --cores-per-job)."`
-	Systems     []string `placeholder:"NAME" help:"Any of ${systems}. Append -tls to a quoreg or gateway system for TLS (default: depends on the scenario)."`
+	Scenarios   []string `placeholder:"NAME" help:"Any of ${scenarios} (default: all but main-job that fit --cores-per-job)."`
+	Systems     []string `placeholder:"NAME" help:"Any of ${systems}. Append -tls for TLS, and :SETTING=VALUE to change the shape of a system of main-job (default: depends on the scenario)."`
 	Records     []int    `default:"100000,1000000" help:"Record counts."`
 	Repeats     int      `default:"1" help:"Repetitions of each measurement. Systems alternate."`
 	Cores       string   `default:"0-1" help:"CPU list, such as 0-31. Jobs run concurrently on disjoint parts of it."`
@@ -30,6 +30,7 @@ type compareCommand struct {
 	RateShare   float64  `default:"0.7" help:"See --rate."`
 	scenario.Workload
 	scenario.Durations
+	scenario.MainJob
 	programFlags
 	outputFlags
 
@@ -38,13 +39,16 @@ type compareCommand struct {
 
 // Validate is called by kong after parsing.
 func (c *compareCommand) Validate() error {
-	for _, names := range [][]string{c.Scenarios, c.Systems} {
-		for index, name := range names {
-			names[index] = strings.ToLower(strings.TrimSpace(name))
-		}
+	for index, name := range c.Scenarios {
+		c.Scenarios[index] = strings.ToLower(strings.TrimSpace(name))
+	}
+	for index, name := range c.Systems {
+		c.Systems[index] = scenario.NormalizeSystemName(name)
 	}
 	if len(c.Scenarios) == 0 {
-		c.Scenarios = slices.DeleteFunc(slices.Sorted(maps.Keys(scenario.Scenarios)), c.lacksCoresFor)
+		c.Scenarios = slices.DeleteFunc(slices.Sorted(maps.Keys(scenario.Scenarios)), func(name string) bool {
+			return c.lacksCoresFor(name) || name == results.ScenarioMainJob
+		})
 	}
 	for _, name := range c.Scenarios {
 		if c.lacksCoresFor(name) {
@@ -56,8 +60,8 @@ func (c *compareCommand) Validate() error {
 		}
 	}
 	for _, name := range c.Systems {
-		if _, exists := scenario.FindSystem(name); !exists {
-			return fmt.Errorf("--systems has %q, expected any of %s", name, joinNames(scenario.Systems))
+		if _, err := scenario.FindSystem(name); err != nil {
+			return fmt.Errorf("--systems has %q: %w", name, err)
 		}
 	}
 	cores, err := cpuset.Parse(strings.ReplaceAll(c.Cores, " ", ""))
@@ -73,6 +77,9 @@ func (c *compareCommand) Validate() error {
 		return fmt.Errorf("--repeats=%d, --rate=%v, --rate-share=%v: expected positive numbers", c.Repeats, c.Rate,
 			c.RateShare)
 	}
+	if err := c.MainJob.Validate(); err != nil {
+		return err
+	}
 	c.coreSets = nil
 	for chunk := range slices.Chunk(cores.List(), c.CoresPerJob) {
 		c.coreSets = append(c.coreSets, cpuset.New(chunk...).String())
@@ -85,7 +92,7 @@ func (c *compareCommand) lacksCoresFor(scenarioName string) bool {
 }
 
 func getSearchKey(key results.Key) results.Key {
-	key.Scenario = "throughput"
+	key.Scenario = results.ScenarioThroughput
 	return key
 }
 
@@ -99,7 +106,8 @@ func (c *compareCommand) planKeys() (independent, dependent []results.Key) {
 			}
 			for _, systemName := range systemNames {
 				system, _ := scenario.FindSystem(systemName)
-				if selected.IsQuoregOnly && system.Program != scenario.Quoreg {
+				if selected.IsQuoregOnly && system.Program != scenario.Quoreg ||
+					selected.NeedsShards != system.HasShards() {
 					continue
 				}
 				key := results.Key{Scenario: scenarioName, System: systemName, RecordCount: recordCount}
@@ -157,6 +165,7 @@ func (c *compareCommand) buildJob(
 	system, _ := scenario.FindSystem(key.System)
 	job := scenario.Job{
 		Key: key, ProgramPath: programPaths[system.Program], Workload: c.Workload, Durations: c.Durations, Rate: c.Rate,
+		MainJob: c.MainJob,
 	}
 	for _, result := range earlier {
 		if result.Key == getSearchKey(key) {

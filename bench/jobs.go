@@ -40,8 +40,7 @@ func runJobs(jobs []scenario.Job, coreSets []string) []results.Result {
 
 // runJobProcess starts a new process, so that the generator and every server it starts see only cores.
 func runJobProcess(job scenario.Job, cores string) (result results.Result, err error) {
-	selected := scenario.Scenarios[job.Scenario]
-	if selected.NeedsRate && job.Rate == 0 {
+	if scenario.Scenarios[job.Scenario].NeedsRate && job.Rate == 0 {
 		return result, errors.New("the throughput search found no rate that meets the latency limit: give --rate")
 	}
 	executable, err := os.Executable()
@@ -53,12 +52,8 @@ func runJobProcess(job scenario.Job, cores string) (result results.Result, err e
 	if err != nil {
 		return result, err
 	}
-	arguments := []string{"--cpu-list", cores}
-	if selected.NeedsNamespace {
-		arguments = append(arguments, "unshare", "--map-root-user", "--net")
-	}
 	var output bytes.Buffer
-	command := exec.Command("taskset", append(arguments, executable, "job")...)
+	command := exec.Command("taskset", "--cpu-list", cores, executable, "job")
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &output, os.Stderr
 	group, err := process.NewGroup()
 	if err != nil {

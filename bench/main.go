@@ -24,7 +24,7 @@ func main() {
 		Job     jobCommand     `cmd:"" hidden:""`
 	}
 	parsed := kong.Parse(&commands, kong.Vars{
-		"scenarios": joinNames(scenario.Scenarios), "systems": joinNames(scenario.Systems),
+		"scenarios": joinNames(scenario.Scenarios), "systems": strings.Join(scenario.ListSystemNames(), ", "),
 	})
 	parsed.FatalIfErrorf(parsed.Run())
 }

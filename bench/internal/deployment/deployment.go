@@ -1,9 +1,10 @@
-// Package deployment starts five replicas of quoreg, Valkey or etcd on loopback. They inherit the CPU affinity of
-// this process and do not outlive it.
+// Package deployment starts quoreg, Valkey or etcd on loopback, with five replicas of each record. The servers inherit
+// the CPU affinity of this process and do not outlive it.
 package deployment
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -14,8 +15,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/korimo/quoreg/internal/bench/loadgen"
 	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 	"github.com/korimo/quoreg/internal/bench/localcluster"
+	"github.com/korimo/quoreg/internal/network/certificates"
+	"github.com/korimo/quoreg/internal/network/security"
 	"github.com/korimo/quoreg/internal/platform/process"
 )
 
@@ -29,28 +33,49 @@ const (
 type Options struct {
 	// Program is the path of the server.
 	Program string
-	// The remaining fields apply to quoreg only. IsAsync selects GetAsync and PutAsync.
-	TLS, HasGateway, IsAsync bool
-	// GroupCount, if positive, is the number of groups, and lets each server use every core.
+	// TLS selects mutual TLS 1.3 on every connection.
+	TLS bool
+	// ShardCount, if positive, selects a deployment for the main job, with that many groups of five replicas.
+	ShardCount int
+	// Dataset holds the records that the shards divide.
+	Dataset loadgen.Dataset
+	// ServerFlags and Environment are additional settings of the servers of Valkey and etcd.
+	ServerFlags, Environment []string
+	// UsesHugePages makes Valkey request transparent huge pages, as quoreg does.
+	UsesHugePages bool
+
+	// The remaining fields apply to quoreg only. Without gateways there are ClientCount Go clients, and at least one.
+	GatewayCount, ClientCount int
+	// IsAsync selects GetAsync and PutAsync.
+	IsAsync bool
+	// GroupCount, if positive, is the number of groups of separate nodes, and lets each server use every core.
 	GroupCount int
 }
 
 // TargetOptions selects how clients reach a Deployment.
 type TargetOptions struct {
-	// PipelineGets and SendsWait are those of target.RESP.
-	PipelineGets, SendsWait bool
-	// MemberIndex is the etcd member that clients use.
-	MemberIndex int
+	// PipelineGets, SendsWait and UsesMSet are those of target.RESP.
+	PipelineGets, SendsWait, UsesMSet bool
+	// AvoidsPausedLeaders connects to etcd members that keep running when leaders are paused.
+	AvoidsPausedLeaders bool
 }
 
 // Deployment is a running store.
 type Deployment struct {
 	// GetTarget returns a target that stays valid until Close.
 	GetTarget func(options TargetOptions) target.Target
-	// ListPIDs returns the five replicas, a leader or primary first, and then any gateway.
+	// ListPIDs returns all servers. Of five replicas, a leader or primary is the first.
 	ListPIDs func() []int
-	// Cluster is nil unless the store is quoreg.
+	// Cluster is nil unless the store is quoreg without Options.ShardCount.
 	Cluster *localcluster.Cluster
+
+	// The remaining fields need Options.ShardCount.
+
+	// ListPartitions returns a target for each shard of Valkey or etcd, or for each gateway or client of quoreg.
+	ListPartitions func(options TargetOptions) []target.Target
+	// ListPausedPIDs returns two of the five replicas of every record. If includesLeaders, those are the replicas on two
+	// of five hosts that share the leaders equally. Otherwise none is a leader.
+	ListPausedPIDs func(includesLeaders bool) ([]int, error)
 
 	cleanups []func()
 }
@@ -76,9 +101,9 @@ func (d *Deployment) Close() {
 	d.cleanups = nil
 }
 
-// ReadCPUSeconds returns the user and system time of all running servers.
-func (d *Deployment) ReadCPUSeconds() (seconds float64, err error) {
-	for _, pid := range d.ListPIDs() {
+// ReadCPUSeconds returns the user and system time of the processes together.
+func ReadCPUSeconds(pids ...int) (seconds float64, err error) {
+	for _, pid := range pids {
 		stat, err := readProcessFile(pid, procfs.Proc.Stat)
 		if err != nil {
 			return 0, err
@@ -119,9 +144,27 @@ func (d *Deployment) reserveAddresses() (addresses []string, err error) {
 	return addresses, nil
 }
 
-// startReplicas runs program five times, each in its own working directory, and waits until checkReady succeeds.
+// createCertificates returns the files of a server and the configuration of its clients, which is nil without TLS.
+func (d *Deployment) createCertificates(options Options) (security.Files, *tls.Config, error) {
+	if !options.TLS {
+		return security.Files{}, nil, nil
+	}
+	directory, err := process.NewTemporaryDirectory("quoreg-bench-certificates-")
+	if err != nil {
+		return security.Files{}, nil, err
+	}
+	d.cleanups = append(d.cleanups, directory.Remove)
+	requests := certificates.NewStandardRequests(nil, time.Now().AddDate(0, 1, 0))
+	if err := certificates.Generate(directory.Path, requests...); err != nil {
+		return security.Files{}, nil, err
+	}
+	credentials, err := security.Load(certificates.GetFiles(directory.Path, "client"))
+	return certificates.GetFiles(directory.Path, "node"), credentials.GatewayClientConfig(), err
+}
+
+// startReplicas runs options.Program five times, each in its own directory, and waits until checkReady succeeds.
 func (d *Deployment) startReplicas(
-	ctx context.Context, program string, buildArguments func(index int) []string,
+	ctx context.Context, options Options, buildArguments func(index int) []string,
 	checkReady func(context.Context) error,
 ) error {
 	directory, err := process.NewTemporaryDirectory("quoreg-bench-")
@@ -142,7 +185,8 @@ func (d *Deployment) startReplicas(
 	var children []*process.Child
 	var pids []int
 	for index := range replicaCount {
-		command := exec.Command(program, buildArguments(index)...)
+		command := exec.Command(options.Program, append(buildArguments(index), options.ServerFlags...)...)
+		command.Env = append(os.Environ(), options.Environment...)
 		command.Dir, command.Stdout, command.Stderr = filepath.Join(directory.Path, fmt.Sprint(index)), logFile, logFile
 		if err := os.Mkdir(command.Dir, 0o700); err != nil {
 			return err
@@ -163,7 +207,7 @@ func (d *Deployment) startReplicas(
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) || slices.ContainsFunc(children, (*process.Child).HasExited) {
 			log, readErr := os.ReadFile(logFile.Name())
-			return fmt.Errorf("start %s: %w; end of the log:\n%s", program, errors.Join(err, readErr),
+			return fmt.Errorf("start %s: %w; end of the log:\n%s", options.Program, errors.Join(err, readErr),
 				log[max(0, len(log)-2000):])
 		}
 	}

@@ -17,36 +17,54 @@ import (
 
 // StartEtcd is a Starter for five members with linearizable reads. Compaction is off, which favors etcd.
 func StartEtcd(ctx context.Context, d *Deployment, options Options) error {
+	if options.ShardCount > 0 {
+		return d.startShards(ctx, StartEtcd, options)
+	}
 	clientAddresses, clientErr := d.reserveAddresses()
 	peerAddresses, peerErr := d.reserveAddresses()
-	if err := errors.Join(clientErr, peerErr); err != nil {
+	files, clientTLS, certificateErr := d.createCertificates(options)
+	if err := errors.Join(clientErr, peerErr, certificateErr); err != nil {
 		return err
+	}
+	scheme, tlsArguments := "http://", []string(nil)
+	if options.TLS {
+		scheme = "https://"
+		for _, prefix := range []string{"--", "--peer-"} {
+			tlsArguments = append(tlsArguments, prefix+"cert-file", files.Certificate, prefix+"key-file", files.Key,
+				prefix+"trusted-ca-file", files.CA, prefix+"client-cert-auth")
+		}
 	}
 	var members []string
 	var clients []*clientv3.Client
 	for index := range replicaCount {
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: clientAddresses[index : index+1], Logger: zap.NewNop(), MaxCallSendMsgSize: 10 << 20,
+			TLS: clientTLS,
 		})
 		if err != nil {
 			return err
 		}
-		members = append(members, fmt.Sprintf("member%d=http://%s", index, peerAddresses[index]))
+		members = append(members, fmt.Sprintf("member%d=%s%s", index, scheme, peerAddresses[index]))
 		clients = append(clients, client)
 		d.cleanups = append(d.cleanups, func() { client.Close() })
 	}
-	d.GetTarget = func(options TargetOptions) target.Target { return etcdTarget{clients[options.MemberIndex]} }
+	d.GetTarget = func(options TargetOptions) target.Target {
+		if options.AvoidsPausedLeaders {
+			return etcdTarget{clients[pausedReplicaCount]}
+		}
+		return etcdTarget{clients[0]}
+	}
 	buildArguments := func(index int) []string {
-		clientURL, peerURL := "http://"+clientAddresses[index], "http://"+peerAddresses[index]
-		return []string{
+		clientURL, peerURL := scheme+clientAddresses[index], scheme+peerAddresses[index]
+		return append([]string{
 			"--name", fmt.Sprint("member", index), "--initial-cluster", strings.Join(members, ","),
 			"--log-level", "error",
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
 			"--max-txn-ops", "10000", "--max-request-bytes", "10000000", "--quota-backend-bytes", "8000000000",
-		}
+		}, tlsArguments...)
 	}
-	return d.startReplicas(ctx, options.Program, buildArguments, func(ctx context.Context) error {
+	return d.startReplicas(ctx, options, buildArguments, func(ctx context.Context) error {
 		for index, client := range clients {
 			if status, err := client.Status(ctx, clientAddresses[index]); err != nil {
 				return err

@@ -3,16 +3,21 @@ package deployment
 import (
 	"context"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/bench/acceptance"
 	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 	"github.com/korimo/quoreg/internal/bench/localcluster"
 )
 
-// StartQuoreg is a Starter for one group with default settings, and one Go client or one gateway.
+// StartQuoreg is a Starter with default settings. Without options.ShardCount, it has one Go client or one gateway.
 func StartQuoreg(ctx context.Context, d *Deployment, options Options) (err error) {
+	if options.ShardCount > 0 {
+		return d.startQuoregHosts(ctx, options)
+	}
 	clusterOptions := localcluster.Options{Binary: options.Program, TLS: options.TLS, GroupCount: options.GroupCount}
 	if options.GroupCount == 0 { // The nodes divide the cores as "quoreg nodes" does.
 		threadCount := (runtime.GOMAXPROCS(0) + replicaCount - 1) / replicaCount
@@ -33,7 +38,7 @@ func StartQuoreg(ctx context.Context, d *Deployment, options Options) (err error
 		}
 		return pids
 	}
-	if options.HasGateway {
+	if options.GatewayCount > 0 {
 		gateway, err := d.Cluster.AddGateway(ctx)
 		d.GetTarget = func(options TargetOptions) target.Target {
 			return target.RESP{
@@ -52,6 +57,26 @@ func StartQuoreg(ctx context.Context, d *Deployment, options Options) (err error
 		return clients
 	}
 	return err
+}
+
+// startQuoregHosts starts the deployment of the acceptance test.
+func (d *Deployment) startQuoregHosts(ctx context.Context, options Options) error {
+	config := acceptance.Config{
+		Binary: options.Program, NodeCount: replicaCount * options.ShardCount, GatewayCount: options.GatewayCount,
+		IsAsync: options.IsAsync, UsesTLS: options.TLS, Dataset: options.Dataset, Progress: io.Discard,
+	}
+	if options.GatewayCount == 0 {
+		config.ClientCount = max(options.ClientCount, 1)
+	}
+	hosts, err := acceptance.Deploy(ctx, config)
+	if err != nil {
+		return err
+	}
+	d.cleanups, d.ListPIDs = append(d.cleanups, hosts.Close), hosts.ListServerPIDs
+	d.GetTarget = func(TargetOptions) target.Target { return hosts.Target }
+	d.ListPartitions = func(TargetOptions) []target.Target { return hosts.Coordinators }
+	d.ListPausedPIDs = func(bool) ([]int, error) { return hosts.ListPausedPIDs() }
+	return nil
 }
 
 // GetClientConfig returns the configuration of a Go client of d.Cluster.

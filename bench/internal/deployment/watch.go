@@ -88,7 +88,7 @@ func (v valkeyTarget) Watch(
 }
 
 func (v valkeyTarget) deliverSnapshot(ctx context.Context, pattern string, reader *notifiedReader) error {
-	client := redis.NewClient(&redis.Options{Addr: v.Addresses[0]})
+	client := redis.NewClient(&redis.Options{Addr: v.Addresses[0], TLSConfig: v.TLS})
 	defer client.Close()
 	// Notifications are off until the first watch, so that no other measurement pays for them.
 	if err := client.ConfigSet(ctx, "notify-keyspace-events", "K$").Err(); err != nil {

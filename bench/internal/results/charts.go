@@ -3,6 +3,8 @@ package results
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/korimo/quoreg/internal/bench/loadgen"
@@ -10,8 +12,8 @@ import (
 	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
-// BuildCharts returns, by file name, p99 against load for each throughput search, and p99 over time for each scenario
-// with phases. Of a repeated measurement, it shows the first result.
+// BuildCharts returns, by file name, p99 against load for the main job and each throughput search, and p99 over time
+// for each scenario with phases. Of a repeated measurement, it shows the median of the main job, and else the first.
 func BuildCharts(all []Result) map[string]plot.Chart {
 	charts := map[string]plot.Chart{}
 	for _, group := range groupResults(all) {
@@ -25,7 +27,10 @@ func BuildCharts(all []Result) map[string]plot.Chart {
 		for _, result := range group {
 			switch {
 			case isShown[result.System]:
-			case result.Scenario == "throughput":
+			case result.Scenario == ScenarioMainJob:
+				chart.X = plot.Axis{Label: "offered operations/s"}
+				chart.Lines = append(chart.Lines, buildMedianLine(group, result.Key))
+			case result.Scenario == ScenarioThroughput:
 				chart.X = plot.Axis{Label: "offered operations/s", IsLogarithmic: true}
 				chart.Lines = append(chart.Lines, buildLoadLine(result))
 			case result.Report != nil && len(result.Report.Phases) > 0:
@@ -44,12 +49,35 @@ func BuildCharts(all []Result) map[string]plot.Chart {
 	return charts
 }
 
+// buildMedianLine returns the median p99 of the results of key at each rate. A result that ended at a lower rate, which
+// overloaded it, counts as failed.
+func buildMedianLine(group []Result, key Key) plot.Line {
+	p99sByRate, resultCount := map[float64][]Value{}, 0
+	for _, result := range group {
+		if result.Key == key {
+			resultCount++
+			for _, trial := range result.Trials {
+				p99sByRate[trial.OfferedRate] = append(p99sByRate[trial.OfferedRate], Value(trial.GetWorstP99()))
+			}
+		}
+	}
+	line := plot.Line{Label: key.System}
+	for _, rate := range slices.Sorted(maps.Keys(p99sByRate)) {
+		p99s := slices.Sorted(slices.Values(p99sByRate[rate]))
+		for len(p99s) < resultCount {
+			p99s = append(p99s, Value(math.Inf(1)))
+		}
+		line.Points = append(line.Points, plot.Point{X: rate, Y: float64(GetMedian(p99s))})
+	}
+	return line
+}
+
 func buildLoadLine(result Result) plot.Line {
 	line := plot.Line{Label: result.System}
 	for _, trial := range result.Trials {
 		if trial.Tuning == result.Tuning && trial.OfferedRate < loadgen.MaxRate {
 			line.Points = append(line.Points, plot.Point{
-				X: trial.OfferedRate, Y: float64(max(trial.ReadP99, trial.WriteP99)),
+				X: trial.OfferedRate, Y: float64(trial.GetWorstP99()),
 			})
 		}
 	}

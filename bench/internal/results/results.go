@@ -16,6 +16,12 @@ const (
 	MetricPeakRate = "peak"
 )
 
+// Names of the scenarios whose trials form a curve of p99 against load.
+const (
+	ScenarioThroughput = "throughput"
+	ScenarioMainJob    = "main-job"
+)
+
 // Key identifies a measurement, which may be repeated.
 type Key struct {
 	Scenario    string `json:"scenario"`
@@ -30,14 +36,30 @@ func (k Key) String() string {
 
 // Tuning is one configuration of a system's clients.
 type Tuning struct {
-	ReaderCount  int           `json:"reader_count"`
-	WriterCount  int           `json:"writer_count"`
-	BatchSize    int           `json:"batch_size,omitempty"`
-	BatchDelay   time.Duration `json:"batch_delay_ns,omitempty"`
-	WakeDelay    time.Duration `json:"wake_delay_ns,omitempty"`
-	PipelineGets bool          `json:"pipeline_gets,omitempty"`
-	OmitsWait    bool          `json:"omits_wait,omitempty"` // Valkey only
-	HasGroups    bool          `json:"has_groups,omitempty"`
+	ReaderCount int           `json:"reader_count"`
+	WriterCount int           `json:"writer_count"`
+	BatchSize   int           `json:"batch_size,omitempty"`
+	BatchDelay  time.Duration `json:"batch_delay_ns,omitempty"`
+	// WriteBatchSize and WriteBatchDelay, unless zero, replace BatchSize and BatchDelay for writes.
+	WriteBatchSize  int           `json:"write_batch_size,omitempty"`
+	WriteBatchDelay time.Duration `json:"write_batch_delay_ns,omitempty"`
+	// DividesWrites sends each write to the gateway or client of its range of name hashes. Shards imply that.
+	DividesWrites bool          `json:"divides_writes,omitempty"`
+	UsesMSet      bool          `json:"uses_mset,omitempty"` // Valkey only
+	WakeDelay     time.Duration `json:"wake_delay_ns,omitempty"`
+	PipelineGets  bool          `json:"pipeline_gets,omitempty"`
+	OmitsWait     bool          `json:"omits_wait,omitempty"` // Valkey only
+	HasGroups     bool          `json:"has_groups,omitempty"`
+}
+
+// Cores is CPU time per second.
+type Cores struct {
+	Servers float64 `json:"servers"`
+	// Generator includes the client libraries.
+	Generator float64 `json:"generator"`
+	// Machine counts every process and the kernel. Stolen is the time that the hypervisor withheld.
+	Machine float64 `json:"machine"`
+	Stolen  float64 `json:"stolen"`
 }
 
 // Trial is one run at a constant offered rate.
@@ -46,14 +68,14 @@ type Trial struct {
 	DurationSeconds float64             `json:"duration_seconds"`
 	OfferedRate     float64             `json:"offered_rate"`
 	Goodput         float64             `json:"goodput"`
-	WorstP50        report.Milliseconds `json:"worst_p50_ms"`
+	ReadP50         report.Milliseconds `json:"read_p50_ms"`
+	WriteP50        report.Milliseconds `json:"write_p50_ms"`
 	ReadP99         report.Milliseconds `json:"read_p99_ms"`
 	WriteP99        report.Milliseconds `json:"write_p99_ms"`
 	ErrorCount      uint64              `json:"error_count"`
 	FirstError      string              `json:"first_error,omitempty"`
-	// CPUMicroseconds is per successful operation, over the generator, its clients and all servers.
-	CPUMicroseconds float64            `json:"cpu_us"`
-	Client          report.ClientStats `json:"client,omitzero"`
+	Cores           Cores               `json:"cores"`
+	Client          report.ClientStats  `json:"client,omitzero"`
 }
 
 // String implements fmt.Stringer.
@@ -62,17 +84,29 @@ func (t Trial) String() string {
 	if t.OfferedRate == loadgen.MaxRate {
 		offered = "unlimited"
 	}
-	text := fmt.Sprintf("tuning %v, offered %s, goodput %v, p99 %v/%v ms, %d errors, CPU %.2f us",
-		t.Tuning, offered, Value(t.Goodput), t.ReadP99, t.WriteP99, t.ErrorCount, t.CPUMicroseconds)
+	text := fmt.Sprintf("offered %s, goodput %v, p50 %v/%v ms, p99 %v/%v ms, %d errors, cores %.1f+%.1f of %.1f busy, "+
+		"%.1f stolen", offered, Value(t.Goodput), t.ReadP50, t.WriteP50, t.ReadP99, t.WriteP99, t.ErrorCount,
+		t.Cores.Servers, t.Cores.Generator, t.Cores.Machine, t.Cores.Stolen)
 	if t.FirstError != "" {
 		text += fmt.Sprintf(", first error %q", t.FirstError)
 	}
 	return text
 }
 
+// GetCPUMicroseconds returns the CPU time of the generator and all servers per successful operation.
+func (t Trial) GetCPUMicroseconds() float64 {
+	return (t.Cores.Servers + t.Cores.Generator) * 1e6 / max(1, t.Goodput)
+}
+
+// GetWorstP50 returns the higher of the medians of reads and of writes.
+func (t Trial) GetWorstP50() report.Milliseconds { return max(t.ReadP50, t.WriteP50) }
+
+// GetWorstP99 returns the higher of the p99 of reads and of writes.
+func (t Trial) GetWorstP99() report.Milliseconds { return max(t.ReadP99, t.WriteP99) }
+
 // MeetsLimit reports whether no operation failed and both p99 values are under the limit.
 func (t Trial) MeetsLimit() bool {
-	return t.ErrorCount == 0 && max(t.ReadP99, t.WriteP99) < report.LatencyLimit
+	return t.ErrorCount == 0 && t.GetWorstP99() < report.LatencyLimit
 }
 
 // Metric is one figure of the summary.

@@ -23,16 +23,21 @@ var comparisons = []struct {
 	{MetricRate, "gateway-pipelined-timestamps", "gateway-pipelined", 0.9},
 	{MetricRate, "quoreg-batch-tls", "quoreg-batch", 0.9},
 	{MetricRate, "gateway-pipelined-tls", "gateway-pipelined", 0.9},
+	{MetricRate, "quoreg-200-regions-tls", "valkey-tuned-regions-tls", 2},
+	{MetricRate, "quoreg-tuned-regions-tls", "valkey-tuned-regions-tls", 2},
 }
 
 // WriteSummary writes one table per scenario and record count, and then the failures. A repeated measurement appears
 // as its median, followed by its range if showsRanges.
 func WriteSummary(output io.Writer, all []Result, showsRanges bool) {
 	for _, group := range groupResults(all) {
+		if group[0].Scenario == ScenarioMainJob {
+			writeTable(output, convertTrialsToMetrics(group), showsRanges)
+		}
 		writeTable(output, group, showsRanges)
 		for _, comparison := range comparisons {
 			getMedian := func(system string) Value {
-				key := Key{"throughput", system, group[0].RecordCount}
+				key := Key{group[0].Scenario, system, group[0].RecordCount}
 				return GetMedian(CollectValues(group, key, comparison.metricName))
 			}
 			if own, peer := getMedian(comparison.system), getMedian(comparison.peer); own > 0 && peer > 0 {
@@ -46,6 +51,18 @@ func WriteSummary(output io.Writer, all []Result, showsRanges bool) {
 			fmt.Fprintf(output, "FAILED %v: %.160q\n", result.Key, result.Error)
 		}
 	}
+}
+
+// convertTrialsToMetrics returns results whose metrics are the worst p99 of each trial, named after its rate.
+func convertTrialsToMetrics(group []Result) (converted []Result) {
+	for _, result := range group {
+		result.Metrics = nil
+		for _, trial := range result.Trials {
+			result.AddMetric("p99@"+Value(trial.OfferedRate).String(), float64(trial.GetWorstP99()))
+		}
+		converted = append(converted, result)
+	}
+	return converted
 }
 
 func writeTable(output io.Writer, group []Result, showsRanges bool) {

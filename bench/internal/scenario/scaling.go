@@ -68,7 +68,7 @@ func (e *experiment) measureServerScaling(ctx context.Context, server *localclus
 }
 
 func (e *experiment) measureGatewayScaling(ctx context.Context) error {
-	if !e.system.hasGateway {
+	if e.system.options.GatewayCount == 0 {
 		return fmt.Errorf("system %q has no gateway", e.job.System)
 	}
 	return e.measureServerScaling(ctx, e.deployment.Cluster.Gateways[0])

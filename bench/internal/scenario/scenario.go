@@ -20,8 +20,8 @@ type Scenario struct {
 	IsQuoregOnly   bool
 	// NeedsRate means that the scenario runs at Job.Rate.
 	NeedsRate bool
-	// NeedsNamespace means that the process must run in a new network namespace.
-	NeedsNamespace bool
+	// NeedsShards selects the systems with shards, which no other scenario runs.
+	NeedsShards bool
 	// ScalingGroupCount, if positive, is the number of groups of a scenario that needs MinScalingCoreCount cores.
 	ScalingGroupCount int
 
@@ -29,14 +29,15 @@ type Scenario struct {
 	measure          func(e *experiment, ctx context.Context) error
 }
 
-var (
-	quoregSystems = []string{"quoreg-batch"}
-	batchSystems  = []string{"quoreg-batch", "valkey-pipelined", "etcd-batch"}
-)
+var quoregSystems = []string{"quoreg-batch"}
 
 // Scenarios holds every scenario by name.
 var Scenarios = map[string]Scenario{
-	"throughput": {measure: (*experiment).measureThroughput, DefaultSystems: []string{
+	results.ScenarioMainJob: {measure: (*experiment).measureMainJob, NeedsShards: true, DefaultSystems: []string{
+		"quoreg-200-regions-tls", "quoreg-tuned-regions-tls", "valkey-tuned-regions-tls", "etcd-tuned-regions-tls",
+		"quoreg-200-tls", "quoreg-tuned-tls", "valkey-tuned-tls", "etcd-tuned-tls",
+	}},
+	results.ScenarioThroughput: {measure: (*experiment).measureThroughput, DefaultSystems: []string{
 		"quoreg-batch", "valkey-pipelined", "etcd-batch", "quoreg-batch-tls", "quoreg-batch-timestamps", "quoreg-async",
 		"quoreg-single", "gateway-pipelined", "gateway-pipelined-tls", "gateway-pipelined-timestamps", "gateway-single",
 		"valkey-single",
@@ -49,18 +50,9 @@ var Scenarios = map[string]Scenario{
 		measure:        (*experiment).measureBlockingCallers,
 		DefaultSystems: []string{"quoreg-single", "gateway-single", "valkey-single"},
 	},
-	"operations":   newQuoregScenario((*experiment).measureOperations),
-	"pause":        {measure: (*experiment).measureFollowerPause, DefaultSystems: batchSystems, NeedsRate: true},
-	"pause-leader": {measure: (*experiment).measureLeaderPause, DefaultSystems: batchSystems, NeedsRate: true},
-
-	"kill": {measure: (*experiment).measureKill, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
-	"wipe": {measure: (*experiment).measureWipe, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
-	"node": {measure: (*experiment).measureNode, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
-	"partition": {
-		measure: (*experiment).measurePartition, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true,
-		NeedsNamespace: true,
-	},
-	"overload": {measure: (*experiment).measureOverload, DefaultSystems: quoregSystems, NeedsRate: true},
+	"operations": newQuoregScenario((*experiment).measureOperations),
+	"node":       {measure: (*experiment).measureNode, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
+	"overload":   {measure: (*experiment).measureOverload, DefaultSystems: quoregSystems, NeedsRate: true},
 	"watch": {
 		measure: (*experiment).measureWatch, NeedsRate: true,
 		DefaultSystems: []string{"quoreg-batch", "gateway-pipelined", "valkey-pipelined", "etcd-batch"},
@@ -107,8 +99,8 @@ func (w Workload) BuildDataset(recordCount int) loadgen.Dataset {
 
 // Durations are the lengths of the parts of scenarios.
 type Durations struct {
-	Trial time.Duration `name:"trial-duration" default:"2s" help:"Length of one trial of the throughput search."`
-	Phase time.Duration `name:"phase-duration" default:"10s" help:"Length of a fault, and of the run that confirms a rate. Other phases scale with it."`
+	Trial time.Duration `name:"trial-duration" default:"2s" help:"Length of one trial of the throughput search, and four times that of a warmup."`
+	Phase time.Duration `name:"phase-duration" default:"10s" help:"Length of a pause, of each load of main-job, and of the run that confirms a rate. Other phases scale with it."`
 }
 
 // Job is the input of Run.
@@ -120,24 +112,31 @@ type Job struct {
 	Workload  Workload
 	Durations Durations
 	Rate      float64
+	MainJob   MainJob
 	Tuning    results.Tuning // The zero value selects the system's default.
 }
 
 // experiment is the state of a running job.
 type experiment struct {
-	job         Job
-	scenario    Scenario
-	system      System
-	deployment  *deployment.Deployment
-	memberIndex int // the etcd member that clients use
-	generator   *loadgen.Generator
-	result      results.Result
+	job        Job
+	scenario   Scenario
+	system     System
+	deployment *deployment.Deployment
+	dataset    loadgen.Dataset
+	// avoidsPausedLeaders is that of deployment.TargetOptions.
+	avoidsPausedLeaders bool
+	generator           *loadgen.Generator
+	result              results.Result
 }
 
 // Run runs job, whose scenario and system must exist.
 func Run(ctx context.Context, job Job) results.Result {
-	loadgen.ConfigureGarbageCollector(0)
 	system, _ := FindSystem(job.System)
+	if system.HasShards() && !system.usesGoClients() {
+		loadgen.ConfigureGarbageCollector(loadgen.MaxRate)
+	} else {
+		loadgen.ConfigureGarbageCollector(0)
+	}
 	e := &experiment{
 		job: job, scenario: Scenarios[job.Scenario], system: system,
 		result: results.Result{Key: job.Key, Tuning: cmp.Or(job.Tuning, system.tunings[0])},
@@ -150,19 +149,14 @@ func Run(ctx context.Context, job Job) results.Result {
 
 func (e *experiment) runScenario(ctx context.Context) (err error) {
 	scenario := e.scenario
-	dataset := e.job.Workload.BuildDataset(e.job.RecordCount)
-	dataset.HasTimestamps = e.system.hasTimestamps
+	e.dataset = e.job.Workload.BuildDataset(e.job.RecordCount)
+	e.dataset.HasTimestamps, e.dataset.RegionCount = e.system.hasTimestamps, e.system.regionCount
 	if scenario.configureDataset != nil {
-		scenario.configureDataset(&dataset, e.job.Rate)
+		scenario.configureDataset(&e.dataset, e.job.Rate)
 	}
-	e.generator, err = loadgen.New(dataset)
+	e.generator, err = loadgen.New(e.dataset)
 	if err != nil {
 		return err
-	}
-	if scenario.NeedsNamespace {
-		if err := prepareNamespace(); err != nil {
-			return err
-		}
 	}
 	if err := e.startDeployment(ctx); err != nil {
 		return err
@@ -185,10 +179,9 @@ func (e *experiment) runScenario(ctx context.Context) (err error) {
 }
 
 func (e *experiment) startDeployment(ctx context.Context) error {
-	started, err := deployment.Start(ctx, starters[e.system.Program], deployment.Options{
-		Program: e.job.ProgramPath, TLS: e.system.hasTLS, HasGateway: e.system.hasGateway, IsAsync: e.system.isAsync,
-		GroupCount: e.scenario.ScalingGroupCount,
-	})
+	options := e.system.options
+	options.Program, options.Dataset, options.GroupCount = e.job.ProgramPath, e.dataset, e.scenario.ScalingGroupCount
+	started, err := deployment.Start(ctx, starters[e.system.Program], options)
 	if err == nil {
 		e.deployment = started
 	}
@@ -205,13 +198,16 @@ func (e *experiment) startLoad(
 	load.Reads.BatchSize = tuning.BatchSize
 	load.Reads.BatchDelay = tuning.BatchDelay
 	load.Writes = loadgen.Shape{
-		SessionCount: tuning.WriterCount, BatchSize: tuning.BatchSize, BatchDelay: tuning.BatchDelay,
+		SessionCount: tuning.WriterCount, BatchSize: cmp.Or(tuning.WriteBatchSize, tuning.BatchSize),
+		BatchDelay: cmp.Or(tuning.WriteBatchDelay, tuning.BatchDelay),
 	}
 	load.Reads.WakeDelay, load.Writes.WakeDelay = tuning.WakeDelay, tuning.WakeDelay
 	if e.job.Workload.HasBursts {
 		load.GetRateFactor = loadgen.GetBurstFactor
 	}
-	if !tuning.HasGroups {
+	if e.system.HasShards() {
+		e.divideLoad(&load, tuning)
+	} else if !tuning.HasGroups {
 		load.Reads.GroupSize = 0
 	}
 	for _, change := range changes {
@@ -221,9 +217,14 @@ func (e *experiment) startLoad(
 }
 
 func (e *experiment) getTarget(tuning results.Tuning) target.Target {
-	return e.deployment.GetTarget(deployment.TargetOptions{
-		PipelineGets: tuning.PipelineGets, SendsWait: !tuning.OmitsWait, MemberIndex: e.memberIndex,
-	})
+	return e.deployment.GetTarget(e.buildTargetOptions(tuning))
+}
+
+func (e *experiment) buildTargetOptions(tuning results.Tuning) deployment.TargetOptions {
+	return deployment.TargetOptions{
+		PipelineGets: tuning.PipelineGets, SendsWait: !tuning.OmitsWait, UsesMSet: tuning.UsesMSet,
+		AvoidsPausedLeaders: e.avoidsPausedLeaders,
+	}
 }
 
 func (e *experiment) getWarmup() time.Duration { return e.job.Durations.Trial / 4 }

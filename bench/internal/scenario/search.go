@@ -67,5 +67,5 @@ func (s search) bisectRate(tuning results.Tuning, lowRate, highRate float64) flo
 func (s search) probeRate(tuning results.Tuning, rate float64) bool {
 	trial := s.runTrial(tuning, rate, s.durations.Trial)
 	return trial.MeetsLimit() ||
-		trial.WorstP50 < report.LatencyLimit && s.runTrial(tuning, rate, s.durations.Trial).MeetsLimit()
+		trial.GetWorstP50() < report.LatencyLimit && s.runTrial(tuning, rate, s.durations.Trial).MeetsLimit()
 }

@@ -1,6 +1,9 @@
 package scenario
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,11 +24,20 @@ var starters = map[string]deployment.Starter{
 
 // System is a store and a way to use it.
 type System struct {
-	Program                                    string
-	hasGateway, hasTLS, hasTimestamps, isAsync bool
+	Program       string
+	options       deployment.Options
+	hasTimestamps bool
+	regionCount   int
 	// tunings are the candidates of the throughput search. The first is the default of the other scenarios.
 	tunings []results.Tuning
 }
+
+// HasShards reports whether the system is one of the main job.
+func (s System) HasShards() bool { return s.options.ShardCount > 0 }
+
+func (s System) usesGoClients() bool { return s.Program == Quoreg && s.options.GatewayCount == 0 }
+
+var oneGateway = deployment.Options{GatewayCount: 1}
 
 // The gateway and Valkey get the same candidates.
 var (
@@ -47,8 +59,8 @@ var scalingTunings = []results.Tuning{
 	{ReaderCount: 32, WriterCount: 32, BatchSize: 1024}, {ReaderCount: 48, WriterCount: 48, BatchSize: 256},
 }
 
-// Systems holds every system but the variants of FindSystem.
-var Systems = map[string]System{
+// singleGroupSystems holds the systems of five replicas, without the variants of FindSystem.
+var singleGroupSystems = map[string]System{
 	"quoreg-batch": {Program: Quoreg, tunings: []results.Tuning{
 		{ReaderCount: 8, WriterCount: 8, BatchSize: 4096, BatchDelay: 2 * time.Millisecond},
 		{ReaderCount: 16, WriterCount: 16, BatchSize: 1024, BatchDelay: time.Millisecond},
@@ -59,15 +71,15 @@ var Systems = map[string]System{
 		{ReaderCount: 1024, WriterCount: 1024}, {ReaderCount: 4096, WriterCount: 4096},
 		{ReaderCount: 256, WriterCount: 512},
 	}},
-	"quoreg-async": {Program: Quoreg, isAsync: true, tunings: []results.Tuning{
+	"quoreg-async": {Program: Quoreg, options: deployment.Options{IsAsync: true}, tunings: []results.Tuning{
 		{ReaderCount: 32, WriterCount: 32, BatchSize: 1024, BatchDelay: time.Millisecond},
 		{ReaderCount: 8, WriterCount: 8, BatchSize: 4096, BatchDelay: 2 * time.Millisecond},
 	}},
 	"quoreg-mixed": {
 		Program: Quoreg, tunings: []results.Tuning{{ReaderCount: 1024, WriterCount: 4096, HasGroups: true}},
 	},
-	"gateway-pipelined": {Program: Quoreg, hasGateway: true, tunings: pipelinedTunings},
-	"gateway-single":    {Program: Quoreg, hasGateway: true, tunings: unpipelinedTunings},
+	"gateway-pipelined": {Program: Quoreg, options: oneGateway, tunings: pipelinedTunings},
+	"gateway-single":    {Program: Quoreg, options: oneGateway, tunings: unpipelinedTunings},
 	"valkey-pipelined":  {Program: Valkey, tunings: pipelinedTunings},
 	"valkey-single":     {Program: Valkey, tunings: unpipelinedTunings},
 	"etcd-batch": {Program: Etcd, tunings: []results.Tuning{
@@ -78,12 +90,37 @@ var Systems = map[string]System{
 	"etcd-single": {Program: Etcd, tunings: unpipelinedTunings[:1]},
 }
 
-// FindSystem returns an element of Systems. For quoreg, the suffix "-timestamps" selects timestamped writes, and a
-// final "-tls" enables TLS on every connection.
-func FindSystem(name string) (system System, exists bool) {
-	baseName, hasTLS := strings.CutSuffix(name, "-tls")
+// ListSystemNames returns the names to which FindSystem allows suffixes.
+func ListSystemNames() []string {
+	return slices.Concat(slices.Sorted(maps.Keys(singleGroupSystems)), slices.Sorted(maps.Keys(shapes)))
+}
+
+// NormalizeSystemName removes surrounding white space, and converts all but the settings to lower case.
+func NormalizeSystemName(name string) string {
+	name = strings.TrimSpace(name)
+	baseName, _, _ := strings.Cut(name, settingSeparator)
+	return strings.ToLower(baseName) + name[len(baseName):]
+}
+
+// FindSystem returns the system of an element of ListSystemNames. The suffix "-timestamps" selects quoreg's
+// timestamped writes, and a following "-tls" enables TLS on every connection. A system with shards then takes settings,
+// as in "valkey-tuned-tls:shards=4:mset=false".
+func FindSystem(name string) (system System, err error) {
+	baseName, settings, _ := strings.Cut(name, settingSeparator)
+	baseName, hasTLS := strings.CutSuffix(baseName, "-tls")
 	baseName, hasTimestamps := strings.CutSuffix(baseName, "-timestamps")
-	system, exists = Systems[baseName]
-	system.hasTLS, system.hasTimestamps = hasTLS, hasTimestamps
-	return system, exists && (baseName == name || system.Program == Quoreg) && (!hasTimestamps || !system.isAsync)
+	system, isSingleGroup := singleGroupSystems[baseName]
+	switch shape, hasShards := shapes[baseName]; {
+	case hasShards:
+		system, err = buildShardedSystem(shape, settings)
+	case !isSingleGroup:
+		err = fmt.Errorf("expected any of %s", strings.Join(ListSystemNames(), ", "))
+	case settings != "":
+		err = fmt.Errorf("%s has no settings", baseName)
+	}
+	if err == nil && hasTimestamps && (system.Program != Quoreg || system.options.IsAsync) {
+		err = fmt.Errorf("%s has no timestamped writes", baseName)
+	}
+	system.options.TLS, system.hasTimestamps = hasTLS, hasTimestamps
+	return system, err
 }

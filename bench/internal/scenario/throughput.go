@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/korimo/quoreg/bench/internal/results"
@@ -15,38 +13,11 @@ import (
 func (e *experiment) newSearch(ctx context.Context, firstErr *error) search {
 	runTrial := func(tuning results.Tuning, rate float64, duration time.Duration) (trial results.Trial) {
 		if *firstErr == nil {
-			trial, *firstErr = e.runTrial(ctx, tuning, rate, duration)
+			trial, *firstErr = e.runTrial(ctx, tuning, rate, duration, shortenBacklog)
 		}
 		return trial
 	}
 	return search{e.system.tunings, e.job.Durations, runTrial}
-}
-
-func (e *experiment) runTrial(
-	ctx context.Context, tuning results.Tuning, rate float64, duration time.Duration,
-) (results.Trial, error) {
-	run, err := e.startLoad(ctx, tuning, rate, duration, shortenBacklog)
-	if err != nil {
-		return results.Trial{}, err
-	}
-	time.Sleep(e.getWarmup())
-	initialSeconds, initialErr := e.deployment.ReadCPUSeconds()
-	outcome := run.Wait()
-	finalSeconds, finalErr := e.deployment.ReadCPUSeconds()
-	total := &outcome.Total
-	cpuSeconds := finalSeconds - initialSeconds + outcome.CPUSeconds
-	trial := results.Trial{
-		Tuning: tuning, DurationSeconds: duration.Seconds(), OfferedRate: rate, Goodput: total.GetGoodput(),
-		WorstP50: max(total.Reads.GetQuantile(0.5), total.Writes.GetQuantile(0.5)),
-		ReadP99:  total.Reads.GetQuantile(0.99), WriteP99: total.Writes.GetQuantile(0.99),
-		ErrorCount:      total.CountErrors(),
-		FirstError:      outcome.FirstError,
-		CPUMicroseconds: cpuSeconds * 1e6 / float64(max(1, total.CountSuccesses())),
-		Client:          outcome.Client,
-	}
-	e.result.Trials = append(e.result.Trials, trial)
-	fmt.Fprintf(os.Stderr, "%v: %v\n", e.job.Key, trial)
-	return trial, errors.Join(initialErr, finalErr)
 }
 
 func (e *experiment) measurePeak(ctx context.Context) (peak results.Trial, err error) {
@@ -68,10 +39,10 @@ func (e *experiment) measureThroughput(ctx context.Context) error {
 		rateSearch.runTrial(best.Tuning, peakShare*peak.Goodput, e.job.Durations.Trial)
 	}
 	e.result.Tuning = best.Tuning
-	e.result.AddMetric("peak_us", peak.CPUMicroseconds)
+	e.result.AddMetric("peak_us", peak.GetCPUMicroseconds())
 	e.result.AddMetric(results.MetricRate, best.OfferedRate)
 	if best.OfferedRate > 0 {
-		e.result.AddMetric("rate_us", best.CPUMicroseconds)
+		e.result.AddMetric("rate_us", best.GetCPUMicroseconds())
 		e.result.AddMetric("r99", float64(best.ReadP99))
 		e.result.AddMetric("w99", float64(best.WriteP99))
 	}

@@ -3,7 +3,6 @@ package scenario
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/korimo/quoreg/internal/bench/loadgen"
 	"github.com/korimo/quoreg/internal/bench/loadgen/report"
@@ -14,7 +13,7 @@ const fanOutWatcherCount = 8
 
 // measureWatch runs the job's rate without a watcher, with one of all records, and with fanOutWatcherCount.
 func (e *experiment) measureWatch(ctx context.Context) error {
-	baseCores, err := e.measureCores(ctx, 0)
+	baseCores, err := e.measureWatchers(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -24,7 +23,7 @@ func (e *experiment) measureWatch(ctx context.Context) error {
 		prefix       string
 		watcherCount int
 	}{{"one", 1}, {"eight", fanOutWatcherCount}} {
-		cores, err := e.measureCores(ctx, step.watcherCount)
+		cores, err := e.measureWatchers(ctx, step.watcherCount)
 		if err != nil {
 			return err
 		}
@@ -41,22 +40,18 @@ func (e *experiment) measureWatch(ctx context.Context) error {
 	return nil
 }
 
-// measureCores returns the cores that the servers, the generator and its watchers use at the job's rate.
-func (e *experiment) measureCores(ctx context.Context, watcherCount int) (cores float64, err error) {
+// measureWatchers returns the cores that the servers, the generator and its watchers use at the job's rate.
+func (e *experiment) measureWatchers(ctx context.Context, watcherCount int) (float64, error) {
 	run, err := e.startLoad(ctx, e.result.Tuning, e.job.Rate, e.job.Durations.Phase, func(load *loadgen.Load) {
 		load.Watchers.AllCount = watcherCount
 	})
 	if err != nil {
 		return 0, err
 	}
-	time.Sleep(time.Until(run.StartTime()))
-	initialSeconds, initialErr := e.deployment.ReadCPUSeconds()
-	time.Sleep(time.Until(run.StartTime().Add(e.job.Durations.Phase)))
-	finalSeconds, finalErr := e.deployment.ReadCPUSeconds()
+	cores, err := e.measureCores(run.StartTime(), e.job.Durations.Phase)
 	e.result.Report = run.Wait()
 	if message := e.result.Report.FirstError; message != "" {
-		err = errors.New(message)
+		err = errors.Join(err, errors.New(message))
 	}
-	cpuSeconds := finalSeconds - initialSeconds + e.result.Report.CPUSeconds
-	return cpuSeconds / e.job.Durations.Phase.Seconds(), errors.Join(err, initialErr, finalErr)
+	return cores.Servers + cores.Generator, err
 }

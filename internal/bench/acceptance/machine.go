@@ -57,13 +57,7 @@ type machine struct {
 func Run(ctx context.Context, config Config) (*report.Report, error) {
 	m := &machine{config: config, schedule: planSchedule(&config), startTime: config.Load.StartTime}
 	defer m.cleanUp()
-	if err := m.planAddresses(); err != nil {
-		return nil, err
-	}
-	if err := m.prepareFiles(); err != nil {
-		return nil, err
-	}
-	if err := m.startCluster(ctx); err != nil {
+	if err := m.deployNodes(ctx); err != nil {
 		return nil, err
 	}
 	measure := m.measureWorker
@@ -77,6 +71,16 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	m.waitForWorkers(ctx)
 	m.finishReport(result)
 	return result, nil
+}
+
+func (m *machine) deployNodes(ctx context.Context) error {
+	if err := m.planAddresses(); err != nil {
+		return err
+	}
+	if err := m.prepareFiles(); err != nil {
+		return err
+	}
+	return m.startCluster(ctx)
 }
 
 func (m *machine) cleanUp() {

@@ -45,11 +45,7 @@ func (m *machine) measureWorker(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer listener.Close()
-	connect := m.startGateways
-	if m.config.ClientCount > 0 {
-		connect = m.dialClients
-	}
-	store, writeTargets, err := connect(ctx)
+	store, writeTargets, err := m.startCoordinators(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +70,14 @@ func (m *machine) measureWorker(ctx context.Context) (*report.Report, error) {
 	}
 	result.Verdict = generator.Verify(ctx, store)
 	return result, nil
+}
+
+// startCoordinators returns the result of dialClients or of startGateways.
+func (m *machine) startCoordinators(ctx context.Context) (target.Target, []target.Target, error) {
+	if m.config.ClientCount > 0 {
+		return m.dialClients(ctx)
+	}
+	return m.startGateways(ctx)
 }
 
 // startGateways returns a target for this machine's gateways, and one for each gateway of all machines.

@@ -74,7 +74,8 @@ type Shape struct {
 	BatchSize  int
 	BatchDelay time.Duration
 	// GroupSize, if above 1 and there is no batching, is the mean number of operations that are scheduled together as
-	// one request. SingleShare of the requests have one operation instead.
+	// one request. SingleShare of the requests have one operation instead. In a batch of reads with regions, each
+	// GroupSize names have a region of their own.
 	GroupSize   int
 	SingleShare float64
 	// WakeDelay is how long a ready request waits for a busy session to finish before an idle one is woken. The wait
@@ -142,6 +143,8 @@ type Load struct {
 	// RegionTargets, if set, replace the run's target and WriteTargets for a dataset with regions. Each serves an equal
 	// range of the drivers, and so a few regions or a part of one, with an equal share of the sessions.
 	RegionTargets []target.Target
+	// RegionReadTarget, if set, receives the reads of RegionTargets, which then need to hold only their own drivers.
+	RegionReadTarget target.Target
 	// StadiumPeriod is the part of the run in which the region of Generator.PlaceStadium has 10 times its reads.
 	StadiumPeriod Period
 	// Watchers need targets that are target.Watchable. They have their snapshots before the warmup.

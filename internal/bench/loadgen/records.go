@@ -150,15 +150,20 @@ func (r *recordSet) getName(index uint32) string {
 	return r.names[int(index)*r.nameBytes:][:r.nameBytes]
 }
 
+// parseNumber is the inverse of formatName.
+func parseNumber(name string) (number int) {
+	for _, digit := range []byte(name[len(name)-nameDigitCount:]) {
+		number = 10*number + int(digit-'0')
+	}
+	return number
+}
+
 // findCandidateIndex returns the index of the only record that can have name, or -1.
 func (r *recordSet) findCandidateIndex(name string) int {
 	if len(name) != r.nameBytes {
 		return -1
 	}
-	number := 0
-	for _, digit := range []byte(name[len(name)-nameDigitCount:]) {
-		number = 10*number + int(digit-'0')
-	}
+	number := parseNumber(name)
 	if number >= r.drivers.start && number < r.drivers.end {
 		return number - r.drivers.start
 	}
@@ -206,8 +211,18 @@ func (r *recordSet) partitionWriteOrder(partitionCount int) [][]uint32 {
 	partitions := make([][]uint32, partitionCount)
 	for position := range r.driverCount {
 		index := r.getIndexInWriteOrder(position)
-		partition, _ := bits.Mul64(register.HashNameString(r.getName(index)), uint64(partitionCount))
+		partition := r.dataset.FindPartition(r.getName(index), partitionCount)
 		partitions[partition] = append(partitions[partition], index)
 	}
 	return partitions
+}
+
+// FindPartition returns the index of the one of partitionCount Load.WriteTargets, or with regions Load.RegionTargets,
+// to which a sole generator writes the driver called name.
+func (d *Dataset) FindPartition(name string, partitionCount int) int {
+	if d.RegionCount > 0 { // This is the inverse of numberRange.getPart.
+		return ((parseNumber(name)+1)*partitionCount - 1) / d.RecordCount
+	}
+	partition, _ := bits.Mul64(register.HashNameString(name), uint64(partitionCount))
+	return int(partition)
 }

@@ -24,6 +24,9 @@ func (r *Run) addRegionStreams(writeShare float64) {
 		r.addDriverWriteStreams(store, r.load.Writes.divideSessions(index, len(stores)), share, writeOrder)
 		if r.load.ReadsPerWrite > 0 {
 			shape := r.load.Reads.divideSessions(index, len(stores))
+			if r.load.RegionReadTarget != nil {
+				store = r.load.RegionReadTarget
+			}
 			for _, added := range r.addStreams(false, store, shape, share*r.load.ReadsPerWrite, drivers.getLength()) {
 				added.homeDrivers, added.readsRemoteRegions = drivers, true
 			}
@@ -56,8 +59,18 @@ func (r *Run) addStadiumStreams(store target.Target, shape Shape, readShare floa
 	}
 }
 
-// selectRegionReads takes all records of a request from one region.
+// selectRegionReads takes all records of a request from one region, unless it is a batch of several groups.
 func (s *stream) selectRegionReads(w *worker) {
+	groupSize := len(w.operations)
+	if shape := &s.schedule.shape; shape.BatchSize > 1 && shape.GroupSize > 1 {
+		groupSize = shape.GroupSize
+	}
+	for group := range slices.Chunk(w.operations, groupSize) {
+		s.selectRegionGroup(w, group)
+	}
+}
+
+func (s *stream) selectRegionGroup(w *worker, group []operation) {
 	records := w.records
 	source := records.regions.drawSegment(s.homeDrivers, &w.random)
 	if s.readsRemoteRegions && w.random.Uint64()%remoteReadPeriod == 0 {
@@ -67,8 +80,8 @@ func (s *stream) selectRegionReads(w *worker) {
 	if !isForeign {
 		firstIndex -= records.drivers.start
 	}
-	for index := range w.operations {
-		w.operations[index].recordIndex = uint32(firstIndex) + source.popularity.drawIndex(w.random.Uint64())
-		w.operations[index].isForeign = isForeign
+	for index := range group {
+		group[index].recordIndex = uint32(firstIndex) + source.popularity.drawIndex(w.random.Uint64())
+		group[index].isForeign = isForeign
 	}
 }

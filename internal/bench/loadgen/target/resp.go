@@ -30,6 +30,8 @@ type RESP struct {
 	PrefersFirstAddress bool
 	// PipelineGets reads several names with one GET each, instead of one MGET.
 	PipelineGets bool
+	// UsesMSet writes several names, which must have no timestamp or TTL, with one MSET. A gateway refuses that.
+	UsesMSet bool
 	// SyncedReplicaCount, if positive, ends each pipeline of writes with a WAITAOF for the primary and that many
 	// replicas.
 	SyncedReplicaCount int
@@ -193,9 +195,7 @@ func (s *respSession) Read(names []string) []quoreg.Result {
 
 func (s *respSession) Write(entries []quoreg.Entry) []error {
 	s.commands, s.failures = s.commands[:0], s.failures[:0]
-	for index := range entries {
-		s.appendWrite(&entries[index])
-	}
+	s.appendWrites(entries)
 	if s.config.SyncedReplicaCount > 0 {
 		replicaCount := strconv.Itoa(s.config.SyncedReplicaCount)
 		if s.config.SendsWait {
@@ -206,9 +206,12 @@ func (s *respSession) Write(entries []quoreg.Entry) []error {
 	}
 	s.sendCommands()
 	for index := range entries {
-		if entries[index].Timestamp.IsZero() {
+		switch {
+		case s.config.UsesMSet && index > 0:
+			s.failures = append(s.failures, s.failures[0])
+		case entries[index].Timestamp.IsZero():
 			s.failures = append(s.failures, s.replies.readStatus())
-		} else {
+		default:
 			s.failures = append(s.failures, s.replies.readSetAtReply())
 		}
 	}
@@ -221,6 +224,19 @@ func (s *respSession) Write(entries []quoreg.Entry) []error {
 		}
 	}
 	return s.failures
+}
+
+func (s *respSession) appendWrites(entries []quoreg.Entry) {
+	if !s.config.UsesMSet {
+		for index := range entries {
+			s.appendWrite(&entries[index])
+		}
+		return
+	}
+	s.commands = resp.AppendBulk(resp.AppendArrayHeader(s.commands, 2*len(entries)+1), "MSET")
+	for index := range entries {
+		s.commands = resp.AppendBulk(resp.AppendBulk(s.commands, entries[index].Name), entries[index].Value)
+	}
 }
 
 func (s *respSession) appendWrite(entry *quoreg.Entry) {
