@@ -72,10 +72,12 @@ type Trial struct {
 	WriteP50        report.Milliseconds `json:"write_p50_ms"`
 	ReadP99         report.Milliseconds `json:"read_p99_ms"`
 	WriteP99        report.Milliseconds `json:"write_p99_ms"`
-	ErrorCount      uint64              `json:"error_count"`
-	FirstError      string              `json:"first_error,omitempty"`
-	Cores           Cores               `json:"cores"`
-	Client          report.ClientStats  `json:"client,omitzero"`
+	// SecondP99s holds the higher of the two p99 values of each second.
+	SecondP99s []report.Milliseconds `json:"second_p99s_ms"`
+	ErrorCount uint64                `json:"error_count"`
+	FirstError string                `json:"first_error,omitempty"`
+	Cores      Cores                 `json:"cores"`
+	Client     report.ClientStats    `json:"client,omitzero"`
 }
 
 // String implements fmt.Stringer.
@@ -85,8 +87,8 @@ func (t Trial) String() string {
 		offered = "unlimited"
 	}
 	text := fmt.Sprintf("offered %s, goodput %v, p50 %v/%v ms, p99 %v/%v ms, %d errors, cores %.1f+%.1f of %.1f busy, "+
-		"%.1f stolen", offered, Value(t.Goodput), t.ReadP50, t.WriteP50, t.ReadP99, t.WriteP99, t.ErrorCount,
-		t.Cores.Servers, t.Cores.Generator, t.Cores.Machine, t.Cores.Stolen)
+		"%.1f stolen, p99 by second %v", offered, Value(t.Goodput), t.ReadP50, t.WriteP50, t.ReadP99, t.WriteP99, t.ErrorCount,
+		t.Cores.Servers, t.Cores.Generator, t.Cores.Machine, t.Cores.Stolen, t.SecondP99s)
 	if t.FirstError != "" {
 		text += fmt.Sprintf(", first error %q", t.FirstError)
 	}

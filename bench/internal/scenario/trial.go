@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/korimo/quoreg/bench/internal/deployment"
 	"github.com/korimo/quoreg/bench/internal/results"
 	"github.com/korimo/quoreg/internal/bench/loadgen"
+	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 )
 
 // runTrial runs the load at a constant rate, and adds the trial to the result.
@@ -41,10 +43,14 @@ func (e *experiment) observeRun(run *loadgen.Run, rate float64, duration time.Du
 	if len(outcome.Phases) > 0 { // See addCooldown.
 		total = &outcome.Phases[0]
 	}
+	var secondP99s []report.Milliseconds
+	for _, second := range outcome.Seconds[:int(math.Ceil(duration.Seconds()))] {
+		secondP99s = append(secondP99s, second.GetWorstP99())
+	}
 	return results.Trial{
 		DurationSeconds: duration.Seconds(), OfferedRate: rate, Goodput: total.GetGoodput(),
 		ReadP50: total.Reads.GetQuantile(0.5), WriteP50: total.Writes.GetQuantile(0.5),
-		ReadP99: total.Reads.GetQuantile(0.99), WriteP99: total.Writes.GetQuantile(0.99),
+		ReadP99: total.Reads.GetQuantile(0.99), WriteP99: total.Writes.GetQuantile(0.99), SecondP99s: secondP99s,
 		ErrorCount: total.CountErrors(), FirstError: outcome.FirstError, Cores: cores, Client: outcome.Client,
 	}, err
 }
