@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/korimo/quoreg/internal/bench/loadgen"
 	"github.com/korimo/quoreg/internal/bench/loadgen/plot"
@@ -29,7 +30,10 @@ func BuildCharts(all []Result) map[string]plot.Chart {
 			case isShown[result.System]:
 			case result.Scenario == ScenarioMainJob:
 				chart.X = plot.Axis{Label: "offered operations/s"}
-				chart.Lines = append(chart.Lines, buildMedianLine(group, result.Key))
+				line := buildMedianLine(group, result.Key)
+				line.IsVariant = len(chart.Lines) > 0 &&
+					strings.Replace(chart.Lines[len(chart.Lines)-1].Label, "-regions", "", 1) == line.Label
+				chart.Lines = append(chart.Lines, line)
 			case result.Scenario == ScenarioThroughput:
 				chart.X = plot.Axis{Label: "offered operations/s", IsLogarithmic: true}
 				chart.Lines = append(chart.Lines, buildLoadLine(result))

@@ -34,8 +34,8 @@ var quoregSystems = []string{"quoreg-batch"}
 // Scenarios holds every scenario by name.
 var Scenarios = map[string]Scenario{
 	results.ScenarioMainJob: {measure: (*experiment).measureMainJob, NeedsShards: true, DefaultSystems: []string{
-		"quoreg-200-regions-tls", "quoreg-tuned-regions-tls", "valkey-tuned-regions-tls", "etcd-tuned-regions-tls",
-		"quoreg-200-tls", "quoreg-tuned-tls", "valkey-tuned-tls", "etcd-tuned-tls",
+		"quoreg-200-regions-tls", "quoreg-200-tls", "quoreg-tuned-regions-tls", "quoreg-tuned-tls",
+		"valkey-tuned-regions-tls", "valkey-tuned-tls", "etcd-tuned-regions-tls", "etcd-tuned-tls",
 	}},
 	results.ScenarioThroughput: {measure: (*experiment).measureThroughput, DefaultSystems: []string{
 		"quoreg-batch", "valkey-pipelined", "etcd-batch", "quoreg-batch-tls", "quoreg-batch-timestamps", "quoreg-async",
@@ -99,7 +99,7 @@ func (w Workload) BuildDataset(recordCount int) loadgen.Dataset {
 
 // Durations are the lengths of the parts of scenarios.
 type Durations struct {
-	Trial time.Duration `name:"trial-duration" default:"2s" help:"Length of one trial of the throughput search, and four times that of a warmup."`
+	Trial time.Duration `name:"trial-duration" default:"2s" help:"Length of one trial of the throughput search."`
 	Phase time.Duration `name:"phase-duration" default:"10s" help:"Length of a pause, of each load of main-job, and of the run that confirms a rate. Other phases scale with it."`
 }
 
@@ -132,8 +132,8 @@ type experiment struct {
 // Run runs job, whose scenario and system must exist.
 func Run(ctx context.Context, job Job) results.Result {
 	system, _ := FindSystem(job.System)
-	if system.HasShards() && !system.usesGoClients() {
-		loadgen.ConfigureGarbageCollector(loadgen.MaxRate)
+	if system.HasShards() {
+		loadgen.ConfigureGarbageCollector(loadgen.MaxRate) // Every system's clients get the most room for garbage.
 	} else {
 		loadgen.ConfigureGarbageCollector(0)
 	}
@@ -227,7 +227,12 @@ func (e *experiment) buildTargetOptions(tuning results.Tuning) deployment.Target
 	}
 }
 
-func (e *experiment) getWarmup() time.Duration { return e.job.Durations.Trial / 4 }
+func (e *experiment) getWarmup() time.Duration {
+	if e.scenario.NeedsShards {
+		return e.job.Durations.Phase / 2
+	}
+	return e.job.Durations.Trial / 4
+}
 
 // runLoad runs the main job at the job's rate, and keeps its report.
 func (e *experiment) runLoad(

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -18,23 +17,25 @@ const (
 // A shape is a system of the main job.
 type shape struct{ program, settings string }
 
+// The tuned settings are the best of the search in journal/main-job-peers.md.
 const (
-	// acceptanceSettings are the deployment and the connections of the acceptance test.
 	acceptanceSettings = "shards=40:gateways=8:readers=3000:writers=2000:write-batch=50:write-delay=1ms"
-	batchSettings      = ":batch=1024:delay=1ms"
+	quoregSettings     = "shards=3:clients=1:readers=128:writers=256:batch=1024:delay=500us"
+	valkeySettings     = "shards=12:readers=96:writers=12:batch=1024:write-batch=4096:delay=1ms:mset:huge-pages"
+	etcdSettings       = "shards=8:readers=32:writers=16:batch=1024:delay=8ms:env=GOGC=400"
 	regionSettings     = ":regions=400"
 )
 
-// shapes holds the systems with shards. The tuned ones are the best of the search in journal/main-job-peers.md.
+// shapes holds the systems with shards.
 var shapes = map[string]shape{
 	"quoreg-200":           {Quoreg, acceptanceSettings},
 	"quoreg-200-regions":   {Quoreg, acceptanceSettings + regionSettings},
-	"quoreg-tuned":         {Quoreg, "shards=8:gateways=8:readers=128:writers=256" + batchSettings},
-	"quoreg-tuned-regions": {Quoreg, "shards=8:gateways=8:readers=128:writers=256" + batchSettings + regionSettings},
-	"valkey-tuned":         {Valkey, "shards=8:readers=128:writers=256:mset" + batchSettings},
-	"valkey-tuned-regions": {Valkey, "shards=8:readers=128:writers=256:mset" + batchSettings + regionSettings},
-	"etcd-tuned":           {Etcd, "shards=4:readers=32:writers=32" + batchSettings},
-	"etcd-tuned-regions":   {Etcd, "shards=4:readers=32:writers=32" + batchSettings + regionSettings},
+	"quoreg-tuned":         {Quoreg, quoregSettings},
+	"quoreg-tuned-regions": {Quoreg, quoregSettings + regionSettings},
+	"valkey-tuned":         {Valkey, valkeySettings},
+	"valkey-tuned-regions": {Valkey, valkeySettings + regionSettings},
+	"etcd-tuned":           {Etcd, etcdSettings},
+	"etcd-tuned-regions":   {Etcd, etcdSettings + regionSettings},
 }
 
 // buildShardedSystem applies the settings of base, and then overrides.
@@ -54,6 +55,7 @@ func buildShardedSystem(base shape, overrides string) (System, error) {
 	if base.program == Quoreg {
 		settings.IntVar(&options.GatewayCount, "gateways", 0, "")
 		settings.IntVar(&options.ClientCount, "clients", 0, "")
+		settings.BoolVar(&options.IsAsync, "async", false, "")
 		settings.BoolVar(&tuning.DividesWrites, "divide-writes", false, "")
 	} else {
 		tuning.DividesWrites = true
@@ -85,8 +87,11 @@ func buildShardedSystem(base shape, overrides string) (System, error) {
 	switch {
 	case options.ShardCount < 1 || options.ShardCount > maxShardCount:
 		return system, fmt.Errorf("shards=%d: expected 1 to %d", options.ShardCount, maxShardCount)
-	case options.GatewayCount < 0 || options.ClientCount < 0 || options.GatewayCount > 0 && options.ClientCount > 0:
-		return system, errors.New("expected either gateways or, with gateways=0, clients")
+	case options.GatewayCount < 0 || options.ClientCount < 0:
+		return system, fmt.Errorf("gateways=%d, clients=%d: expected at least 0", options.GatewayCount,
+			options.ClientCount)
+	case tuning.ReaderCount < 1 || tuning.WriterCount < 1:
+		return system, fmt.Errorf("readers=%d, writers=%d: expected at least 1", tuning.ReaderCount, tuning.WriterCount)
 	}
 	return system, nil
 }

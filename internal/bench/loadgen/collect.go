@@ -3,20 +3,14 @@ package loadgen
 import (
 	"context"
 	"math"
-	"syscall"
 	"time"
 
 	"github.com/korimo/quoreg/internal/bench/loadgen/report"
+	"github.com/korimo/quoreg/internal/platform/process"
 )
 
 // progressDelay lets most operations of a second end before Load.OnSecond receives it.
 const progressDelay = 200 * time.Millisecond
-
-func readProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // collectResults builds r.result while the run lasts.
 func (r *Run) collectResults(ctx context.Context) {
@@ -36,13 +30,13 @@ func (r *Run) collectResults(ctx context.Context) {
 		}
 	}
 	waitUntil(0)
-	initialCPUTime, initialStats := readProcessCPUTime(), r.store.GetClientStats()
+	initialCPUTime, initialStats := process.ReadCPUTime(), r.store.GetClientStats()
 	secondIndex := 0
 	for ; waitUntil(time.Duration(secondIndex+1)*time.Second + progressDelay); secondIndex++ {
 		r.collectCells()
 		r.finishSecond(secondIndex)
 	}
-	r.result.CPUSeconds = (readProcessCPUTime() - initialCPUTime).Seconds()
+	r.result.CPUSeconds = (process.ReadCPUTime() - initialCPUTime).Seconds()
 	r.result.Client = r.store.GetClientStats().Subtract(initialStats)
 	r.closeSessions()
 	r.finishWatchers()

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -103,6 +104,42 @@ func TestEachCoordinatorServesItsRegionsAndReadsOthersRarely(t *testing.T) {
 		if err := generator.Verify(t.Context(), store).Err(); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestRegionTargetsGetOnlyTheWritesOfTheirPartitionBesideAReadTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dataset := newRegionDataset(1000)
+		generator, store := preloadMemory(t, dataset)
+		load, reads := newTestLoad(4000, 2*time.Second), &regionCounter{memoryTarget: store}
+		load.RegionReadTarget = reads
+		partitions := make([]regionCounter, 7)
+		for index := range partitions {
+			partitions[index].memoryTarget = newMemoryTarget()
+			load.RegionTargets = append(load.RegionTargets, &partitions[index])
+		}
+		startRun(t, generator, store, load).Wait()
+		nameCount := 0
+		for index := range partitions {
+			nameCount += len(partitions[index].memoryTarget.writeCounts)
+			expectInRange(t, "reads of a region in a partition", slices.Max(partitions[index].readCounts[:]), 0, 0)
+			for name := range partitions[index].memoryTarget.writeCounts {
+				expectInRange(t, "partition of "+name, dataset.FindPartition(name, len(partitions)), index, index)
+			}
+		}
+		expectInRange(t, "written names", nameCount, 1000, 1000)
+		expectInRange(t, "reads of the first region", reads.readCounts[0], 1, 6000)
+	})
+}
+
+func TestBatchOfReadsHasARegionPerGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		generator, store := preloadMemory(t, newRegionDataset(8000))
+		load, counter := newTestLoad(32_000, time.Second), &regionCounter{memoryTarget: store}
+		load.Reads.BatchSize, load.Reads.BatchDelay, load.Reads.GroupSize = 40, 5*time.Millisecond, 20
+		startRun(t, generator, counter, load).Wait()
+		// Half of the 24,000 reads are in a second group, whose region differs from the first in 92% of the batches.
+		expectInRange(t, "reads outside the first region of their batch", counter.mixedRequestCount, 10_000, 12_000)
 	})
 }
 

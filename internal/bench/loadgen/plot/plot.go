@@ -25,6 +25,8 @@ type Point struct{ X, Y float64 }
 type Line struct {
 	Label  string
 	Points []Point
+	// IsVariant makes the line dashed, in the color of the previous one.
+	IsVariant bool
 }
 
 // Marker is a labelled vertical line.
@@ -142,8 +144,13 @@ func (c Chart) FormatSVG() string {
 		image.drawSegment(Point{scaleX(marker.X), topEdge}, Point{scaleX(marker.X), bottomEdge}, "#666", "2 3")
 		image.drawText(scaleX(marker.X)+4, float64(topEdge+16+index%3*15), "start", "#666", marker.Label)
 	}
+	colorCount := 0
 	for index, line := range c.Lines {
-		color := colors[index%len(colors)]
+		dashes := "5 4"
+		if !line.IsVariant || index == 0 {
+			dashes, colorCount = "none", colorCount+1
+		}
+		color := colors[(colorCount-1)%len(colors)]
 		var coordinates []byte
 		for _, point := range line.Points {
 			if math.IsInf(point.Y, 1) {
@@ -153,9 +160,11 @@ func (c Chart) FormatSVG() string {
 				fmt.Fprintf(&image, `<circle cx="%.1f" cy="%.1f" r="2" fill="%s"/>`, x, y, color)
 			}
 		}
-		fmt.Fprintf(&image, `<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`+"\n",
-			coordinates, color)
-		image.drawText(rightEdge+20, float64(topEdge+10+index*19), "start", color, "● "+line.Label)
+		fmt.Fprintf(&image, `<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"`+
+			` stroke-dasharray="%s"/>`+"\n", coordinates, color, dashes)
+		legendY := float64(topEdge + 10 + index*19)
+		image.drawSegment(Point{rightEdge + 14, legendY - 4}, Point{rightEdge + 37, legendY - 4}, color, dashes)
+		image.drawText(rightEdge+42, legendY, "start", color, line.Label)
 	}
 	return image.String() + "</svg>\n"
 }

@@ -86,3 +86,16 @@ func TestReadDistinguishesErrorsFromAbsence(t *testing.T) {
 		t.Fatalf("results = %q, expected %q", actual, expected)
 	}
 }
+
+func TestOneMSetReplyDecidesAllItsWrites(t *testing.T) {
+	session := openScriptedSession(t, RESP{UsesMSet: true}, "-OVERLOADED x\r\n+OK\r\n")
+	for _, expected := range []history.Outcome{history.OutcomeNotApplied, history.OutcomeSuccess} {
+		var actual []history.Outcome
+		for _, err := range session.Write(make([]quoreg.Entry, 3)) {
+			actual = append(actual, history.ClassifyError(err))
+		}
+		if !slices.Equal(actual, slices.Repeat([]history.Outcome{expected}, 3)) {
+			t.Errorf("outcomes = %v, expected three times %v", actual, expected)
+		}
+	}
+}

@@ -1,0 +1,1 @@
+# The main job against Valkey and etcd
