@@ -20,7 +20,7 @@ const overloadedMedian report.Milliseconds = 100
 
 // MainJob holds the parameters of the scenario main-job.
 type MainJob struct {
-	LoadFactors []float64 `default:"0.05,0.1,0.25,0.5,0.75,1,1.25,1.5,2,2.5,3,4,5,6" help:"Ascending loads of main-job, as multiples of one operation per record and second. They end at the first overload."`
+	LoadFactors []float64 `default:"0.05,0.1,0.25,0.5,1,1.5,2,2.5,3,4" help:"Ascending loads of main-job, as multiples of one operation per record and second. They end at the first overload."`
 	HasPauses   bool      `name:"pauses" default:"true" negatable:"" help:"End main-job with the pauses of 2 of 5 replicas."`
 }
 

@@ -132,8 +132,8 @@ type experiment struct {
 // Run runs job, whose scenario and system must exist.
 func Run(ctx context.Context, job Job) results.Result {
 	system, _ := FindSystem(job.System)
-	if system.HasShards() {
-		loadgen.ConfigureGarbageCollector(loadgen.MaxRate) // Every system's clients get the most room for garbage.
+	if system.HasShards() && !system.usesGoClients() {
+		loadgen.ConfigureGarbageCollector(loadgen.MaxRate)
 	} else {
 		loadgen.ConfigureGarbageCollector(0)
 	}

@@ -20,9 +20,9 @@ type shape struct{ program, settings string }
 // The tuned settings are the best of the search in journal/main-job-peers.md.
 const (
 	acceptanceSettings = "shards=40:gateways=8:readers=3000:writers=2000:write-batch=50:write-delay=1ms"
-	quoregSettings     = "shards=3:clients=1:readers=128:writers=256:batch=1024:delay=500us"
-	valkeySettings     = "shards=12:readers=96:writers=12:batch=1024:write-batch=4096:delay=1ms:mset:huge-pages"
-	etcdSettings       = "shards=8:readers=32:writers=16:batch=1024:delay=8ms:env=GOGC=400"
+	quoregSettings     = "shards=3:clients=1:readers=128:writers=256:batch=1024:delay=1ms"
+	valkeySettings     = "shards=12:writers=12:batch=1024:write-batch=4096:delay=1ms:mset:huge-pages"
+	etcdSettings       = "shards=8:writers=16:batch=1024:delay=8ms:env=GOGC=400:env=GOMAXPROCS=2"
 	regionSettings     = ":regions=400"
 )
 
@@ -32,10 +32,10 @@ var shapes = map[string]shape{
 	"quoreg-200-regions":   {Quoreg, acceptanceSettings + regionSettings},
 	"quoreg-tuned":         {Quoreg, quoregSettings},
 	"quoreg-tuned-regions": {Quoreg, quoregSettings + regionSettings},
-	"valkey-tuned":         {Valkey, valkeySettings},
-	"valkey-tuned-regions": {Valkey, valkeySettings + regionSettings},
-	"etcd-tuned":           {Etcd, etcdSettings},
-	"etcd-tuned-regions":   {Etcd, etcdSettings + regionSettings},
+	"valkey-tuned":         {Valkey, valkeySettings + ":readers=32"},
+	"valkey-tuned-regions": {Valkey, valkeySettings + regionSettings + ":readers=96"},
+	"etcd-tuned":           {Etcd, etcdSettings + ":readers=8"},
+	"etcd-tuned-regions":   {Etcd, etcdSettings + regionSettings + ":readers=32"},
 }
 
 // buildShardedSystem applies the settings of base, and then overrides.
