@@ -73,8 +73,8 @@ type Deployment struct {
 
 	// ListPartitions returns a target for each shard of Valkey or etcd, or for each gateway or client of quoreg.
 	ListPartitions func(options TargetOptions) []target.Target
-	// ListPausedPIDs returns two of the five replicas of every record. If includesLeaders, those are the replicas on two
-	// of five hosts that share the leaders equally. Otherwise none is a leader.
+	// ListPausedPIDs returns two of the five replicas of every record. If includesLeaders, those are the replicas on
+	// two of five hosts that share the leaders equally. Otherwise none is a leader.
 	ListPausedPIDs func(includesLeaders bool) ([]int, error)
 
 	cleanups []func()

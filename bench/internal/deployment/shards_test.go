@@ -35,7 +35,8 @@ func (l labelTarget) Write(entries []quoreg.Entry) (failures []error) {
 
 func TestShardedSessionReturnsEachShardsAnswersInRequestOrder(t *testing.T) {
 	shards := []target.Target{labelTarget("a"), labelTarget("b"), labelTarget("c")}
-	session, err := shardedTarget{shards, func(name string) int { return int(name[0] - '0') }}.OpenSession(t.Context(), 0)
+	findShard := func(name string) int { return int(name[0] - '0') }
+	session, err := shardedTarget{shards, findShard}.OpenSession(t.Context(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +47,8 @@ func TestShardedSessionReturnsEachShardsAnswersInRequestOrder(t *testing.T) {
 		var entries []quoreg.Entry
 		var values, messages []string
 		for index, result := range session.Read(testCase.names) {
-			values, entries = append(values, string(result.Value)), append(entries, quoreg.Entry{Name: testCase.names[index]})
+			values = append(values, string(result.Value))
+			entries = append(entries, quoreg.Entry{Name: testCase.names[index]})
 		}
 		for _, failure := range session.Write(entries) {
 			messages = append(messages, failure.Error())

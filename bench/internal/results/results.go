@@ -86,8 +86,9 @@ func (t Trial) String() string {
 	if t.OfferedRate == loadgen.MaxRate {
 		offered = "unlimited"
 	}
-	text := fmt.Sprintf("offered %s, goodput %v, p50 %v/%v ms, p99 %v/%v ms, %d errors, cores %.1f+%.1f of %.1f busy, "+
-		"%.1f stolen, p99 by second %v", offered, Value(t.Goodput), t.ReadP50, t.WriteP50, t.ReadP99, t.WriteP99, t.ErrorCount,
+	text := fmt.Sprintf("offered %s, goodput %v, p50 %v/%v ms, p99 %v/%v ms, %d errors, "+
+		"cores %.1f+%.1f of %.1f busy, %.1f stolen, p99 by second %v",
+		offered, Value(t.Goodput), t.ReadP50, t.WriteP50, t.ReadP99, t.WriteP99, t.ErrorCount,
 		t.Cores.Servers, t.Cores.Generator, t.Cores.Machine, t.Cores.Stolen, t.SecondP99s)
 	if t.FirstError != "" {
 		text += fmt.Sprintf(", first error %q", t.FirstError)

@@ -51,8 +51,10 @@ var Scenarios = map[string]Scenario{
 		DefaultSystems: []string{"quoreg-single", "gateway-single", "valkey-single"},
 	},
 	"operations": newQuoregScenario((*experiment).measureOperations),
-	"node":       {measure: (*experiment).measureNode, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true},
-	"overload":   {measure: (*experiment).measureOverload, DefaultSystems: quoregSystems, NeedsRate: true},
+	"node": {
+		measure: (*experiment).measureNode, DefaultSystems: quoregSystems, NeedsRate: true, IsQuoregOnly: true,
+	},
+	"overload": {measure: (*experiment).measureOverload, DefaultSystems: quoregSystems, NeedsRate: true},
 	"watch": {
 		measure: (*experiment).measureWatch, NeedsRate: true,
 		DefaultSystems: []string{"quoreg-batch", "gateway-pipelined", "valkey-pipelined", "etcd-batch"},

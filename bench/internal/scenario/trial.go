@@ -65,8 +65,9 @@ func (e *experiment) measureCores(startTime time.Time, duration time.Duration) (
 	seconds := time.Since(initialTime).Seconds()
 	final, finalErr := readCPUSeconds(serverPIDs)
 	return results.Cores{
-		Servers: (final.Servers - initial.Servers) / seconds, Generator: (final.Generator - initial.Generator) / seconds,
-		Machine: (final.Machine - initial.Machine) / seconds, Stolen: (final.Stolen - initial.Stolen) / seconds,
+		Servers:   (final.Servers - initial.Servers) / seconds,
+		Generator: (final.Generator - initial.Generator) / seconds,
+		Machine:   (final.Machine - initial.Machine) / seconds, Stolen: (final.Stolen - initial.Stolen) / seconds,
 	}, errors.Join(initialErr, finalErr)
 }
 
