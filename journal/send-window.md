@@ -114,6 +114,38 @@ One still has: 4 clients at 130%. Raising the required growth to 1.7 did not hel
 **`GetMany` of 500 names.** The same test found it a quarter slower. That did not reproduce with both clients on the same servers: in five alternating runs of 3 s, the old client completed 3,070 to 4,220 calls per second
 (mean 3,610), and the new one 3,540 to 3,840 (mean 3,700). One profile of each showed the same CPU time per call, and no function of the window among the most expensive. Nothing was changed for it.
 
+## A queue that stays below the timeout
+
+**Problem.** Closed loops whose calls took 1.1 to 1.8 s still had failures. The phases of all calls travel together, so the round trip of one phase passes half of the timeout although the whole call fits. That made windows
+loose. A limit cannot shorten the latency of a fixed set of callers. It only spreads it, until one call times out and the refusals begin.
+
+A scan of open loops found the opposite defect. At 130 or 135% of the link, the queue of one client reached the timeout after 11 s or more. It then grew too slowly to count as rising, so the window stayed at its default for 3 s of timeouts.
+
+The simulator ran 24 closed loops (1, 4 and 32 clients, 1,200 to 1,800 callers, 1 and 8 KB) and 32 open ones (1 to 100 clients, 115 to 1,000%), each with one seed. Goodput is relative to a link of single Puts.
+
+| Condition for the loose state | Closed loops with failures | Open loops |
+|---|---|---|
+| Before: a rising round trip approaches half of the timeout | 13 | The worst 3 s of one client at 130 and 135% had 2 and 3%. |
+| That, with a use that grows by 1.1 or 1.25, or after a timeout | 12, 10 | Not run |
+| That, only after a timeout | 6 | Not run. By calculation, ten times the link would first build a queue of 18 s. |
+| That, with a growth of 2, or after a timeout | 6 | 32 clients at 150% fell from 97 to 82% over 15 s. |
+| That, with a growth of 1.5, or after a timeout | 6 | The same two collapses, and a third: 8% for 4 clients at 130%. |
+| A growth of 1.5, or a timeout in a queue that has risen at any time (kept) | 6 | The three cases have 96, 91 and 47%. The last had 94% before. |
+
+The kept rule was then compared with the old one on three new seeds, with other numbers of clients and callers.
+
+| Case | Before | After |
+|---|---|---|
+| 36 closed loops with 1 KB: runs with failures | 20 | 6 |
+| 36 closed loops with 8 KB: runs with failures | 25 | 25, of which some have more failures and some fewer |
+| 48 open loops: mean goodput, and runs with 3 s below 50% | 102%, 3 | 103%, 0 |
+| `test/overload` on 200 Mbit/s, one client at 2 times the peak: goodput and p99 | 100%, 81 ms | 102%, 51 ms |
+| At 10 times, three runs | 101 to 103%, 47 to 58 ms | 101 to 103%; 60, 75 and 398 ms |
+| 150 clients at 2 times | 111%, 1.1 s | 102%, 1.6 s |
+| At 10 times | 84%, 127 ms | 80%, 127 ms |
+
+The last three rows may be a small cost; single runs on a shared machine cannot tell. In the two traces with 8 KB that were examined, the first calls timed out while all windows had their default, so this rule does not cause those. The known issue stays.
+
 ## What remains
 
 - Many small clients reach the tight state only after their first timeouts, so their onset takes about 4 s.

@@ -60,8 +60,8 @@ const (
 	// A window is reduced once minRiseCount successive rises have added minQueueDelay to its round trip.
 	minRiseCount  = 3
 	minQueueDelay = 100 * time.Millisecond
-	// It is tightened at once if its use has grown by minLoadGrowth within that round trip, from minTightenedBytes.
-	// Fewer calls vary as much by chance.
+	// Until a call times out, its use must also have grown by minLoadGrowth within that round trip. It is tightened at
+	// once if that growth began from minTightenedBytes. Fewer calls vary as much by chance.
 	minLoadGrowth = 1.5
 	// Batches can imitate that growth, so the round trip must also rise by 1/minSlopeDivisor of the elapsed time. It
 	// does that at 4/3 of the capacity.

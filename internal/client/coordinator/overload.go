@@ -153,10 +153,9 @@ func (o *overloadControl) recordLateReply(replier *member, kind wire.Kind, round
 // the usual timeout can pass behind any burst, and changes nothing.
 func (o *overloadControl) recordTimeout(call *Call, operation *Operation) (isRefused bool) {
 	isRepresentative := call.getTimeout() >= o.config.Timeout/2
-	for _, window := range [...]*sendWindow{&o.windows.query, &o.windows.store} {
-		if isRepresentative && window.isReduced() {
-			window.state = windowPaced
-		}
+	if isRepresentative {
+		o.windows.query.recordTimeout(o.now)
+		o.windows.store.recordTimeout(o.now)
 	}
 	if operation.IsHeld {
 		isRefused = isRepresentative && (o.queuedReplyTime > call.submitTime ||

@@ -29,6 +29,8 @@ type sendWindow struct {
 	trend     delayTrend
 	// queueStartTime is the last end of two periods whose means met the target. One request can pass a queue.
 	queueStartTime time.Duration
+	// riseTime is the last end of a period with a rising round trip, and timeoutTime the last timeout of a call.
+	riseTime, timeoutTime time.Duration
 	// reference is the first of the periods above the target whose round trips are about equal.
 	reference samplePeriod
 	// The reduction began at reductionTime. It last held a call, or the round trip exceeded the target, at neededTime.
@@ -115,7 +117,8 @@ func (w *sendWindow) addSample(now, roundTrip time.Duration, usedBytes int) (end
 // endPeriod chooses the state and the limit from the samples of the period that has ended. usedBytes are in use now.
 // growingBytes is the size of the held calls if that keeps growing, and otherwise 0.
 //  1. The window becomes tight if the held calls keep growing, or the round trip rises steeply while the bytes in use
-//     grow. It becomes loose if the round trip only approaches the timeout.
+//     grow. It becomes loose if such a load only approaches the timeout, or a call has timed out behind a queue.
+//     Callers that wait for their results raise the round trip too, but a limit would only delay some of them further.
 //  2. A reduction ends if it has not shortened the round trip, or has been unnecessary for reductionMemory.
 //  3. Otherwise the limit becomes what the current rate completes within the target.
 func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingBytes int) {
@@ -127,15 +130,20 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 	isQueued, isTooSlow := ended.minRoundTrip > target, ended.minRoundTrip > timeout
 	isRising := isQueued && w.trend.riseCount >= minRiseCount && ended.minRoundTrip > w.baseline+minQueueDelay
 	loadGrowth := float64(usedBytes) / float64(max(ended.getMeanUsedBytes(), 1))
+	isGrowing := isRising && loadGrowth >= minLoadGrowth
+	if isRising {
+		w.riseTime = now
+	}
 	if max(w.roundTrip, previousRoundTrip) <= target {
 		w.queueStartTime = now
 	}
 	isSteep := minSlopeDivisor*(w.roundTrip-w.baseline) >= now-w.queueStartTime
 	switch {
 	case isQueued && growingBytes > w.limitBytes/2,
-		isRising && isSteep && ended.getMeanUsedBytes() >= minTightenedBytes && loadGrowth >= minLoadGrowth:
+		isGrowing && isSteep && ended.getMeanUsedBytes() >= minTightenedBytes:
 		w.raiseState(windowTight, now)
-	case isRising && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), isTooSlow && wasTooSlow:
+	case isGrowing && float64(ended.minRoundTrip-w.baseline)*loadGrowth > float64(timeout/2), isTooSlow && wasTooSlow,
+		w.isQueued(ended.minRoundTrip) && w.hasQueueCausedTimeout(now-timeout):
 		w.raiseState(windowLoose, now)
 	case w.state == windowDefault:
 		w.limitBytes = w.computeDefaultLimit()
@@ -160,6 +168,12 @@ func (w *sendWindow) endPeriod(now, timeout time.Duration, usedBytes, growingByt
 		w.reference = samplePeriod{}
 	}
 	w.limitBytes = min(w.computeLimit(ended, target), w.computeDefaultLimit())
+}
+
+// hasQueueCausedTimeout reports whether the current queue has risen at some time, and a call has timed out in it after
+// minTime. A queue that grows slowly reaches the timeout long after its last successive rises.
+func (w *sendWindow) hasQueueCausedTimeout(minTime time.Duration) bool {
+	return w.riseTime > w.queueStartTime && w.timeoutTime > max(w.queueStartTime, minTime)
 }
 
 // computeLimit returns what the rate of the ended period completes within target, by Little's law.
@@ -205,6 +219,14 @@ func (w *sendWindow) isQueued(roundTrip time.Duration) bool {
 
 func (w *sendWindow) isReduced() bool { return w.state != windowDefault }
 
+// recordTimeout records that a call with a usual timeout has reached its deadline.
+func (w *sendWindow) recordTimeout(now time.Duration) {
+	w.timeoutTime = now
+	if w.isReduced() {
+		w.state = windowPaced
+	}
+}
+
 func (w *sendWindow) raiseState(state windowState, now time.Duration) {
 	if !w.isReduced() {
 		w.reductionTime = now
@@ -214,7 +236,8 @@ func (w *sendWindow) raiseState(state windowState, now time.Duration) {
 
 // restore ends the reduction.
 func (w *sendWindow) restore() {
-	w.state, w.limitBytes, w.reference, w.trend.riseCount = windowDefault, w.computeDefaultLimit(), samplePeriod{}, 0
+	w.state, w.limitBytes, w.reference = windowDefault, w.computeDefaultLimit(), samplePeriod{}
+	w.trend.riseCount, w.riseTime = 0, 0
 }
 
 // computePause returns the time between two calls at which a window of one call has the rate that roundTrip permits.

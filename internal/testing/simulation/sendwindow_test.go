@@ -146,6 +146,40 @@ func TestCallersThatWaitForTheirResultsAreAllServed(t *testing.T) {
 	}
 }
 
+// Each caller waits for about 1.5 s of its 2 s. The phases of all calls travel together, so the round trip of one phase
+// rises above half of the timeout.
+func TestCallersThatNearlyReachTheirTimeoutAreAllServed(t *testing.T) {
+	for _, load := range []struct{ clientCount, callerCount int }{{1, 1800}, {4, 1600}, {32, 1400}} {
+		t.Run(fmt.Sprint("clients=", load.clientCount), func(t *testing.T) {
+			runOneSeed(t, 1, func(s *schedule) {
+				l := s.newLinkLoad(load.clientCount)
+				l.startClosedLoop(load.callerCount)
+				s.RunFor(10 * time.Second)
+				l.expectResults("in the closed loop", 10*linkCapacity*9/10, 2*time.Second)
+				l.expectNoFailure("in the closed loop")
+			})
+		})
+	}
+}
+
+// The queue takes over 10 s to reach the timeout, and grows too slowly then to count as rising.
+func TestSlightOverloadKeepsGoodputAtItsFirstTimeouts(t *testing.T) {
+	for _, loadPercent := range []int{130, 135} {
+		t.Run(fmt.Sprint("load=", loadPercent), func(t *testing.T) {
+			runOneSeed(t, 1, func(s *schedule) {
+				l := s.newLinkLoad(1)
+				for range 7 {
+					l.offerLoad(loadPercent, 3*time.Second)
+					l.expectResults("under overload", 3*linkCapacity*3/4, 2*time.Second)
+				}
+				if l.failureCount == 0 {
+					s.t.Error("no call failed in the last 3 s, expected an overload")
+				}
+			})
+		})
+	}
+}
+
 func TestCallersThatRepeatRefusedCallsDoNotProlongAnOverload(t *testing.T) {
 	runOneSeed(t, 1, func(s *schedule) {
 		l := s.newLinkLoad(1)
