@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/korimo/quoreg/internal/client/coordinator"
@@ -67,17 +68,15 @@ func TestOnlyAGapAboveMaxWriteDelayIsAPause(t *testing.T) {
 	server, err := Serve(listener, Config{Backend: newMemoryBackend(), Logger: slog.New(slog.DiscardHandler)})
 	testkit.RequireNoError(t, err)
 	server.Shutdown(t.Context())
-	// The Monitor records a run only once per half of HeartbeatInterval, which can prolong a gap by that much.
-	for _, minGap := range []time.Duration{
-		delayed.MaxWriteDelay - delayed.HeartbeatInterval, delayed.MaxWriteDelay + 1,
-	} {
-		startTime, previousCount := server.monitor.ObserveTime()
-		time.Sleep(minGap)
-		endTime, pauseCount := server.monitor.ObserveTime()
-		gap, isPause := endTime-startTime, pauseCount > previousCount
-		if (isPause && gap <= delayed.MaxWriteDelay-delayed.HeartbeatInterval/2) ||
-			(!isPause && gap > delayed.MaxWriteDelay) {
-			t.Errorf("a gap of %v is a pause = %t, expected a limit of %v", gap, isPause, delayed.MaxWriteDelay)
+	realTime := time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(realTime) + time.Hour) // The virtual clock starts in the year 2000.
+		_, initialCount := server.monitor.ObserveTime()
+		for expected, gap := range []time.Duration{delayed.MaxWriteDelay, delayed.MaxWriteDelay + 1} {
+			time.Sleep(gap)
+			if _, pauseCount := server.monitor.ObserveTime(); pauseCount-initialCount != uint64(expected) {
+				t.Errorf("pauses after a gap of %v = %d, expected %d", gap, pauseCount-initialCount, expected)
+			}
 		}
-	}
+	})
 }
