@@ -17,8 +17,8 @@ type Entry struct {
 	Value []byte
 	// Timestamp, unless zero, makes a write of the entry a PutAt. Reads leave it zero.
 	Timestamp time.Time
-	// TTL, unless zero, makes the value expire that long after the write, or after Timestamp if that is set. It must not
-	// be negative, and replaces Deadline. Reads leave it zero.
+	// TTL, unless zero, makes the value expire that long after the write, or after Timestamp if that is set. It must
+	// not be negative, and replaces Deadline. Reads leave it zero.
 	TTL time.Duration
 	// Deadline, unless zero, is when the value expires. Reads set it, so writing an entry that was read keeps it.
 	Deadline time.Time
@@ -106,7 +106,9 @@ func (r *Result) setFrom(operation *coordinator.Operation) {
 func getEntry(operation *coordinator.Operation) (Entry, error) {
 	var result Result
 	result.setFrom(operation)
-	return Entry{Name: operation.Name, Value: result.Value, Deadline: result.Deadline, Version: result.Version}, result.Err
+	return Entry{
+		Name: operation.Name, Value: result.Value, Deadline: result.Deadline, Version: result.Version,
+	}, result.Err
 }
 
 // copyEntry converts a record that is no tombstone.

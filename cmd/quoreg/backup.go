@@ -57,7 +57,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if result.OmittedDeadlineCount > 0 {
-		fmt.Fprintf(os.Stderr, "Notice: --format-version=%d omits the deadlines of %s, which a restore makes permanent.\n",
+		fmt.Fprintf(os.Stderr,
+			"Notice: --format-version=%d omits the deadlines of %s, which a restore makes permanent.\n",
 			c.FormatVersion, formatCount(result.OmittedDeadlineCount, "record"))
 	}
 	return c.writeResult(file.getResultOutput(), result, func(output io.Writer) { file.printSummary(output, result) })

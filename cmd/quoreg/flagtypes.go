@@ -126,7 +126,8 @@ type positiveDuration time.Duration
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *positiveDuration) UnmarshalText(text []byte) error {
 	if err := (*longDuration)(t).UnmarshalText(text); err != nil || *t == 0 {
-		return fmt.Errorf("invalid duration %q: expected a positive one with a unit, such as 500ms, 30s, 1h or 7d", text)
+		return fmt.Errorf(
+			"invalid duration %q: expected a positive one with a unit, such as 500ms, 30s, 1h or 7d", text)
 	}
 	return nil
 }

@@ -40,7 +40,9 @@ func changeSuspension(flags changeFlags, change func(*admin.Client) (admin.Suspe
 	if err != nil {
 		return err
 	}
-	return flags.printResult(suspension, func(output io.Writer) { fmt.Fprintln(output, describeSuspension(suspension)) })
+	return flags.printResult(suspension, func(output io.Writer) {
+		fmt.Fprintln(output, describeSuspension(suspension))
+	})
 }
 
 func describeSuspension(suspension admin.Suspension) string {

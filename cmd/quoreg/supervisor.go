@@ -31,7 +31,8 @@ type supervisedFlags struct {
 	DiskSchedule        string `hidden:""`
 }
 
-// shareDiskSchedule gives the nodes among children one storage.DiskSchedule, which they can open until release is called.
+// shareDiskSchedule gives the nodes among children one storage.DiskSchedule, which they can open until release is
+// called.
 func shareDiskSchedule(children []supervisor.Child, logger *slog.Logger) (release func()) {
 	memory := platform.NewSharedMemory()
 	if memory == nil {

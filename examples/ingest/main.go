@@ -57,7 +57,9 @@ func main() {
 	}
 }
 
-func ingestPositions(seeds []string, drivers []driver, roundCount uint, interval time.Duration, goesOffline bool) error {
+func ingestPositions(
+	seeds []string, drivers []driver, roundCount uint, interval time.Duration, goesOffline bool,
+) error {
 	ctx := context.Background()
 	client, err := quoreg.Dial(ctx, quoreg.Config{Seeds: seeds})
 	if err != nil {

@@ -68,8 +68,8 @@ func (z Zone) selectMembers(members []memberEntry) ([]memberEntry, error) {
 	})
 }
 
-// Host denotes a machine by its name, or by the address of one of its nodes, with or without the port. Each form selects
-// every member with the name of that machine, because its nodes can have different IP addresses.
+// Host denotes a machine by its name, or by the address of one of its nodes, with or without the port. Each form
+// selects every member with the name of that machine, because its nodes can have different IP addresses.
 type Host string
 
 func (h Host) selectMembers(members []memberEntry) ([]memberEntry, error) {

@@ -85,8 +85,8 @@ func (r *rebuild) probeAndPlanOnce(ctx context.Context) (_ *rebuildPlan, err err
 	return r.planRebuild(ctx, s)
 }
 
-// addReopeningNode adds the refusal of a node that is reopening its data directory to err, unless either s or err is nil.
-// That node counts as silent in s, which may be the only reason for err.
+// addReopeningNode adds the refusal of a node that is reopening its data directory to err, unless either s or err is
+// nil. That node counts as silent in s, which may be the only reason for err.
 func (s *probeRound) addReopeningNode(err error) error {
 	if s == nil || err == nil {
 		return err

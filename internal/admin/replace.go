@@ -141,7 +141,8 @@ func (r MemberReplacement) getMemberAddress(current *directory.Directory) string
 	return current.GetGroup(r.Group).Members[r.member.MemberIndex].Address
 }
 
-// needsJoin does not depend on the state that a former member or a copy reports, which need not know of the present one.
+// needsJoin does not depend on the state that a former member or a copy reports, which need not know of the present
+// one.
 func (r MemberReplacement) needsJoin(current *directory.Directory) bool {
 	return r.node.State == wire.StateUninitialized || r.node.State == wire.StateRetired ||
 		r.getMemberAddress(current) != r.node.Address

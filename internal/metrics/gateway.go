@@ -67,7 +67,8 @@ func (s scrape) addUserStats(username string, stats *gateway.UserStats) {
 		addCounter("gateway_user_refusals_total", "A user's commands that were answered with an error.",
 			"reason", reason, stats.RefusalCounts[index])
 	}
-	s.addLabeledCounter("gateway_user_wait_seconds_total", "Time for which a user's connections waited for their share.",
+	s.addLabeledCounter("gateway_user_wait_seconds_total",
+		"Time for which a user's connections waited for their share.",
 		prometheus.Labels{"user": username}, stats.WaitTime.Seconds())
 }
 

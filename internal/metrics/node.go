@@ -65,7 +65,8 @@ func NewNodeSource(getStatus func() wire.NodeStatus, getStoreLatencies func() hi
 		s.addCounter("node_reclamation_cycles_total", "Reclamation cycles that this node has completed.",
 			float64(status.ReclamationCycleCount))
 		s.addGauge("node_reclamation_threshold_timestamp_seconds",
-			"Unix time before which timestamped writes can expire in some shard, or 0.", float64(status.HighestFloor)/1e6)
+			"Unix time before which timestamped writes can expire in some shard, or 0.",
+			float64(status.HighestFloor)/1e6)
 		s.addCounter("node_reclaimed_tombstones_total", "Tombstones removed from this node.",
 			float64(status.ReclaimedTombstoneCount))
 	}

@@ -17,10 +17,12 @@ func NewRelaySource(getStats func() relay.Stats, getLogStats func() hostlog.Stat
 		s.addCounter("relay_cycles_total", "Steps that began a commit cycle.", float64(steps.CycleCount))
 		s.addCounter("relay_urgent_steps_total", "Steps between two cycles.", float64(steps.UrgentCount))
 		s.addCounter("relay_late_steps_total", "Steps that ended without a late node.", float64(steps.LateCount))
-		s.addCounter("relay_step_seconds_total", "Time from waking nodes to their answers.", steps.TotalDuration.Seconds())
+		s.addCounter("relay_step_seconds_total", "Time from waking nodes to their answers.",
+			steps.TotalDuration.Seconds())
 		s.addCounter("relay_request_frames_total", "Frames for nodes.", float64(requests.FrameCount))
 		s.addCounter("relay_request_writes_total", "Wakeups of nodes.", float64(requests.WriteCount))
-		s.addCounter("relay_request_drops_total", "Frames dropped as too old, or at a full queue.", float64(requests.DropCount))
+		s.addCounter("relay_request_drops_total", "Frames dropped as too old, or at a full queue.",
+			float64(requests.DropCount))
 		s.addCounter("relay_reply_frames_total", "Frames for coordinators.", float64(replies.FrameCount))
 		s.addCounter("relay_reply_writes_total", "Socket writes to coordinators.", float64(replies.WriteCount))
 		s.addCounter("relay_reply_drops_total", "Frames dropped at a coordinator's full queue.",

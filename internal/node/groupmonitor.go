@@ -45,7 +45,9 @@ func (n *Node) monitorNextGroup(monitor *groupMonitor, current *replica.Snapshot
 			continue
 		}
 		n.startTask(&monitor.isCalling[memberIndex], "monitor next group", func() error {
-			endpoint := rpc.Endpoint{Peer: n.pool.GetPeer(address), Target: wire.Target{Cluster: current.Target.Cluster}}
+			endpoint := rpc.Endpoint{
+				Peer: n.pool.GetPeer(address), Target: wire.Target{Cluster: current.Target.Cluster},
+			}
 			reply, err := rpc.SyncDirectory(endpoint, n.replica)
 			if hasOwnIndex && err == nil && reply.Message.State == wire.StateServing {
 				monitor.isOverdue.Store(false)

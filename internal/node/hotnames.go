@@ -127,6 +127,7 @@ func (s *hotNameSampler) addShardRates(shards []wire.ShardUsage, now time.Durati
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for shard := range shards {
-		shards[shard].QueryRate = uint32(s.estimateRate(s.current.shardCounts[shard]+s.previous.shardCounts[shard], now))
+		shards[shard].QueryRate = uint32(s.estimateRate(
+			s.current.shardCounts[shard]+s.previous.shardCounts[shard], now))
 	}
 }

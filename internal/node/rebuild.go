@@ -67,7 +67,8 @@ func (n *Node) handleRebuild(call controlCall[wire.RebuildRequest, wire.Empty]) 
 	})
 }
 
-// handleSuccessor seals the node after a serving successor, or a peer that knows of one, has refused one of its requests.
+// handleSuccessor seals the node after a serving successor, or a peer that knows of one, has refused one of its
+// requests.
 func (n *Node) handleSuccessor() {
 	cluster := n.Snapshot().Target.Cluster
 	_ = n.startChange(func(error) {}, func() error { // The next refusal repeats it after a failure.

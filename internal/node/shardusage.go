@@ -6,8 +6,8 @@ import (
 	"github.com/korimo/quoreg/internal/protocol/wire"
 )
 
-// maxUsageSlotCount bounds the work of one request to about 2 ms. Shards that begin and end with the table's partitions,
-// as the default ones do, need no slot.
+// maxUsageSlotCount bounds the work of one request to about 2 ms. Shards that begin and end with the table's
+// partitions, as the default ones do, need no slot.
 const maxUsageSlotCount = 64 << 10
 
 // handleUsage returns the bytes of each shard at the start of the requested hashes. The reply for the hash 0 also has

@@ -19,8 +19,8 @@ const (
 	sectionCost = 1400 * time.Nanosecond
 	// From minBusyUtilization to maxBusyUtilization, the interval grows by up to busyCostFactor times the cost of an
 	// empty flush, and at most maxBusyWait. Larger batches are cheaper than a second thread (journal/gateway-speed.md).
-	// The sections of hundreds of groups exceed Parameters.MaxCost, so that bound is at least maxBusySectionFactor times
-	// their cost.
+	// The sections of hundreds of groups exceed Parameters.MaxCost, so that bound is at least maxBusySectionFactor
+	// times their cost.
 	minBusyUtilization   = 0.6
 	maxBusyUtilization   = 0.85
 	busyCostFactor       = 3

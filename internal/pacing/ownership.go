@@ -9,8 +9,8 @@ const (
 	// iterations. The stages separate once successive windows have exceeded it by releaseExcess in total: after 50 ms
 	// of saturation, or 150 ms at 90%.
 	releaseExcess = 0.26
-	// Below saturatedUtilization, a window counts only with iterations of minLongIterationTime. The handoffs would delay
-	// a request by more than shorter ones do (journal/thousand-nodes.md).
+	// Below saturatedUtilization, a window counts only with iterations of minLongIterationTime. The handoffs would
+	// delay a request by more than shorter ones do (journal/thousand-nodes.md).
 	saturatedUtilization = 0.98
 	minLongIterationTime = 500 * time.Microsecond
 	// They join after acquireWindowCount consecutive windows below maxOwnedCoreCount. That is maxBusyUtilization times
@@ -25,8 +25,8 @@ const (
 	// They stay separate while the owner's own stage has maxStageUtilization. On a machine that is short of cores, the
 	// CPU time understates the demand.
 	maxStageUtilization = 0.7
-	// They also separate at maxOwnedLargeValueRate, in bytes per second, which takes about a fifth of a core. The cost of
-	// a large value is in its bytes, so sharing a thread saves little, and makes each stage wait for the others.
+	// They also separate at maxOwnedLargeValueRate, in bytes per second, which takes about a fifth of a core. The cost
+	// of a large value is in its bytes, so sharing a thread saves little, and makes each stage wait for the others.
 	maxOwnedLargeValueRate = 64 << 20
 )
 
@@ -79,7 +79,8 @@ func (p *OwnershipPolicy) needsSeparateStages(load OwnerLoad) bool {
 		load.Utilization = 1
 	}
 	p.excess = max(p.excess+load.Utilization-maxBusyUtilization, 0)
-	if load.ProcessorCount == 1 || (load.Utilization < saturatedUtilization && load.IterationTime < minLongIterationTime) {
+	if load.ProcessorCount == 1 ||
+		(load.Utilization < saturatedUtilization && load.IterationTime < minLongIterationTime) {
 		p.excess = 0
 	}
 	return p.excess >= releaseExcess

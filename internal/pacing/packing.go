@@ -27,7 +27,8 @@ const (
 // cycle. The kernel wakes it on any idle CPU, whose cache holds another process, so most of that time goes to cache
 // misses. Nodes that are packed onto a few CPUs find their data still cached (journal/cpu-packing.md).
 type PackingPolicy struct {
-	// lowWindowCount is the number of consecutive windows in which fewer CPUs, at most lowCPUCount, would have sufficed.
+	// lowWindowCount is the number of consecutive windows in which fewer CPUs, at most lowCPUCount, would have
+	// sufficed.
 	lowWindowCount, lowCPUCount int
 	starvedCount                int
 }
@@ -53,7 +54,8 @@ func (l PackedLoad) IsShared() bool {
 // isStarved reports whether other processes fill the nodes' CPUs while the remaining CPUs are idle. The CPU time of the
 // nodes then falls, which alone would look like a lower load and keep them there.
 func (l PackedLoad) isStarved() bool {
-	return l.IdleCoreCount < maxStarvedIdleShare*float64(l.CPUCount) && l.CoreCount <= maxPackedLoad*float64(l.CPUCount) &&
+	return l.IdleCoreCount < maxStarvedIdleShare*float64(l.CPUCount) &&
+		l.CoreCount <= maxPackedLoad*float64(l.CPUCount) &&
 		l.OtherIdleCoreCount > minFreeIdleShare*float64(l.MaxCPUCount-l.CPUCount)
 }
 

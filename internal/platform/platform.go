@@ -30,8 +30,8 @@ type Runtime interface {
 	Go(task func())
 	// NewSignal returns a Signal with no pending notification.
 	NewSignal() Signal
-	// Yield lets the other tasks of the process run, also those whose input has just arrived. The caller holds no mutex,
-	// and must not depend on any of them running.
+	// Yield lets the other tasks of the process run, also those whose input has just arrived. The caller holds no
+	// mutex, and must not depend on any of them running.
 	Yield()
 }
 

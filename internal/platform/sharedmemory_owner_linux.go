@@ -61,7 +61,8 @@ func (f *mappedFile) Claim() error {
 
 // setRobustList replaces the list of the calling thread. record may be nil.
 func setRobustList(record *ownerRecord) error {
-	_, _, errno := unix.RawSyscall(unix.SYS_SET_ROBUST_LIST, uintptr(unsafe.Pointer(record)), unsafe.Sizeof(record.head), 0)
+	_, _, errno := unix.RawSyscall(unix.SYS_SET_ROBUST_LIST,
+		uintptr(unsafe.Pointer(record)), unsafe.Sizeof(record.head), 0)
 	if errno != 0 {
 		return os.NewSyscallError("set_robust_list", errno)
 	}

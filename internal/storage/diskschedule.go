@@ -13,8 +13,8 @@ import (
 const DiskScheduleBytes = 8
 
 // DiskSchedule spaces the background writes of the nodes of one host, so that a commit finds few of them in the queue
-// of the disk, however many nodes evacuate at once. A node reserves an interval and holds no lock, so one that is paused
-// or killed delays no other. The zero value imposes no wait.
+// of the disk, however many nodes evacuate at once. A node reserves an interval and holds no lock, so one that is
+// paused or killed delays no other. The zero value imposes no wait.
 type DiskSchedule struct {
 	// endTime is the end of the last reservation. It is on the wall clock, which all processes share.
 	endTime *atomic.Uint64

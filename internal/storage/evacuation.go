@@ -137,7 +137,8 @@ func (c *committer) startEvacuation(spanCount int) {
 	c.evacuation = evacuation{
 		spanCount: spanCount, pass: table.CompactionPass{Through: log.spans[spanCount-1].generation},
 		stepPartitionCount: int(partitionCount*scanStepRecordCount/(stats.RecordCount+stats.TombstoneCount+1)) + 1,
-		stepTime:           store.options.DiskSchedule.reserveWrite(store.runtime, firstWriteDuration, scheduledWriteCount),
+		stepTime: store.options.DiskSchedule.reserveWrite(
+			store.runtime, firstWriteDuration, scheduledWriteCount),
 	}
 }
 

@@ -38,7 +38,8 @@ type Options struct {
 	// CountHostNodes, unless it is nil, returns the number of nodes on this machine, which may share the volume.
 	// Reservations call it with the mutex of the store held.
 	CountHostNodes func() int
-	// GetHasher, unless it is nil, returns the hasher of the table for the stored metadata, before any record is replayed.
+	// GetHasher, unless it is nil, returns the hasher of the table for the stored metadata, before any record is
+	// replayed.
 	GetHasher func(metadata []byte) register.Hasher
 	// AfterCallbacks, unless it is nil, is called after the callbacks of each batch, on their task.
 	AfterCallbacks func()

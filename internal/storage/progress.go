@@ -35,8 +35,8 @@ func (s *Store) StartSequence() uint64 { return s.progress.startSequence }
 // has not risen since Open.
 func (s *Store) MarkedSequence() uint64 { return s.progress.markedSequence.Load() }
 
-// SetFrequentMarks makes MarkedSequence follow LogSequence within logTickInterval rather than logMarkDelay, for a peer that
-// records only the former.
+// SetFrequentMarks makes MarkedSequence follow LogSequence within logTickInterval rather than logMarkDelay, for a peer
+// that records only the former.
 func (s *Store) SetFrequentMarks(isEnabled bool) { s.progress.needsFrequentMarks.Store(isEnabled) }
 
 // markedProgress is the part of the commit marker from which Open restores the progress.
@@ -46,8 +46,8 @@ type markedProgress struct {
 	startSequence uint64
 }
 
-// restoreProgress follows the replay of all batches. A value that is too low would be false evidence, so it uses no marker
-// that is old, missing or from another release.
+// restoreProgress follows the replay of all batches. A value that is too low would be false evidence, so it uses no
+// marker that is old, missing or from another release.
 func (r *replayer) restoreProgress(marked markerContent) {
 	store, restored := r.store, markedProgress{}
 	if marked.sequence == r.sequence {

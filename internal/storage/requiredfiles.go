@@ -55,8 +55,8 @@ func (s *requiredFileSet) listFiles() []*requiredFile {
 	return slices.Clone(s.files)
 }
 
-// checkRequiredFiles returns an error if another program has removed, replaced or truncated a required file. It precedes
-// changes by path, because the path of the directory may now belong to another node.
+// checkRequiredFiles returns an error if another program has removed, replaced or truncated a required file. It
+// precedes changes by path, because the path of the directory may now belong to another node.
 func (d *dataDirectory) checkRequiredFiles() error {
 	for _, file := range d.required.listFiles() {
 		err := d.checkFile(file)
@@ -101,8 +101,8 @@ func (d *dataDirectory) checkFile(file *requiredFile) error {
 	return nil
 }
 
-// NewDirectoryCheck implements hostlog.Options.NewDirectoryCheck for the directory at path. It checks the commit marker,
-// which is the only required file that a running store never replaces.
+// NewDirectoryCheck implements hostlog.Options.NewDirectoryCheck for the directory at path. It checks the commit
+// marker, which is the only required file that a running store never replaces.
 func NewDirectoryCheck(fileSystem vfs.FileSystem, path string) (check func() error, _ error) {
 	directory := &dataDirectory{fileSystem: fileSystem, path: path}
 	marker := &requiredFile{path: directory.joinPath(commitMarkerFileName)}

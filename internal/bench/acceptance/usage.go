@@ -175,7 +175,9 @@ func measureMaxSize(pids []int) (largest report.ProcessSize) {
 		}
 		files, _ := entry.FileDescriptorTargets() // A fault can kill the process at any time.
 		sockets := slices.DeleteFunc(files, func(file string) bool { return !strings.HasPrefix(file, "socket:") })
-		largest.KeepMaximum(report.ProcessSize{SocketCount: len(sockets), ResidentBytes: readStat(pid).ResidentMemory()})
+		largest.KeepMaximum(report.ProcessSize{
+			SocketCount: len(sockets), ResidentBytes: readStat(pid).ResidentMemory(),
+		})
 	}
 	return largest
 }

@@ -19,7 +19,8 @@ func (r *Run) addRegionStreams(writeShare float64) {
 		share := writeShare * float64(drivers.getLength()) / float64(records.driverCount)
 		writeOrder := make([]uint32, drivers.getLength())
 		for position := range writeOrder {
-			writeOrder[position] = uint32(drivers.start-records.drivers.start) + permuteBlocks(position, len(writeOrder))
+			writeOrder[position] = uint32(drivers.start-records.drivers.start) +
+				permuteBlocks(position, len(writeOrder))
 		}
 		r.addDriverWriteStreams(store, r.load.Writes.divideSessions(index, len(stores)), share, writeOrder)
 		if r.load.ReadsPerWrite > 0 {

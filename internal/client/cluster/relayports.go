@@ -32,7 +32,8 @@ func (r *SeedRelays) GetPorts(host string) (ports []int, isPending bool) {
 }
 
 // fetchStatus passes the status of the seed at endpoint, which has address, to deliver. It is zero after a failure. If
-// a member times out, it asks again, because a seed that many clients dial at once is late, and its handshake continues.
+// a member times out, it asks again, because a seed that many clients dial at once is late, and its handshake
+// continues.
 func (r *SeedRelays) fetchStatus(endpoint rpc.Endpoint, address string, isMember bool, deliver func(seedStatus)) {
 	reply, err := rpc.Call(endpoint, wire.GetStatus, wire.Empty{}, nil)
 	if !isMember || !errors.Is(err, rpc.ErrTimeout) {
@@ -50,7 +51,9 @@ func (r *SeedRelays) fetchStatus(endpoint rpc.Endpoint, address string, isMember
 
 func (r *SeedRelays) addPort(node wire.NodeStatus) {
 	if node.Address != "" {
-		r.updateHost(node.Address, func(host *seedHost) { host.ports = append(slices.Clip(host.ports), node.RelayPort) })
+		r.updateHost(node.Address, func(host *seedHost) {
+			host.ports = append(slices.Clip(host.ports), node.RelayPort)
+		})
 	}
 }
 

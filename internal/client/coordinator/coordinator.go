@@ -41,7 +41,8 @@ type Config struct {
 	// MinRelayedGroupCount is the number of groups in the cluster from which relays are used, and queries go to all
 	// members. The default is 5.
 	MinRelayedGroupCount int
-	// MinNarrowOperationCount is the size of a batch from which three hosts suffice for such a query. The default is 64.
+	// MinNarrowOperationCount is the size of a batch from which three hosts suffice for such a query.
+	// The default is 64.
 	MinNarrowOperationCount int
 	// IsBackground sets wire.FlagBulk on every store, so that nodes commit it at a lower priority and leave it out of
 	// wire.TransferReply.StoreDelay.

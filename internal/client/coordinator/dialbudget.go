@@ -81,7 +81,8 @@ func (s *section) computeDialTime(hasCredit bool) time.Duration {
 		case s.round.Counted().Contains(memberIndex):
 			failureTimes[memberIndex] = never
 		case m.route.relay != nil && m.route.relay.isInHandshake():
-			failureTimes[memberIndex] = max(min(s.sendTime, m.getSilenceStartTime())+s.minTimeout/2, m.dials.startupEndTime)
+			failureTimes[memberIndex] = max(min(s.sendTime, m.getSilenceStartTime())+s.minTimeout/2,
+				m.dials.startupEndTime)
 		case s.outstanding.Contains(memberIndex) || !m.isRefused():
 			failureTimes[memberIndex] = min(s.sendTime, m.getSilenceStartTime()) + tolerance
 		}

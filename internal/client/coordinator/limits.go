@@ -109,7 +109,8 @@ const (
 	// defaultMinRelayedGroupCount keeps small clusters direct. With 4 groups, relays saved no CPU time and nearly
 	// doubled the latency of reads (journal/relay.md).
 	defaultMinRelayedGroupCount = 5
-	// defaultMinNarrowOperationCount is the size of a batch at which its lookups cost a relay as much as its frame does.
+	// defaultMinNarrowOperationCount is the size of a batch at which its lookups cost a relay as much as its frame
+	// does.
 	defaultMinNarrowOperationCount = 64
 	// While a host is slower than the others, one such batch in wideQueryPeriod goes to all. The host may only lack its
 	// mirrors, which it fills on demand.
@@ -118,7 +119,8 @@ const (
 	// cost a member more than its wakeup does.
 	maxRedundantEntryCount = 256
 	// maxRedundantFanOut is the number of connections per flush above which only three members get a query, as with one
-	// node per host. The packets for the other two would delay it by more than their replies gain (journal/fleet-packets.md).
+	// node per host. The packets for the other two would delay it by more than their replies gain
+	// (journal/fleet-packets.md).
 	maxRedundantFanOut = 64
 	// maxRelayedBytes is the size of a request above which a relay's copies cost more than the wakeup that it saves.
 	maxRelayedBytes = 32 << 10

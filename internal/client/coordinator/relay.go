@@ -150,7 +150,8 @@ type relayTable struct {
 	hasClosableConnections bool
 }
 
-// hostDiscovery is the first request for the relay of a host. Until endTime, only the members of group are dialed there.
+// hostDiscovery is the first request for the relay of a host. Until endTime, only the members of group are dialed
+// there.
 type hostDiscovery struct {
 	group   directory.GroupID
 	endTime time.Duration
@@ -238,7 +239,8 @@ func (t *relayTable) closeUnusedConnections(members iter.Seq[*member]) {
 	for user := range members {
 		isUsed[user.route.relay] = true
 		if relay := user.route.relay; relay != nil && relay.isConnected &&
-			(relay.silenceStartTime == 0 || relay.silenceStartTime > idleTime) && user.direct.peer.CloseIfIdle(idleTime) {
+			(relay.silenceStartTime == 0 || relay.silenceStartTime > idleTime) &&
+			user.direct.peer.CloseIfIdle(idleTime) {
 			t.hasClosableConnections = true
 		}
 	}

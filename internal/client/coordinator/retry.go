@@ -136,7 +136,8 @@ func (t *groupTable) advancePostponedRetries(retryTime time.Duration) {
 func (r *retrier) refreshIfDue(s *section) {
 	members := &s.group.members
 	if r.now-r.refreshTime < max(cluster.RefreshInterval, r.dials.getTolerance()) || s.group.overload.hasQueue() ||
-		(r.now-s.sendTime < cluster.RefreshInterval && !members.hasOutage()) || r.now < s.computeDialTime(r.dials.hasCredit()) {
+		(r.now-s.sendTime < cluster.RefreshInterval && !members.hasOutage()) ||
+		r.now < s.computeDialTime(r.dials.hasCredit()) {
 		return
 	}
 	r.refreshTime = r.now

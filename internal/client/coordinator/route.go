@@ -65,8 +65,8 @@ func (m *member) permitFallback() bool {
 	return relay == nil || (m.direct.peer.IsOpen() && !m.isSilent()) || relay.permitProbe(m)
 }
 
-// getDiscoveryEndTime returns the time until which the member is not dialed, because a seed or a member of another group
-// is being asked for the relay of its host. After that time, the other node is probably paused.
+// getDiscoveryEndTime returns the time until which the member is not dialed, because a seed or a member of another
+// group is being asked for the relay of its host. After that time, the other node is probably paused.
 func (m *member) getDiscoveryEndTime() time.Duration {
 	if m.route != (relayRoute{}) {
 		return 0

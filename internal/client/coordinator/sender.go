@@ -46,8 +46,8 @@ func (s *section) selectReceivers(narrow *narrowQuery) (receivers quorum.Set) {
 	switch s.phase {
 	case abd.PhaseQuery:
 		if receivers, s.valueSources = narrow.selectMembers(s); receivers == 0 || !s.isRelayable() {
-			receivers, s.valueSources = members.selectQueried(s.isRelayable() && s.entryCount <= maxRedundantEntryCount &&
-				members.fanOut <= maxRedundantFanOut)
+			receivers, s.valueSources = members.selectQueried(s.isRelayable() &&
+				s.entryCount <= maxRedundantEntryCount && members.fanOut <= maxRedundantFanOut)
 		}
 		if receivers != quorum.AllMembers && s.group.overload.permitsExtraQueries() {
 			probed := members.getUnmeasured(quorum.AllMembers &^ receivers)
@@ -129,8 +129,8 @@ func (x *sender) sendFallback(s *section, sent *request, receiver *member, isNee
 	return true
 }
 
-// postponeBypass reports whether s, which a quorum needs, must not yet go to the receiver's own address. A group with an
-// outage is exempt from the bypassBudget, because those without any quorum could use every permit.
+// postponeBypass reports whether s, which a quorum needs, must not yet go to the receiver's own address. A group with
+// an outage is exempt from the bypassBudget, because those without any quorum could use every permit.
 func (s *section) postponeBypass(receiver *member) bool {
 	relay := receiver.route.relay
 	if relay != nil && !receiver.direct.peer.IsOpen() &&

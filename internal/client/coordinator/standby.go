@@ -64,8 +64,8 @@ func (c *connection) dialStandby(s *section, receiver *member, onReplaced func()
 	})
 }
 
-// computeStandbyInterval returns the time that a dial gets before the next one. It grows while three members are silent,
-// so that an outage causes few dials, and a dial on a long route eventually has the time to finish.
+// computeStandbyInterval returns the time that a dial gets before the next one. It grows while three members are
+// silent, so that an outage causes few dials, and a dial on a long route eventually has the time to finish.
 func (s *section) computeStandbyInterval() time.Duration {
 	var startTimes [quorum.MemberCount]time.Duration
 	for memberIndex := range startTimes {

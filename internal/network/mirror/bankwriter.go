@@ -98,7 +98,8 @@ func (b *bankWriter) storeRecord(record register.Record, hash uint64) bool {
 		return false
 	}
 	created := b.getCell(offset)
-	answer := wire.AppendRecordAnswer(created[cellStateBytes+copy(created[cellStateBytes:], name):][:0], record, valueFlag)
+	answer := wire.AppendRecordAnswer(
+		created[cellStateBytes+copy(created[cellStateBytes:], name):][:0], record, valueFlag)
 	if previous != nil {
 		b.freeCell(slot.Load())
 	}

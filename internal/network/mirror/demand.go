@@ -19,8 +19,8 @@ type demand struct {
 	isRequested bool
 	// balance is the recent gain. It is never negative.
 	balance int64
-	// answeredGain is the gain of the answers of Readers that balance includes. checkedRecordCount is the lowest size of
-	// the table since they were added.
+	// answeredGain is the gain of the answers of Readers that balance includes. checkedRecordCount is the lowest size
+	// of the table since they were added.
 	answeredGain, checkedRecordCount int64
 }
 

@@ -84,7 +84,8 @@ const (
 
 // Background work.
 const (
-	// A step copies about copyStepRecordCount records, or frees discardStepBytes, and so delays commits by about 0.3 ms.
+	// A step copies about copyStepRecordCount records, or frees discardStepBytes, and so delays commits by about
+	// 0.3 ms.
 	copyStepRecordCount = 1024
 	discardStepBytes    = hugepage.Bytes
 	stepPause           = 500 * time.Microsecond

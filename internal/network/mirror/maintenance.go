@@ -93,7 +93,8 @@ func (w *Writer) scaleLimit(limit int) int { return limit / max(MinMemoryBytes/w
 func (w *Writer) createNextBank() {
 	s := &w.banks
 	slotCount := max(1<<bits.Len64(uint64(2*s.usage.RecordCount)), w.scaleLimit(minSlotCount))
-	cellBytes := min(s.usage.RecordBytes+s.usage.RecordCount*(cellStateBytes+lineBytes), s.usage.RecordCount*maxCellBytes)
+	cellBytes := min(s.usage.RecordBytes+s.usage.RecordCount*(cellStateBytes+lineBytes),
+		s.usage.RecordCount*maxCellBytes)
 	expectedBytes := int64(slotCount)*slotBytes + cellBytes
 	neededBytes := expectedBytes
 	if neededBytes >= minHugeBytes {

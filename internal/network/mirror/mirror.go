@@ -101,7 +101,8 @@ func (s cellState) getLineCount() int   { return int(s % sequenceUnit >> (2 * le
 
 // advance returns the state that follows s for a cell with these lengths.
 func (s cellState) advance(lineCount, answerBytes, nameBytes int) cellState {
-	return s&^(sequenceUnit-1) + sequenceUnit + cellState((lineCount<<lengthBitCount|answerBytes)<<lengthBitCount|nameBytes)
+	return s&^(sequenceUnit-1) + sequenceUnit +
+		cellState((lineCount<<lengthBitCount|answerBytes)<<lengthBitCount|nameBytes)
 }
 
 // cell is the memory from the start of a cell on. It extends beyond the cell, as far as any cellState can refer.

@@ -78,7 +78,8 @@ func (s *Session) Add(reader *Reader, sectionIndex int, section *wire.Section, f
 	prefetch.Value(&shared.counts[s.index].QueryCounts)
 	s.requests = append(s.requests, request{})
 	added := &s.requests[len(s.requests)-1]
-	added.reader, added.body, added.stampHash, added.writeBytes = reader, section.Body, section.StampHash, section.WriteBytes
+	added.reader, added.body = reader, section.Body
+	added.stampHash, added.writeBytes = section.StampHash, section.WriteBytes
 	added.sectionIndex, added.needsValues = uint8(sectionIndex), (frameFlags|section.Flags)&wire.FlagValues != 0
 }
 

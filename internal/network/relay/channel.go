@@ -33,7 +33,8 @@ func createRegion(
 		return nil, nil, err
 	}
 	binary.LittleEndian.PutUint64(region.Bytes(), id)
-	encodedAddress, _ = json.Marshal(regionAddress{channelVersion, region.Name(), id, listener.Name()}) // It cannot fail.
+	// The encoding cannot fail.
+	encodedAddress, _ = json.Marshal(regionAddress{channelVersion, region.Name(), id, listener.Name()})
 	return region, encodedAddress, nil
 }
 
@@ -106,7 +107,8 @@ func splitChannel(content []byte) (header *channelHeader, requests, replies []by
 // one that reaches 0 wakes the relay. The relay is thus woken once per step instead of once per node.
 type stepCounter struct {
 	_ uint64 // regionAddress.ID
-	// state is the number of the current step, followed by the number of the nodes that it awaits. It is 0 between steps.
+	// state is the number of the current step, followed by the number of the nodes that it awaits. It is 0 between
+	// steps.
 	state atomic.Uint64
 }
 

@@ -25,9 +25,10 @@ const (
 	maxSentStoreCount = 4096
 	// maxSparePartsCount covers the stores of a node that are open, staged and durable.
 	maxSparePartsCount = 4
-	// maxRequestAge is the time after which a paused relay or node drops a request that has waited for it. Other members
-	// have completed it by then, or else a barrier follows it, whose reply makes the coordinator repeat it. The backlog of
-	// two paused hosts would otherwise saturate the processors and the disk that they share with others for 0.1 s.
+	// maxRequestAge is the time after which a paused relay or node drops a request that has waited for it. Other
+	// members have completed it by then, or else a barrier follows it, whose reply makes the coordinator repeat it. The
+	// backlog of two paused hosts would otherwise saturate the processors and the disk that they share with others for
+	// 0.1 s.
 	maxRequestAge = 500 * time.Millisecond
 	// maxCommitWait is the time for which stores wait for a write of the log. A node then gets them anyway, so that it
 	// can commit them by itself.

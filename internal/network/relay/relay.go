@@ -111,7 +111,9 @@ type StepStats struct {
 type stepCounts struct{ cycleCount, urgentCount, lateCount, totalDuration atomic.Uint64 }
 
 func (c *stepCounts) getStats() StepStats {
-	return StepStats{c.cycleCount.Load(), c.urgentCount.Load(), c.lateCount.Load(), time.Duration(c.totalDuration.Load())}
+	return StepStats{
+		c.cycleCount.Load(), c.urgentCount.Load(), c.lateCount.Load(), time.Duration(c.totalDuration.Load()),
+	}
 }
 
 // DirectionStats counts the frames that were routed, those of them that were dropped because their receiver's queue
@@ -121,7 +123,9 @@ type DirectionStats struct{ FrameCount, DropCount, WriteCount uint64 }
 type directionCounts struct{ frameCount, dropCount, writeCount atomic.Uint64 }
 
 func (c *directionCounts) getStats() DirectionStats {
-	return DirectionStats{FrameCount: c.frameCount.Load(), DropCount: c.dropCount.Load(), WriteCount: c.writeCount.Load()}
+	return DirectionStats{
+		FrameCount: c.frameCount.Load(), DropCount: c.dropCount.Load(), WriteCount: c.writeCount.Load(),
+	}
 }
 
 // Stats returns the current counts.

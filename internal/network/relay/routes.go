@@ -20,8 +20,8 @@ type route struct {
 }
 
 // newRouteTable returns the routes to nodes, which are in the order of their announcements. Of the nodes with one
-// target, the one with the highest incarnation gets the route, and of those the latest, whose predecessor may have ended
-// without the relay having noticed yet.
+// target, the one with the highest incarnation gets the route, and of those the latest, whose predecessor may have
+// ended without the relay having noticed yet.
 func newRouteTable(nodes []*nodeConn) *routeTable {
 	t := &routeTable{byGroup: make(map[directory.GroupID][]route, len(nodes))}
 	for _, node := range nodes {

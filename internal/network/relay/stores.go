@@ -165,7 +165,8 @@ func (n *nodeConn) takeAnswered(parts []storePart, reply *wire.ReplyHeader) (_ [
 	m.releaseParts(answered.parts)
 	// A node acknowledges the stores of one priority in order, so it has dropped the replies to the earlier ones.
 	m.sent = slices.DeleteFunc(m.sent, func(sent mergedStore) bool {
-		return sent.id == reply.ID || (sent.id < reply.ID && reply.Status == wire.StatusOK && sent.isBulk == answered.isBulk)
+		return sent.id == reply.ID ||
+			(sent.id < reply.ID && reply.Status == wire.StatusOK && sent.isBulk == answered.isBulk)
 	})
 	return parts, answered.recordCount
 }

@@ -35,9 +35,9 @@ func (p *Peer) isStalled() bool {
 	return isSupported && (conn.IsInBackoff() || (errors.Is(p.lastError, ErrTimeout) && conn.IsDialing()))
 }
 
-// DialStandby sends probe, which is the header of an empty query, on a second connection. It replaces a previous one that
-// has made no progress for minInterval. If the new connection takes over, the requests on the first one are lost, and
-// onReplaced is called in place of Listener.HandleDisconnect, after the Listener has got the probe's reply.
+// DialStandby sends probe, which is the header of an empty query, on a second connection. It replaces a previous one
+// that has made no progress for minInterval. If the new connection takes over, the requests on the first one are lost,
+// and onReplaced is called in place of Listener.HandleDisconnect, after the Listener has got the probe's reply.
 func (p *Peer) DialStandby(probe wire.RequestHeader, minInterval time.Duration, onReplaced func()) {
 	p.mutex.Lock()
 	now := p.runtime.Now()

@@ -30,8 +30,9 @@ const (
 	minReadBytes     = 4 << 10
 	// maxReadAheadBytes bounds the read buffer that a connection keeps.
 	maxReadAheadBytes = 256 << 10
-	// minParallelWriteBytes takes 100 to 200 us to encrypt and send, which is 5 to 10 times the cost of waking a thread.
-	// A larger write gets a goroutine, so that the five copies of a store delay neither each other nor the event loop.
+	// minParallelWriteBytes takes 100 to 200 us to encrypt and send, which is 5 to 10 times the cost of waking a
+	// thread. A larger write gets a goroutine, so that the five copies of a store delay neither each other nor the
+	// event loop.
 	minParallelWriteBytes = 128 << 10
 	// maxBacklogBytes is twice the largest write, which leaves room for the overhead of TLS.
 	maxBacklogBytes = 2 * (maxQueueBytes + wire.MaxFrameBytes)

@@ -49,7 +49,8 @@ func (p committerPriority) waitForCommitter() {
 	startTime := p.runtime.Now()
 	p.runtime.Yield()
 	now := p.runtime.Now()
-	for isBusy := now-startTime >= minRunQueueDelay; isBusy && now-startTime < maxCommitterWait && p.HasCommitBacklog(); {
+	for isBusy := now-startTime >= minRunQueueDelay; isBusy && now-startTime < maxCommitterWait &&
+		p.HasCommitBacklog(); {
 		sleepTime := now
 		platform.Sleep(p.runtime, pollInterval)
 		now = p.runtime.Now()

@@ -116,8 +116,8 @@ func (r *Replica) load() error {
 		err = r.UpdateMetadata(func(next *Metadata) { *next = newMetadata(r.Runtime) })
 	} else if damage != nil {
 		// A volume that has moved to another address may supersede its own incarnation, damaged or not (R20).
-		hasMoved := metadata.IsTrusted && r.Snapshot().Group.Members[metadata.MemberIndex].Address != r.Member.Address &&
-			r.Store.IsOriginal()
+		hasMoved := metadata.IsTrusted &&
+			r.Snapshot().Group.Members[metadata.MemberIndex].Address != r.Member.Address && r.Store.IsOriginal()
 		err = r.UpdateMetadata(func(next *Metadata) {
 			next.IsTrusted, next.IsIntactCopy = false, hasAllSweeps
 			if hasMoved {

@@ -161,8 +161,8 @@ type tableScan struct {
 	visitedBytes int
 }
 
-// visitRange visits the records from hashes.First to lastHash. lastHash is hashes.Last, unless isFull returns true after
-// an earlier step.
+// visitRange visits the records from hashes.First to lastHash. lastHash is hashes.Last, unless isFull returns true
+// after an earlier step.
 func (s *tableScan) visitRange(
 	hashes register.HashRange, visit func(register.Record), isFull func() bool,
 ) (lastHash uint64) {

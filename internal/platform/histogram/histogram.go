@@ -10,7 +10,8 @@ import (
 const (
 	// unitBits gives the first buckets a width of about 16 us.
 	unitBits = 14
-	// precisionBits gives each doubling of the duration four buckets, so a bucket is at most 25% above the previous one.
+	// precisionBits gives each doubling of the duration four buckets, so a bucket is at most 25% above the previous
+	// one.
 	precisionBits = 2
 	// BucketCount makes the last bucket, which is unbounded, start at about 0.54 s.
 	BucketCount = 57

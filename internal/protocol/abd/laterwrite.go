@@ -10,8 +10,8 @@ func (o *Operation) GetWriteTag() register.Tag {
 	return tag
 }
 
-// MayMissLaterDelete reports whether a sweep may have removed a tombstone above EarliestTimestamp from the result of the
-// query (R24, R28).
+// MayMissLaterDelete reports whether a sweep may have removed a tombstone above EarliestTimestamp from the result of
+// the query (R24, R28).
 func (o *Operation) MayMissLaterDelete() bool {
 	return o.placement.Sweep > o.EarliestTimestamp && o.selection.Tag.Counter == 0
 }

@@ -1,5 +1,5 @@
-// Package abd is the coordinator's side of docs/internals/protocol.md. It performs no I/O, takes no lock and reads no clock: the
-// caller passes in the replies of a group, and executes the Action that it gets back.
+// Package abd is the coordinator's side of docs/internals/protocol.md. It performs no I/O, takes no lock and reads no
+// clock: the caller passes in the replies of a group, and executes the Action that it gets back.
 //
 // An Operation runs a query phase, and then stores a write-back, its own version or both (R2). Each phase visits the
 // groups of the shard's placement in turn (R10). A Round collects the replies of one group to one request, which many

@@ -20,8 +20,8 @@ const (
 	MaxShardCount = 16384
 
 	founderHeaderBytes = 10
-	// hashTagsFlag is set in the encoded shard count of a cluster with hash tags. A release that does not know hash tags
-	// therefore refuses the manifest, whose shard count it takes to exceed MaxShardCount.
+	// hashTagsFlag is set in the encoded shard count of a cluster with hash tags. A release that does not know hash
+	// tags therefore refuses the manifest, whose shard count it takes to exceed MaxShardCount.
 	hashTagsFlag = 1 << 30
 )
 

@@ -19,8 +19,8 @@ const (
 	// maxBoundaryCount bounds the adjacent shards of a group whose thresholds differ because cycles have skipped the
 	// shards without tombstones. Each such boundary costs every scan one round trip.
 	maxBoundaryCount = 64
-	// maxBlockCount bounds the blocks of shards that cycles select or skip as a whole. Threshold registers accumulate, up
-	// to 6 of 57 bytes per block, and a directory must fit in a frame of 6 MiB with one owner of 65 bytes per shard.
+	// maxBlockCount bounds the blocks of shards that cycles select or skip as a whole. Threshold registers accumulate,
+	// up to 6 of 57 bytes per block, and a directory must fit in a frame of 6 MiB with one owner of 65 bytes per shard.
 	maxBlockCount = 8192
 )
 
@@ -193,7 +193,8 @@ func (c *cycle) selectShards(scanned []int) []int {
 	eligible := slices.DeleteFunc(slices.Clone(scanned), func(shard int) bool {
 		return current.GetPlacement(shard).Floor >= c.threshold
 	})
-	needed := slices.DeleteFunc(slices.Clone(eligible), func(shard int) bool { return c.counts[c.getBlock(shard)] == 0 })
+	needed := slices.DeleteFunc(slices.Clone(eligible),
+		func(shard int) bool { return c.counts[c.getBlock(shard)] == 0 })
 	if c.isRepetition || c.countBoundaries(current, scanned) > maxBoundaryCount {
 		return eligible
 	}

@@ -120,7 +120,8 @@ func AppendSections(sections []Section, header *RequestHeader, body []byte) ([]S
 			return sections, fmt.Errorf("%w: section has %d of %d bytes", ErrMalformed, len(bodies), bodyBytes)
 		}
 		sections = append(sections, Section{
-			Group: directory.GroupID(binary.LittleEndian.Uint64(table)), StampHash: binary.LittleEndian.Uint64(table[8:]),
+			Group:      directory.GroupID(binary.LittleEndian.Uint64(table)),
+			StampHash:  binary.LittleEndian.Uint64(table[8:]),
 			WriteBytes: binary.LittleEndian.Uint32(table[16:]), MemberIndex: table[24], Flags: Flags(table[25]),
 			Body: bodies[:bodyBytes:bodyBytes],
 		})

@@ -9,8 +9,8 @@ type Seal struct {
 	Ballot uint64 `json:"ballot,omitzero"`
 	// HasSuccessor reports that the node has met a serving successor, and so cannot be unsealed.
 	HasSuccessor bool `json:"has_successor,omitzero"`
-	// IsExcluded reports that the node has refused the invitation of that successor, which may lack some of its records.
-	// It accepts no later one, because later registers of the successor can supersede the evidence.
+	// IsExcluded reports that the node has refused the invitation of that successor, which may lack some of its
+	// records. It accepts no later one, because later registers of the successor can supersede the evidence.
 	IsExcluded bool `json:"is_excluded,omitzero"`
 }
 

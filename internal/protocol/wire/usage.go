@@ -27,7 +27,8 @@ func ParseShardUsage(payload []byte, shardCount int) ([]ShardUsage, error) {
 	}
 	for _, entry := range entries {
 		if int(entry.Shard) >= shardCount {
-			return nil, fmt.Errorf("%w: usage of shard %d, expected one below %d", ErrMalformed, entry.Shard, shardCount)
+			return nil, fmt.Errorf("%w: usage of shard %d, expected one below %d",
+				ErrMalformed, entry.Shard, shardCount)
 		}
 	}
 	return entries, nil

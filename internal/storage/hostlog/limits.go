@@ -41,7 +41,8 @@ const (
 
 // Limits of Prefetch.
 const (
-	// prefetchSliceBytes is the size of the one read that is in progress. It adds about 0.5 ms to a commit on the same disk.
+	// prefetchSliceBytes is the size of the one read that is in progress. It adds about 0.5 ms to a commit on the same
+	// disk.
 	prefetchSliceBytes = 256 << 10
 	// A file is read if at least 1/prefetchFraction of the attached nodes need it.
 	prefetchFraction = 4

@@ -13,8 +13,8 @@ type Node struct {
 	name   string
 	// attachment is nil unless the node may stage entries. Writer.mutex guards it.
 	attachment *attachment
-	// checkDirectory and its last result belong to the caller of Writer.Commit. After a refusal the node writes the batch
-	// to its segments, and finds the error itself.
+	// checkDirectory and its last result belong to the caller of Writer.Commit. After a refusal the node writes the
+	// batch to its segments, and finds the error itself.
 	checkDirectory func() error
 	hasDirectory   bool
 

@@ -70,7 +70,8 @@ func (p *prefetcher) readFile(fileNumber uint64, slots []slot) error {
 		return nil
 	}
 	for offset := int64(0); offset < endOffset; offset += prefetchSliceBytes {
-		if content, err = p.reader.readRange(fileNumber, offset, min(prefetchSliceBytes, endOffset-offset)); err != nil {
+		content, err = p.reader.readRange(fileNumber, offset, min(prefetchSliceBytes, endOffset-offset))
+		if err != nil {
 			return err
 		}
 		p.readBytes += int64(len(content))

@@ -155,8 +155,8 @@ func (t *Table) mergeChunk(records []register.Record, lookups []lookup, generati
 	}
 }
 
-// tryOverwrite is mergeRecord for the usual case: record is newer than the stored one, has its flags, and fits its cell.
-// In any other case it returns false and changes nothing.
+// tryOverwrite is mergeRecord for the usual case: record is newer than the stored one, has its flags, and fits its
+// cell. In any other case it returns false and changes nothing.
 func (t *Table) tryOverwrite(target *lookup, record register.Record, generation Generation) bool {
 	stored, hash := target.cell, target.hash
 	if !fitsCell(len(record), len(stored)) || stored.Flags() != record.Flags() ||

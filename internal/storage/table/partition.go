@@ -40,8 +40,8 @@ type partition struct {
 	children *[childCount]partition
 }
 
-// computeNameMask sets one of 16 bits for each of the first 1, 2, 4 and 8 bytes of name, as far as it has them. The mask
-// of a prefix is therefore a subset of that of the name.
+// computeNameMask sets one of 16 bits for each of the first 1, 2, 4 and 8 bytes of name, as far as it has them. The
+// mask of a prefix is therefore a subset of that of the name.
 func computeNameMask(name []byte) (mask uint64) {
 	var padded [8]byte
 	copy(padded[:], name)

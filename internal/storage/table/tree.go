@@ -14,8 +14,8 @@ import (
 const (
 	childBits  = 4
 	childCount = 1 << childBits
-	// maxLeafRecordCount fills two thirds of 4,096 slots, or 64 KiB. Without hash tags, a table reaches it at 11 million
-	// records.
+	// maxLeafRecordCount fills two thirds of 4,096 slots, or 64 KiB. Without hash tags, a table reaches it at 11
+	// million records.
 	maxLeafRecordCount = 4096 * 2 / 3
 	// minSplitHashCount ends the splitting of names whose hashes collide, above the bits that select a slot.
 	minSplitHashCount = 1 << 24

@@ -66,7 +66,8 @@ func (r *run) mayDamage(victim *machine) bool {
 	members, damaged := r.listMembers(r.versions.merged, group), quorum.SetOf(victim.target.MemberIndex)
 	for _, m := range r.machines {
 		// A node that has never served may be about to replace its member.
-		if m.target.Group == group && (m.isDamaged || m.isDecommissioned || m.isInPredecessor() || m.dependsOnDamagedLog()) &&
+		if m.target.Group == group &&
+			(m.isDamaged || m.isDecommissioned || m.isInPredecessor() || m.dependsOnDamagedLog()) &&
 			(!m.hasServed || slices.Contains(members, m)) {
 			damaged |= quorum.SetOf(m.target.MemberIndex)
 		}

@@ -99,7 +99,9 @@ func (m *machine) getDirectoryName() string {
 }
 
 func (c *cluster) findMachine(directoryName string) *machine {
-	return c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.getDirectoryName() == directoryName })]
+	return c.machines[slices.IndexFunc(c.machines, func(m *machine) bool {
+		return m.getDirectoryName() == directoryName
+	})]
 }
 
 // readLogGeneration takes no virtual time.
@@ -145,7 +147,8 @@ func (m *machine) peekLogGeneration() uint64 {
 // dependsOnDamagedLog reports whether the next start of m may find damage in the log.
 func (m *machine) dependsOnDamagedLog() bool {
 	own := m.getRelay()
-	return own != nil && len(own.damagedGenerations) > 0 && slices.Contains(own.damagedGenerations, m.peekLogGeneration())
+	return own != nil && len(own.damagedGenerations) > 0 &&
+		slices.Contains(own.damagedGenerations, m.peekLogGeneration())
 }
 
 // hostFileSystem is the file system of a node whose host log is on a disk of its own, so that faults can affect either.
@@ -233,7 +236,8 @@ func (p *relayProcess) listSlots() (slots []logSlot) {
 		for _, owner := range p.listMachines() {
 			if owner.getDirectoryName() == name {
 				slots = append(slots, logSlot{
-					binary.LittleEndian.Uint64(encoded), owner, binary.LittleEndian.Uint64(encoded[sequenceOffset:]) > 0,
+					binary.LittleEndian.Uint64(encoded), owner,
+					binary.LittleEndian.Uint64(encoded[sequenceOffset:]) > 0,
 				})
 			}
 		}
@@ -294,7 +298,8 @@ func (d *disk) flipBitsInBlocks() {
 		const occupiedBytes = 256
 		for index := range uint64(blockCount) {
 			if d.scheduler.DrawBool(0.5) {
-				err = errors.Join(err, d.FlipBit(path, 8*index*vfs.BlockBytes+d.scheduler.Random.Uint64N(8*occupiedBytes)))
+				err = errors.Join(err,
+					d.FlipBit(path, 8*index*vfs.BlockBytes+d.scheduler.Random.Uint64N(8*occupiedBytes)))
 			}
 		}
 		return err

@@ -1,6 +1,6 @@
 // Package simulation runs the production coordinator, node, recovery, storage and admin code on a simulated network,
-// disk and clock. One seed chooses the cluster, the workload and the faults, and reproduces the run. docs/internals/testing.md
-// describes the fault models and the checks.
+// disk and clock. One seed chooses the cluster, the workload and the faults, and reproduces the run.
+// docs/internals/testing.md describes the fault models and the checks.
 package simulation
 
 import (

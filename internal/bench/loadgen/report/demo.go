@@ -53,7 +53,9 @@ func (r *Report) judgeWatchEvents() Judgement {
 	case eventCount == 0:
 		return Judgement{"Watch", StatusNotChecked, "no record was written"}
 	}
-	return Judgement{"Watch", StatusPass, fmt.Sprintf("%d changes in order, up to each record's last write", eventCount)}
+	return Judgement{
+		"Watch", StatusPass, fmt.Sprintf("%d changes in order, up to each record's last write", eventCount),
+	}
 }
 
 func (e ExpiryResult) judge() Judgement {

@@ -7,8 +7,8 @@ import (
 	"github.com/korimo/quoreg"
 )
 
-// AsyncClients is a Target that calls GetAsync or PutEntryAsync once per name. A request ends with its last callback, so
-// each operation is given the latency of the slowest one.
+// AsyncClients is a Target that calls GetAsync or PutEntryAsync once per name. A request ends with its last callback,
+// so each operation is given the latency of the slowest one.
 type AsyncClients struct{ Clients }
 
 // OpenSession implements Target.
