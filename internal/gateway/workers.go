@@ -1,5 +1,7 @@
 package gateway
 
+import "github.com/korimo/quoreg/internal/pacing/knob"
+
 import (
 	"runtime"
 	"slices"
@@ -43,7 +45,7 @@ func (r *iterationRunner) serveReadyConnections(ready []*connection, ownsReactor
 
 func (r *iterationRunner) countWorkers(turnCount int, ownsReactor bool) int {
 	workTime := time.Duration(turnCount) * r.meanTurnTime.Mean()
-	if ownsReactor && workTime < maxOwnedIterationTime {
+	if ownsReactor && workTime < maxOwnedIterationTime || knob.IsSet(knob.NoShare) {
 		return 1
 	}
 	if count := max(int(workTime/maxWorkerTime), min(int(workTime/minWorkerTime), r.neededWorkerCount)); count > 1 {

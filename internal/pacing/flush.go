@@ -1,5 +1,7 @@
 package pacing
 
+import "github.com/korimo/quoreg/internal/pacing/knob"
+
 import (
 	"time"
 )
@@ -70,7 +72,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime+time.Duration(flush.SectionCount)*sectionCost, p.MaxCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
 	p.queueWait = p.computeQueueWait(&p.queue, gain)
-	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + flush.computeBusyWait() + p.queueWait
+	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + scaleDuration(flush.computeBusyWait(), knob.Get(knob.BusyWait, 1)) + p.queueWait
 	p.lastFlushTime = flush.StartTime
 }
 
@@ -97,7 +99,7 @@ func (p *FlushPolicy) ComputeFlushTime(hasQueryInFlight bool) time.Duration {
 // StoreInterval returns the least time between two flushes with stores.
 func (p *FlushPolicy) StoreInterval(isRelayed bool) time.Duration {
 	if isRelayed {
-		return scaleDuration(p.cost.Mean(), relayedStoreCostFactor*p.CostFactor)
+		return scaleDuration(p.cost.Mean(), knob.Get(knob.StoreFactor, relayedStoreCostFactor)*p.CostFactor)
 	}
 	return scaleDuration(p.cost.Mean(), storeCostFactor*p.CostFactor)
 }

@@ -1,5 +1,7 @@
 package pacing
 
+import "github.com/korimo/quoreg/internal/pacing/knob"
+
 import "math"
 
 const (
@@ -78,6 +80,9 @@ func (p *PackingPolicy) ChooseCPUCount(load PackedLoad) int {
 	if neededCount > maxPackedCount {
 		neededCount = load.MaxCPUCount
 	}
+	if knob.IsSet(knob.Pack) {
+ return int(knob.Get(knob.Pack, 0))
+}
 	if neededCount >= load.CPUCount || load.CoreCount < minPackingLoad {
 		p.lowWindowCount, p.lowCPUCount = 0, 0
 		if load.CoreCount > maxPackedLoad*float64(load.CPUCount) {

@@ -1,5 +1,7 @@
 package acceptance
 
+import "github.com/korimo/quoreg/internal/pacing/knob"
+
 import (
 	"context"
 	"fmt"
@@ -186,7 +188,7 @@ func (m *machine) buildLoad(writeTargets []target.Target) loadgen.Load {
 		if doublePeriod.Contains(moment) {
 			return 2 * getBaseFactor(moment)
 		}
-		return getBaseFactor(moment)
+		return getBaseFactor(moment) * knob.Get(knob.Rate, 1)
 	}
 	return load
 }
