@@ -1,7 +1,5 @@
 package gateway
 
-import "github.com/korimo/quoreg/internal/pacing/knob"
-
 import (
 	"runtime"
 	"slices"
@@ -45,7 +43,7 @@ func (r *iterationRunner) serveReadyConnections(ready []*connection, ownsReactor
 
 func (r *iterationRunner) countWorkers(turnCount int, ownsReactor bool) int {
 	workTime := time.Duration(turnCount) * r.meanTurnTime.Mean()
-	if ownsReactor && workTime < maxOwnedIterationTime || knob.IsSet(knob.NoShare) {
+	if ownsReactor && workTime < maxOwnedIterationTime {
 		return 1
 	}
 	if count := max(int(workTime/maxWorkerTime), min(int(workTime/minWorkerTime), r.neededWorkerCount)); count > 1 {

@@ -1,7 +1,5 @@
 package pacing
 
-import "github.com/korimo/quoreg/internal/pacing/knob"
-
 import (
 	"cmp"
 	"time"
@@ -37,14 +35,14 @@ func (p *StepPolicy) NextStartTime() time.Duration { return p.nextStartTime }
 // RecordStart records a step that wakes nodeCount nodes, and returns the time at which it ends without those that are
 // late. isConcurrent reports that one of them has several requests.
 func (p *StepPolicy) RecordStart(now time.Duration, nodeCount int, isConcurrent bool) (deadline time.Duration) {
-	spacing := scaleDuration(p.nodeDuration.Mean(), knob.Get(knob.StepFactor, stepCostFactor))
-	loadedInterval := min(time.Duration(max(nodeCount-1, 0))*max(spacing, time.Duration(1000*knob.Get(knob.Spacing, 80))), maxStepInterval)
+	spacing := stepCostFactor * p.nodeDuration.Mean()
+	loadedInterval := min(time.Duration(max(nodeCount-1, 0))*max(spacing, minWakeupSpacing), maxStepInterval)
 	interval := min(time.Duration(max(nodeCount-1, 0))*spacing, loadedInterval)
 	if isConcurrent {
 		interval = cmp.Or(p.MinInterval, loadedInterval)
 	}
 	p.startTime, p.nextStartTime, p.nodeCount = now, now+interval, nodeCount
-	return now + max(minStepTimeout, scaleDuration(loadedInterval, knob.Get(knob.A, 0.5)))
+	return now + max(minStepTimeout, loadedInterval/2)
 }
 
 // RecordEnd ends the step of the last RecordStart, and returns its duration.

@@ -1,7 +1,5 @@
 package pacing
 
-import "github.com/korimo/quoreg/internal/pacing/knob"
-
 import (
 	"time"
 )
@@ -72,7 +70,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime+time.Duration(flush.SectionCount)*sectionCost, p.MaxCost))
 	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
 	p.queueWait = p.computeQueueWait(&p.queue, gain)
-	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + scaleDuration(flush.computeBusyWait(), knob.Get(knob.BusyWait, 1)) + p.queueWait
+	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + flush.computeBusyWait() + p.queueWait
 	p.lastFlushTime = flush.StartTime
 }
 
@@ -99,7 +97,7 @@ func (p *FlushPolicy) ComputeFlushTime(hasQueryInFlight bool) time.Duration {
 // StoreInterval returns the least time between two flushes with stores.
 func (p *FlushPolicy) StoreInterval(isRelayed bool) time.Duration {
 	if isRelayed {
-		return scaleDuration(p.cost.Mean(), knob.Get(knob.StoreFactor, relayedStoreCostFactor)*p.CostFactor)
+		return scaleDuration(p.cost.Mean(), relayedStoreCostFactor*p.CostFactor)
 	}
 	return scaleDuration(p.cost.Mean(), storeCostFactor*p.CostFactor)
 }

@@ -1,7 +1,5 @@
 package pacing
 
-import "github.com/korimo/quoreg/internal/pacing/knob"
-
 import "time"
 
 const (
@@ -60,9 +58,6 @@ type OwnerLoad struct {
 // ChooseOwnership reports whether the next window has an owner. isOwned tells that for the window of load.
 func (p *OwnershipPolicy) ChooseOwnership(isOwned bool, load OwnerLoad) bool {
 	p.age++
-	if knob.IsSet(knob.NoRelease) {
- return knob.Get(knob.NoRelease, 0) == 1
-}
 	switch {
 	case !isOwned && p.needsOwner(load):
 	case !isOwned || !p.needsSeparateStages(load):

@@ -1,7 +1,5 @@
 package pacing
 
-import "github.com/korimo/quoreg/internal/pacing/knob"
-
 import "math"
 
 const (
@@ -80,9 +78,6 @@ func (p *PackingPolicy) ChooseCPUCount(load PackedLoad) int {
 	if neededCount > maxPackedCount {
 		neededCount = load.MaxCPUCount
 	}
-	if knob.IsSet(knob.Pack) {
- return int(knob.Get(knob.Pack, 0))
-}
 	if neededCount >= load.CPUCount || load.CoreCount < minPackingLoad {
 		p.lowWindowCount, p.lowCPUCount = 0, 0
 		if load.CoreCount > maxPackedLoad*float64(load.CPUCount) {

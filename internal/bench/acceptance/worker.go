@@ -1,7 +1,5 @@
 package acceptance
 
-import "github.com/korimo/quoreg/internal/pacing/knob"
-
 import (
 	"context"
 	"fmt"
@@ -188,7 +186,7 @@ func (m *machine) buildLoad(writeTargets []target.Target) loadgen.Load {
 		if doublePeriod.Contains(moment) {
 			return 2 * getBaseFactor(moment)
 		}
-		return getBaseFactor(moment) * knob.Get(knob.Rate, 1)
+		return getBaseFactor(moment)
 	}
 	return load
 }
