@@ -19,7 +19,6 @@ type batchBuilder struct {
 // for each of the groups of set that are in sendable, until it reaches maxBatchBytes.
 func (x *batchBuilder) buildBatch(set *hostSet, phase abd.Phase, sendable wire.SectionSet) *batch {
 	b, batchBytes := newBatch(phase, x.takeSequence(), len(set.groups)), 0
-	set.prefetchForSending(b, sendable)
 	prefetchFirstTasks(sendable, prefetchArguments, func(sectionIndex int) []task {
 		return set.groups[sectionIndex].queue.waiting[phase]
 	})

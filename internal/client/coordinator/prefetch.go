@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"unsafe"
-
 	"github.com/korimo/quoreg/internal/platform/prefetch"
 	"github.com/korimo/quoreg/internal/protocol/abd"
 	"github.com/korimo/quoreg/internal/protocol/wire"
@@ -38,54 +36,8 @@ func (q *taskQueue) prefetchListEnd(phase abd.Phase) {
 	prefetch.Slice(waiting[len(waiting):min(len(waiting)+taskCount, cap(waiting))])
 }
 
-// prefetchForSending loads the state with which the groups of h that are in sendable build and send their sections of b.
-func (h *hostSet) prefetchForSending(b *batch, sendable wire.SectionSet) {
-	for sectionIndex := range sendable.All() {
-		g := h.groups[sectionIndex]
-		prefetch.Range(unsafe.Pointer(&g.queue), int(unsafe.Offsetof(g.queue.lastSendTime)))
-		prefetch.Range(unsafe.Pointer(&g.members), int(unsafe.Offsetof(g.members.byIndex)))
-		prefetch.Value(b.getSection(sectionIndex))
-		for memberIndex := range g.members.byIndex {
-			g.members.byIndex[memberIndex].prefetchState()
-		}
-	}
-	for sectionIndex := range sendable.All() {
-		g := h.groups[sectionIndex]
-		prefetch.Slice(g.queue.waiting[b.phase][:min(len(g.queue.waiting[b.phase]), prefetchLength)])
-		prefetch.Value(&g.members.description.stampHashes)
-		prefetch.Value(&g.members.description.ID)
-	}
-}
-
-// prefetchForReply loads the state that a reply of repliers for the sections of b that are in covered changes.
-func (h *hostSet) prefetchForReply(b *batch, repliers *host, covered, needed wire.SectionSet) {
-	for sectionIndex := range covered.All() {
-		repliers.members[sectionIndex].prefetchState()
-		g := h.groups[sectionIndex]
-		prefetch.Range(unsafe.Pointer(&g.members), int(unsafe.Offsetof(g.members.byIndex)))
-	}
-	for sectionIndex := range needed.All() {
-		prefetch.Value(b.getSection(sectionIndex))
-	}
-}
-
-func (m *member) prefetchState() { prefetch.Range(unsafe.Pointer(m), int(unsafe.Offsetof(m.target))) }
-
 // prefetchForDecision loads what decider.decideSection first needs of the sections of b that are in decidable.
 func (b *batch) prefetchForDecision(decidable wire.SectionSet) {
-	for sectionIndex := range decidable.All() {
-		s := b.getSection(sectionIndex)
-		g := s.group
-		prefetch.Slice(s.tasks[:min(len(s.tasks), prefetchLength)])
-		prefetch.Range(unsafe.Pointer(&g.queue), int(unsafe.Offsetof(g.queue.lastSendTime)))
-		prefetch.Value(g.overload.windows.get(s.kind))
-		prefetch.Value(&g.overload.delays)
-		if b.phase == abd.PhaseStore {
-			prefetch.Value(&g.queue.writeLatency)
-		} else {
-			prefetch.Value(&g.queue.readLatency)
-		}
-	}
 	prefetchFirstTasks(decidable, prefetchResultBuffer, func(sectionIndex int) []task {
 		return b.getSection(sectionIndex).tasks
 	})

@@ -159,7 +159,6 @@ func (r *receiver) handleCombinedReply(set *hostSet, id requestID, relay *relayC
 	if b != nil {
 		needed = covered & b.undecided
 	}
-	set.prefetchForReply(b, repliers, covered, needed)
 	for sectionIndex := range covered.All() {
 		replier := repliers.members[sectionIndex]
 		replier.route.recordRelayedReply(relay)
