@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/korimo/quoreg"
+	"github.com/korimo/quoreg/internal/bench/acceptance"
 	"github.com/korimo/quoreg/internal/bench/loadgen/target"
 )
 
@@ -47,7 +48,7 @@ func StartValkey(ctx context.Context, d *Deployment, options Options) error {
 		}
 		return arguments
 	}
-	return d.startReplicas(ctx, options, buildArguments, func(ctx context.Context) error {
+	err := d.startReplicas(ctx, options, buildArguments, func(ctx context.Context) error {
 		session, err := target.RESP{
 			Addresses: addresses[:1], TLS: clientTLS, Timeout: operationTimeout, SyncedReplicaCount: replicaCount - 1,
 		}.OpenSession(ctx, 0)
@@ -57,4 +58,12 @@ func StartValkey(ctx context.Context, d *Deployment, options Options) error {
 		defer session.Close()
 		return session.Write([]quoreg.Entry{{Name: "ready"}})[0]
 	})
+	if err != nil {
+		return err
+	}
+	// Valkey 9.1 leaves Nagle's algorithm on for a replica's connection, which delays some acknowledgements by 40 ms.
+	for _, pid := range d.ListPIDs()[1:] {
+		err = errors.Join(err, acceptance.DisableNagle(pid))
+	}
+	return err
 }

@@ -2,7 +2,10 @@ package acceptance
 
 import (
 	"context"
+	"os"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/korimo/quoreg/internal/bench/loadgen/report"
 	"github.com/korimo/quoreg/internal/bench/loadgen/target"
@@ -42,3 +45,10 @@ func (d *Deployment) ListPausedPIDs() ([]int, error) { return d.machine.listFaul
 
 // Close removes the processes and their data.
 func (d *Deployment) Close() { d.machine.cleanUp() }
+
+// DisableNagle sets TCP_NODELAY on the current network sockets of the descendant pid.
+func DisableNagle(pid int) error {
+	return visitNetworkSockets(pid, map[string]bool{}, func(socket int) error {
+		return os.NewSyscallError("setsockopt", unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
+	})
+}
