@@ -39,3 +39,8 @@ One run on the same machines, with `--ttl 10m --watch-names 2000 --duration 100s
 
 No answer or event was wrong, all 100,000 records were read back, and no node logged a warning. No watch ended. The 502,000 operations that failed are fewer than the
 outages cover.
+
+## The same question for release 0.5.0
+
+Written before the third run. Compaction now takes segments out of order and lists the gaps in the manifest, and a restarted member compares only recently changed records.
+Do acknowledged writes survive repeated cuts while segments are being compacted, and does every disk stay trusted?
