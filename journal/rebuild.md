@@ -111,3 +111,11 @@ predecessor. Refusing while any node is sealed would not do: an excluded node st
 
 An independent tester, a model, killed `group recover` on real processes 15 times, and then ran `group add`. No data was lost, and the new check refused in 4 runs. In 7, the
 nodes were only sealed, so the group was founded in the predecessor, and the next run missed it. That remains: such a group has no shards, and `group add` refuses its nodes until they are erased.
+
+## A successor that has forgotten a group
+
+Seed 12019582 was the only failure among 20,000 new ones before release 0.5.0. One node adopted a successor, a second interrupted run sealed it, and it then lost the segment with its directory. All five disks of the founders
+were gone too. The third run continued that successor, which knew only the founders, and reported success. The added group had four trusted disks, and stayed sealed. **Its names read as absent**, although they could have been salvaged.
+
+A run already merged the directory of a predecessor's disk whose group had no quorum. It skipped a group that the successor did not list. It now merges that too if the group has shards, under the same conditions.
+My first test passed without the fix, because a node that is not sealed registers its own group again.

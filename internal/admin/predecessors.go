@@ -67,16 +67,33 @@ func (r *rebuild) findNeededDisk(p *rebuildPlan) *disk {
 	}
 	for index := range p.disks {
 		candidate := &p.disks[index]
-		sets, lostSince := byGroup[candidate.Group], current.Manifest.Ancestry.ListLostGroups(candidate.Cluster)
-		if candidate.mayAdopt || candidate.earlier == nil || sets == nil || sets.trusted.IsQuorum() ||
-			current.GetGroup(candidate.Group).Members[candidate.MemberIndex].Address != candidate.Address {
+		if candidate.mayAdopt || candidate.earlier == nil || !candidate.isNeeded(current, byGroup[candidate.Group]) {
 			continue
 		}
+		lostSince := current.Manifest.Ancestry.ListLostGroups(candidate.Cluster)
 		if len(slices.DeleteFunc(lostSince, isStillLost)) == 0 && !p.hasMoveSince(candidate) {
 			return candidate
 		}
 	}
 	return nil
+}
+
+// isNeeded reports whether d is a member of a group without a quorum. sets is nil unless current lists it as live.
+//
+// That includes a group that current does not know, if it has shards. Otherwise:
+//  1. A rebuild is interrupted after one node has adopted the successor.
+//  2. A second run seals that node. It loses the segment with its directory, and so knows only the founders.
+//  3. The next run continues that successor, and gives all shards to the founders. The added groups stay sealed.
+func (d *disk) isNeeded(current *directory.Directory, sets *groupDisks) bool {
+	if current.GetGroupState(d.Group) == directory.GroupUnknown {
+		current = d.earlier
+		if !slices.Contains(current.ListPlacementGroups(), d.Group) {
+			return false
+		}
+	} else if sets == nil || sets.trusted.IsQuorum() {
+		return false
+	}
+	return current.GetGroup(d.Group).Members[d.MemberIndex].Address == d.Address
 }
 
 // hasMoveSince reports whether the cluster has an owner or target that no disk of the cluster of old knows of.

@@ -574,6 +574,37 @@ func TestGroupAddFoundsNoGroupInAnUnfinishedSuccessor(t *testing.T) {
 	})
 }
 
+// The only adopter of an interrupted run loses its directory, so the successor knows only of the founders.
+func TestRebuildKeepsAnAddedGroupThatTheSuccessorHasForgotten(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		founders, added := s.groups[0], s.addMachines(quorum.MemberCount)
+		s.runCommand(newGroupAdd(added))
+		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamesOfGroup(added)))
+		s.RunFor(gossipDuration)
+		adopter, requested := added[0], newGroupRecover(getGroupID(founders))
+		restartWithDamage((*disk).Wipe, founders...)
+		s.RunFor(settleDuration)
+		interruptAtJoin := func(filters ...packetFilter) {
+			recovery, joins := s.holdCommandAt(requested, append(filters, hasKind(wire.Join.Kind))...)
+			recovery.Crash()
+			joins.Discard()
+		}
+		interruptAtJoin(negate(isTo(adopter)))
+		interruptAtJoin() // This seals the adopter, which would otherwise register its own group again.
+		restartWithDamage(func(d *disk) {
+			for _, path := range d.ListPaths() {
+				if strings.Contains(path, "segment-") {
+					s.Fail(d.RemoveFile(path))
+				}
+			}
+		}, adopter)
+		s.RunFor(settleDuration)
+		s.runCommand(requested)
+		s.readAllNames()
+		s.waitUntilServing(s.machines...)
+	})
+}
+
 // One node adopts the successor and stops. The abort succeeds without it, and the intact group sweeps meanwhile.
 func TestRebuildFinishesAfterAnAbortThatMissedAnAdoption(t *testing.T) {
 	runRebuildSchedule(t, func(s *rebuildSchedule) {
