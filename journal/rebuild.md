@@ -117,5 +117,7 @@ nodes were only sealed, so the group was founded in the predecessor, and the nex
 Seed 12019582 was the only failure among 20,000 new ones before release 0.5.0. One node adopted a successor, a second interrupted run sealed it, and it then lost the segment with its directory. All five disks of the founders
 were gone too. The third run continued that successor, which knew only the founders, and reported success. The added group had four trusted disks, and stayed sealed. **Its names read as absent**, although they could have been salvaged.
 
-A run already merged the directory of a predecessor's disk whose group had no quorum. It skipped a group that the successor did not list. It now merges that too if the group has shards, under the same conditions.
-My first test passed without the fix, because a node that is not sealed registers its own group again.
+A run already merged the directory of a predecessor's disk whose group had no quorum. It skipped a group that the successor did not list. My first test passed without a fix, because a node that is not sealed registers its own group again.
+
+**My first fix lost writes.** It merged the directory of any unknown group with shards. An independent tester, a model, let a successor that had never known a group serve its shards, and lose three disks. The next run gave those shards
+back to the group: of 80 names, 29 were gone and 17 had old values. A run now merges such a directory only if a member of that group has adopted the successor, which shows that the successor once knew it.

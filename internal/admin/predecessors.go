@@ -67,7 +67,7 @@ func (r *rebuild) findNeededDisk(p *rebuildPlan) *disk {
 	}
 	for index := range p.disks {
 		candidate := &p.disks[index]
-		if candidate.mayAdopt || candidate.earlier == nil || !candidate.isNeeded(current, byGroup[candidate.Group]) {
+		if candidate.mayAdopt || candidate.earlier == nil || !p.needsDisk(candidate, byGroup[candidate.Group]) {
 			continue
 		}
 		lostSince := current.Manifest.Ancestry.ListLostGroups(candidate.Cluster)
@@ -78,22 +78,24 @@ func (r *rebuild) findNeededDisk(p *rebuildPlan) *disk {
 	return nil
 }
 
-// isNeeded reports whether d is a member of a group without a quorum. sets is nil unless current lists it as live.
+// needsDisk reports whether candidate is a member of a group without a quorum. sets is nil unless the group is live.
 //
-// That includes a group that current does not know, if it has shards. Otherwise:
-//  1. A rebuild is interrupted after one node has adopted the successor.
+// That includes a group that the cluster has forgotten. Otherwise:
+//  1. A rebuild is interrupted after one member of an added group has adopted the successor.
 //  2. A second run seals that node. It loses the segment with its directory, and so knows only the founders.
-//  3. The next run continues that successor, and gives all shards to the founders. The added groups stay sealed.
-func (d *disk) isNeeded(current *directory.Directory, sets *groupDisks) bool {
-	if current.GetGroupState(d.Group) == directory.GroupUnknown {
-		current = d.earlier
-		if !slices.Contains(current.ListPlacementGroups(), d.Group) {
-			return false
-		}
+//  3. The next run continues that successor, and gives all shards to the founders. The added group stays sealed.
+//
+// Only such an adopter shows that the group was forgotten. A successor that has never known a group may have served its
+// shards since, and the group's directory would take them back.
+func (p *rebuildPlan) needsDisk(candidate *disk, sets *groupDisks) bool {
+	current := p.connection.Directory()
+	isAdopter := func(d disk) bool { return d.Cluster == p.getClusterID() && d.Group == candidate.Group }
+	if current.GetGroupState(candidate.Group) == directory.GroupUnknown && slices.ContainsFunc(p.disks, isAdopter) {
+		current = candidate.earlier
 	} else if sets == nil || sets.trusted.IsQuorum() {
 		return false
 	}
-	return current.GetGroup(d.Group).Members[d.MemberIndex].Address == d.Address
+	return current.GetGroup(candidate.Group).Members[candidate.MemberIndex].Address == candidate.Address
 }
 
 // hasMoveSince reports whether the cluster has an owner or target that no disk of the cluster of old knows of.

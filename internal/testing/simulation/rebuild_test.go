@@ -605,6 +605,24 @@ func TestRebuildKeepsAnAddedGroupThatTheSuccessorHasForgotten(t *testing.T) {
 	})
 }
 
+// The successor has served the shards of a group that it has never known, so that group must not get them back.
+func TestRebuildKeepsTheWritesOfASuccessorThatMissedAnAddedGroup(t *testing.T) {
+	runOneSeed(t, 1, func(s *schedule) {
+		founders := s.groups[0]
+		added := s.loseDisksThatKnowOfAddedGroup(func(added []*machine) { applyToAll((*machine).crash, added...) })
+		requested := newGroupRecover(getGroupID(founders))
+		s.runCommand(requested)
+		s.requireSuccess(s.connectClient(), newOperations(coordinator.KindPut, s.listNamePerShard()))
+		applyToAll((*machine).start, added...)
+		s.RunFor(10 * gossipDuration)
+		restartWithDamage((*disk).Wipe, founders[:quorum.Size]...)
+		s.RunFor(settleDuration)
+		s.seeds = listAddresses(s.machines)
+		s.runCommand(requested)
+		s.readAllNames()
+	})
+}
+
 // One node adopts the successor and stops. The abort succeeds without it, and the intact group sweeps meanwhile.
 func TestRebuildFinishesAfterAnAbortThatMissedAnAdoption(t *testing.T) {
 	runRebuildSchedule(t, func(s *rebuildSchedule) {
