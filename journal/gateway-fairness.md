@@ -66,7 +66,7 @@ gateways 5.5, **5.5** and 5.7 cores. A batch takes one uncontended mutex twice, 
 
 The fault `double` saturates the gateways of 32 EPYC cores. Three alternating runs completed 3.0, 2.9 and 3.5 million operations per second before the leases (1fd7ba6), and 2.5, 2.7 and 3.0 million with them (4d55b48).
 The steady phases were equal. With one user, the window protects nobody, and its batches are smaller. 1bca09c gives such a user four windows. Its runs met up to 11 stolen cores or other jobs, and the same build
-varied from 3.1 to 4.3 million, so they show no gain. It is not in the product, and is the first thing to measure on a quiet machine.
+varied from 3.1 to 4.3 million, so they show no gain. It is not in the product. `thousand-nodes.md` compares it with the fix that is.
 
 ## Three further runs of each build
 

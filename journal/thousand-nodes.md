@@ -140,11 +140,13 @@ Each cell is one run of 5 s, with the p99 of reads and writes.
 | Million operations/s | d99606ef | Without the restriction, and with small pages | With all changes |
 |---|---|---|---|
 | 3.0 | 6.5, 19; 5.6, 16 | | 6.7, 18 |
+| 3.2 | | | 8.5, **21** |
 | 3.4 | | 8.9, **22**; 7.2, 19 | 7.0, 19; 7.4, 19; **30, 46** |
 | 3.8 | **240, 53** | **335, 63** | **770, 69; 660, 69**; and **770, 1,920** beside other jobs |
 | 4.0 | **1,760, 275** | | |
 
-The limit is thus 3.0 to 3.4 million, depending on the machine's speed: at 3.4 million, the runs passed when the generator took 4.1 to 4.3 cores, and failed when it took 4.6 and 5.1. These runs show no gain in that limit.
+The limit is thus 3.0 to 3.4 million, depending on the machine's speed: at 3.4 million, the runs passed when the generator took 4.1 to 4.3 cores, and failed when it took 4.6 and 5.1. The run at 3.2 million met a slow period too.
+These runs show no gain in that limit.
 
 At 3.8 million, the 3 s of warm-up do not drain the backlog of the start. The seconds after it had a write p99 of 22 to 41, so that rate would miss the goal anyway. The most that the machine completes is 4.4 to 4.7 million.
 
@@ -157,10 +159,15 @@ Each completed all 32 million operations without a failure or a wrong answer. Th
 | d99606ef | 5.8 / **290**, 37 / **114** | 3.8 / 40, 38 / 54 | 4.6 / 44, 36 / 84 | 19.5 |
 | 18453ecd, beside other jobs | 7.5 / 36, 40 / 83 | 4.6 / 42, 40 / 56 | 5.7 / 36, 37 / 82 | 18.9 |
 | 14f3eb00 | 5.2 / 16, 36 / 51 | 4.0 / 41, 39 / 56 | 5.5 / 70, 36 / **118** | 18.3 |
+| 01615b57 | 4.8 / 14, 36 / 49 | 3.9 / 40, 38 / 51 | 5.5 / 21, 36 / 57 | 18.0 |
+| 01615b57 | 3.8 / 8.6, 33 / 40 | 3.6 / 39, 38 / 51 | 5.3 / 48, 36 / 94 | 16.5 |
+
+Three of the four later runs meet the goal in every phase. The median write is 5 to 12 ms above the prototype's. No run was repeated on the EPYC.
 
 ## What stands in the way
 
-- **The second after the pause of 1,000 nodes** has a write p99 of 114 to 148 ms, which leaves that phase near 100 ms or above it. No single item of its profile is large. Keeping resumed nodes on their CPUs for longer was not tried.
+- **The second after the pause of 1,000 nodes** has a write p99 of 83 to 148 ms, which can take that phase above 100. No single item of its profile is large. In one run with four pauses of 4 s and no scrape, that second
+  had 73 and 106, and 90 and 57 with each host fixed to six CPUs of its own. That shows no clear gain.
 - **Every stage slows down together.** From 2 to 3.6 million operations per second, a relay's step goes from 0.9 to 1.5 ms and its commit from 1.1 to 1.8, a quarter of the steps end at their deadline, and a query takes 1.5 ms instead
   of 0.7. The processes then use 23 of 32 CPUs, of which the generator has 5. No placement or priority changed that.
 - **A gateway takes 2 µs per operation even with large batches.** At 3.5 million, a third of that is in the kernel, mostly one write to the client per request, which on loopback includes the receiver's TCP. Prefetches take 8%, copies 7% and
