@@ -102,3 +102,8 @@ c5bdb00 has the switches. The cells are the medians of the five workers that los
 
 The time only moves between the stages. A worker's tunnel takes 0.53 cores in each case, in bursts of one flush, and the next flush waits for the last reply. None is in the product.
 What stands in the way is one packet per node and flush through a single-threaded tunnel: about 15 us each, or 8 ms for the packets of one round.
+
+## The questions for the release
+
+Written before the runs. The gateway's threads and its window have changed since, and each figure above is from one run. Does the release fail an operation on the same two shapes, 1,000 nodes on 50 machines
+and 200 on ten? How do its medians, tails and cores on ten machines compare with the prototype's, when both take turns on each of five such fleets?
