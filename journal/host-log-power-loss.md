@@ -44,3 +44,14 @@ outages cover.
 
 Written before the third run. Compaction now takes segments out of order and lists the gaps in the manifest, and a restarted member compares only recently changed records.
 Do acknowledged writes survive repeated cuts while segments are being compacted, and does every disk stay trusted?
+
+Two runs on such machines, of 9e6496f9 and of the release's code, 6db7ce68. They first stored 400,000 values of 1,000 bytes that were never rewritten, and then ran the load above with `--value-size 1000`. Each node's segments had
+gaps afterward.
+
+| Run | Cuts of two zones, and of all five | Throughput during the first | Longest time without any |
+|---|---|---|---|
+| 140 s | 1, 6 | 92 to 112% | 3 s |
+| 110 s | 1, 4 | 94 to 105% | 5 s, for two cuts in a row |
+
+No answer or event was wrong, all 100,000 records were read back, a scan of the 400,000 had the same checksum before and after, and no node logged a warning. 2.0 and 0.9 million operations failed. The first
+run also had 20 s at 45 to 85% of the load after a cut, which the second did not repeat and I did not examine.

@@ -107,3 +107,31 @@ What stands in the way is one packet per node and flush through a single-threade
 
 Written before the runs. The gateway's threads and its window have changed since, and each figure above is from one run. Does the release fail an operation on the same two shapes, 1,000 nodes on 50 machines
 and 200 on ten? How do its medians, tails and cores on ten machines compare with the prototype's, when both take turns on each of five such fleets?
+
+## The release on busier machines
+
+These machines lost 74 to 133 of 700 cores, some of them over half of theirs. The build is 6db7ce68. No answer was wrong, and every record was read back.
+
+**1,000 nodes failed 1.8% of the operations,** seven eighths of them in the generators' backlog. The medians were 17 and 52 ms while 133 cores were stolen, and 13 and 36 at best. The workers that lost over 2 cores, 12 of 50, had 93% of the failures.
+Another 19 failed only in and just after `pause` and `kill`, some with under 0.1 stolen cores. With two zones down, a group needs its slowest remaining machine, and the worker's 120 writing connections keep up only below 120 ms.
+The rolling restart took 29 s, and 26 s in the second run above. Both exceed the 24 s of its phase, so the test calls those runs' checks incomplete.
+
+Five fleets of ten such machines then took turns with each system. The cells are the medians of five runs, with 9 to 29 of 140 cores stolen.
+
+| | Reads | Writes | p50, 2 of 5 paused | Server cores | Runs with failures |
+|---|---|---|---|---|---|
+| The release | 8.4 / 72 | 20 / 84 | 9.4, 27 | 21.3 | 3 |
+| The prototype | 5.4 / 400 | 14 / 122 | 7.5, 18 | 16.6 | 2 |
+| 0.4.0 | 8.6 / 395 | 27 / 126 | 20, 62 | 41 | 3 |
+| The release with a fifth of the shape of 1,000 nodes | 6.6 / 37 | 20 / 91 | 18, 77 | 25.5 | 2 |
+
+The medians are 1.56 and 1.43 times the prototype's, and the cores 1.28 times. On the first, quieter machines, two runs had 8.6–9.8 and 19–20 ms on 21.3–21.6 cores, against 5.3–7.1 and 14–19 on 17.0–17.7 in three of the
+prototype. A third of the release was lost to a timeout of my script. The shape with hash tags had 6.4–8.6 and 18–22 there, so the two corrected runs of 1,000 nodes had 1.6 to 1.9 and 1.8 to 2.2 times its medians. Here they have 2.6 times.
+
+Each fleet then ran seven faults. One failed no operation, and the others 0.2%, 1.7%, 3.3% and 8.7%, all in the backlog. The worst completed only half of the load while two zones were killed. One of its machines had lost 3.7 of 8
+cores when the run began, and I did not trace it further. **So "no failed operation" is not shown on these machines,** for any of the three systems.
+
+### What stands in the way
+
+- **A stolen machine is a third fault.** Nothing can route around it while two zones are down.
+- **The read median on ten machines.** A query takes 5.2 ms on a network whose median is 2.8, because it waits for the slowest of six hosts. Asking all five hosts of a set gave 8.0 ms instead of 8.3 (`fleet-packets.md`).
