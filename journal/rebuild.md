@@ -121,3 +121,9 @@ A run already merged the directory of a predecessor's disk whose group had no qu
 
 **My first fix lost writes.** It merged the directory of any unknown group with shards. An independent tester, a model, let a successor that had never known a group serve its shards, and lose three disks. The next run gave those shards
 back to the group: of 80 names, 29 were gone and 17 had old values. A run now merges such a directory only if a member of that group has adopted the successor, which shows that the successor once knew it.
+
+## An operator who erased too early
+
+Seed 14015131 lost an acknowledged write. A group ran on five complete copies of its disks, an abort missed the adopters of a concurrent run, and the copies' directories then gained further registers. Before the last
+`group recover`, the simulated operator erased every disk that the successor did not cover, which were all five. The command would have merged them. That operator now erases such disks only after the command has failed with them,
+and the seed keeps every write. The product did not change.

@@ -154,17 +154,33 @@ func (r *run) finishRebuild(current *directory.Directory) {
 	if len(groups) > 0 || isInterrupted {
 		r.counts["outcome: group recover"]++
 		r.awaitProgress("the calls from before the loss", r.areClientsIdle)
-		r.eraseLeftBehindMembers(func(m *machine) bool {
-			return m.isOfLostGroup() && !current.Covers(m.snapshot.Directory, 0)
-		})
-		if len(groups) > 0 {
-			r.markLost(groups)
-		} else {
-			groups = current.ListLiveGroups()[:1]
+		isUncovered := func(m *machine) bool {
+			return m.snapshot != nil && m.isOfLostGroup() && !current.Covers(m.snapshot.Directory, 0)
 		}
-		r.requireCommand(newRebuild(groups, emptyMachines...))
+		if len(groups) == 0 {
+			r.eraseLeftBehindMembers(isUncovered)
+			r.requireCommand(newRebuild(current.ListLiveGroups()[:1], emptyMachines...))
+		} else {
+			r.recoverLostGroups(groups, emptyMachines, isUncovered)
+		}
 	}
 	r.eraseLeftBehindMembers((*machine).isOfLostGroup)
+}
+
+// recoverLostGroups erases the disks that are uncovered only after group recover has failed with them. The command can
+// often merge their directories, and they may be the only copies of their group's records.
+func (r *run) recoverLostGroups(groups []directory.GroupID, emptyMachines []*machine, isUncovered func(*machine) bool) {
+	requested := newRebuild(groups, emptyMachines...)
+	if slices.ContainsFunc(r.machines, isUncovered) {
+		r.markLost(groups)
+		attempt := r.startCommand(requested)
+		if !r.awaitProgress(requested.description, attempt.IsTerminated) || attempt.err == nil {
+			return
+		}
+	}
+	r.eraseLeftBehindMembers(isUncovered)
+	r.markLost(groups)
+	r.requireCommand(requested)
 }
 
 // eraseExcludedMembers follows the advice of status for each member that has refused its successor.
