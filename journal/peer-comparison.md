@@ -3,7 +3,8 @@
 ## Problem
 
 A ratio against a peer means something only if the peer has its best configuration and the same workload. The figures
-here are from smoke runs on a 2-core VM at a load average above 30, and show only large effects.
+here are from smoke runs on a 2-core VM at a load average above 30, and show only large effects. [The main job](main-job-peers.md) has its own
+comparison, which replaced the scenarios with faults that the last two sections describe.
 
 ## WAITAOF alone can take a second
 
