@@ -85,6 +85,9 @@ nodes stayed reachable. One pipeline got no reply from that host for 2 s, where 
 
 **A late change to `group recover` lost writes.** A script showed that before the change was merged, and passes on [its second version](rebuild.md#a-successor-that-has-forgotten-a-group).
 
+Two observations were not traced. In one earlier run with busy connections and paused gateways, the gateways refused 547 writes as delayed outside those pauses. In the control for spares, which had long
+absences of hosts, the quota refused 90 writes while its usage was as low as 82%. Neither occurred at `341e6ab5`.
+
 The checker was twice stricter than the promises, and was corrected:
 
 - A new watch began with a version that had been replaced 1 ms before. It came from the read of another watch of that client, and the newer one followed before `synced`. Only the view at `synced` must be current.
