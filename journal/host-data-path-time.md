@@ -218,3 +218,22 @@ own cores, which show the machine's speed, went from 2.6 to 3.5 within that run.
 | The prototype | 1.7, 2.0, 1.7 | 8.3, 8.7, 8.2 | 10.6, 14.2, 10.6 | 10.1, 12.5, 9.4 |
 
 The generator's rarer collections thus did not remove the phases above 20 ms. In the long run, the phase after `lose` had 42 ms. It began after two minutes, when a collection was due, but was not traced.
+
+## Release 0.5.0
+
+The same Xeon with the code of 6db7ce68, no other job and no stolen core. The stages are those of the steady phase of one run of eight faults.
+
+| Kind | Total | Input | Batching | Query | Store | Of which commit | Reply |
+|---|---|---|---|---|---|---|---|
+| Read | **1.9 / 3.6** | 0.2 / 0.8 | 0.6 / 1.6 | 0.5 / 1.6 | 0 / 0 | | 0.2 / 0.5 |
+| Write | **9.2 / 12** | 0.2 / 0.8 | 0.6 / 1.6 | 0.5 / 1.3 | 7.3 / 10 | 3.4 / 4.6 | 0.1 / 0.5 |
+
+Nodes took 2.6 user and 0.7 kernel cores, relays 2.9 and 1.6, and gateways 3.6 and 1.8. The disk was 57% busy. No change since the last table aimed at this load, and the same things stand in the way.
+
+| Alternately, three runs each | Read p50 | Write p50 | Highest p99 of the three phases | Server cores |
+|---|---|---|---|---|
+| The release | 2.1, 2.2, 2.0 | 9.6, 9.9, 9.5 | 18, 15, 16 | 13.7, 14.0, 13.4 |
+| The prototype | 1.9, 1.7, 1.7 | 8.5, 8.3, 8.3 | 10.8, 10.6, 10.4 | 11.6, 9.6, 10.2 |
+
+The cores are 1.34 times the prototype's, which misses the goal of 1.3. Three further runs had highest p99s of 14, 16 and 14 ms on 13.0 cores. In the long run, `empty` had a write p99 of 168 ms while its reads had 11. That fault
+deletes the files of 80 nodes on the shared volume, but the disk was not monitored.

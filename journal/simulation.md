@@ -100,3 +100,8 @@ At d7d4865, six seeds failed, all in the liveness phase. None had a wrong answer
 
 Independent reviews found my first versions of both changed checks too permissive. The change of R19 extends the
 undecidable case to a forced recovery that was not needed, if two members stall for the grace period.
+
+## The seeds of release 0.5.0
+
+The 50,000 seeds from 14,000,000 pass on 908061f4. Before that, about 65,000 runs on the builds leading to it found three failures, all in `group recover` after interrupted or concurrent runs. Two were defects of the product,
+and one of the simulated operator (`rebuild.md`). The last was among those 50,000, so the range ran again from its start. 26 processes with one thread each ran about twice as many seeds per second as one with 32.
