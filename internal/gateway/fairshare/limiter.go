@@ -60,12 +60,12 @@ func (l *Limiter) endPeriod(now time.Duration) {
 		waiting.detectStall(l.window.generation, now)
 		if l.isRestricted(waiting, now) && waiting.waitGeneration != l.window.generation {
 			l.demand = demandBacklogged
-			if !l.window.isProbing && now < waiting.restrictionEndTime {
+			if !l.window.isProbing && now < min(waiting.restrictionEndTime, l.sharingEndTime) {
 				waiting.restrictionEndTime = now + restrictionTime
 			}
 		}
 	}
-	l.window.endPeriod(now, l.demand, l.inProgress.getCost(l.window.generation), now < l.sharingEndTime)
+	l.window.endPeriod(now, l.demand, l.inProgress.getCost(l.window.generation))
 	l.demand, l.lastActiveLaneCount, l.activeLaneCount = demandSatisfied, l.activeLaneCount, 0
 	for _, waiting := range slices.Backward(l.waitingLanes) { // A grant removes only its own lane.
 		l.grantLeases(waiting, now)
@@ -124,7 +124,14 @@ func (l *Limiter) recordContention(c *Client, user *User, selected class, now ti
 }
 
 // restrictIfLarge restricts current if it has at least half of an equal share of the standing queue.
+//
+// It does so only for the sake of another user, because a restriction can cost throughput. A busy gateway sends larger
+// batches, so its latency rises long before it is saturated. The window takes that for a queue, and can settle below
+// the offered load. The backlog then never drains, and keeps the lane restricted.
 func (l *Limiter) restrictIfLarge(current *lane, now time.Duration) {
+	if now >= l.sharingEndTime {
+		return
+	}
 	equalCost := l.inProgress.getCost(l.window.generation) / max(l.lastActiveLaneCount, 1)
 	if current.class < classBulk && current.inProgress.getCost(l.window.generation) >= max(minWindow, equalCost/2) {
 		if now >= current.restrictionEndTime {

@@ -19,6 +19,7 @@ type model struct {
 	limiter       *Limiter
 	now, freeTime time.Duration
 	delay         time.Duration
+	costDelay     time.Duration  // costDelay is added per unit of cost in progress, as larger batches do.
 	running       []runningLease // running is in the order of the end times.
 	runnable      []*modelClient
 	periodic      []*modelClient
@@ -81,7 +82,8 @@ func (m *model) startLeases(c *modelClient) {
 		}
 		if !c.isStalled {
 			m.freeTime = max(m.freeTime, m.now) + time.Duration(started.lease.cost)*time.Second/capacity
-			started.endTime = m.freeTime + m.delay
+			started.endTime = m.freeTime + m.delay + time.Duration(m.limiter.inProgress.current+
+				m.limiter.inProgress.previous)*m.costDelay
 		}
 		index, _ := slices.BinarySearchFunc(m.running, started.endTime+1,
 			func(other runningLease, endTime time.Duration) int { return cmp.Compare(other.endTime, endTime) })
@@ -279,6 +281,20 @@ func TestSmallRequestsKeepTheirThroughputWhenTheClusterSlowsDown(t *testing.T) {
 	steady.checkShare(t, duration, 0.4) // The load is 0.56.
 	m.runFor(duration, steady)
 	steady.checkShare(t, duration, 0.53)
+}
+
+func TestSingleUserGetsTheCapacityWhenLatencyRisesWithTheLoad(t *testing.T) {
+	const duration = 5 * time.Second
+	m := newModel(10 * time.Millisecond)
+	m.costDelay = 700 * time.Nanosecond
+	description := greedyLoads["small requests"]
+	description.user = new(User)
+	m.addLoad(newProbeLoad(description.user))
+	m.runFor(time.Second)
+	greedy := m.addLoad(description)
+	m.runFor(duration)
+	m.runFor(duration, greedy)
+	greedy.checkShare(t, duration, 0.9)
 }
 
 func TestLeasesOfAnUnavailableGroupDoNotHoldTheirLane(t *testing.T) {

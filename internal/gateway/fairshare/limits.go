@@ -53,9 +53,6 @@ const (
 	// standingQueueDelay. A shorter queue is usually a stall, after which a limit would only delay the recovery.
 	standingQueueDelay = 6 * time.Millisecond
 	standingQueueTime  = 100 * time.Millisecond
-	// unsharedQueueTime replaces standingQueueTime for a single user, who would only delay its own requests. It covers
-	// the slow start of a cluster.
-	unsharedQueueTime = time.Second
 	// restrictionTime is how long a lane stays restricted after its last backlog, which covers repeated bursts.
 	restrictionTime = 5 * time.Second
 	// contentionTime is how long one interactive request restricts the bulk loads.

@@ -130,9 +130,8 @@ func (w *window) takeSummary() (summary periodSummary) {
 	return summary
 }
 
-// endPeriod starts the next period at now. currentCost is the cost in progress, and isShared is true if several users
-// are active.
-func (w *window) endPeriod(now time.Duration, demand demandState, currentCost int, isShared bool) {
+// endPeriod starts the next period at now. currentCost is the cost in progress.
+func (w *window) endPeriod(now time.Duration, demand demandState, currentCost int) {
 	summary := w.takeSummary()
 	if summary.actual.cost > 0 {
 		w.resize(&summary, now-w.periodStartTime, demand, currentCost)
@@ -144,9 +143,7 @@ func (w *window) endPeriod(now time.Duration, demand demandState, currentCost in
 			w.queueStartTime = w.periodStartTime
 		}
 	}
-	queueTime := now - w.queueStartTime
-	w.hasStandingQueue = w.queueStartTime != 0 &&
-		(queueTime >= unsharedQueueTime || (isShared && queueTime >= standingQueueTime))
+	w.hasStandingQueue = w.queueStartTime != 0 && now-w.queueStartTime >= standingQueueTime
 	w.generation++
 	w.periodStartTime = now
 	switch age := w.generation - w.probeGeneration; {
