@@ -297,6 +297,22 @@ func TestSingleUserGetsTheCapacityWhenLatencyRisesWithTheLoad(t *testing.T) {
 	greedy.checkShare(t, duration, 0.9)
 }
 
+func TestRestrictedUserRegainsItsRateAfterASlowPeriod(t *testing.T) {
+	const duration = 5 * time.Second
+	m := newModel(10 * time.Millisecond)
+	m.costDelay = 700 * time.Nanosecond
+	m.addLoad(newProbeLoad(new(User)))
+	steady := m.addLoad(
+		load{user: new(User), clientCount: 2000, commandCount: 1, commandCost: 20, interval: 80 * time.Millisecond})
+	m.runFor(duration)
+	m.costDelay *= 4
+	m.runFor(2 * time.Second)
+	m.costDelay /= 4
+	m.runFor(duration)
+	m.runFor(duration, steady)
+	steady.checkShare(t, duration, 0.68) // The load is 0.7.
+}
+
 func TestLeasesOfAnUnavailableGroupDoNotHoldTheirLane(t *testing.T) {
 	m, user := newModel(time.Millisecond), new(User)
 	m.addLoad(newProbeLoad(user))

@@ -32,6 +32,10 @@ const (
 	// network and the nodes work at the same time.
 	quantaPerLimit = 4
 	minQuantum     = 256
+	// A backlog may cause a longer queue up to drainFactor times the mean throughput of the last healthyPeriodCount
+	// periods without one.
+	drainFactor        = 1.25
+	healthyPeriodCount = 32
 )
 
 // Times.

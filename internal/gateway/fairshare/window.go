@@ -18,6 +18,8 @@ type window struct {
 	probeGeneration uint32 // probeGeneration is the start of the last probe.
 	// throughput is the recent cost per nanosecond outside of probes.
 	throughput float64
+	// healthyThroughput is its long-term mean in the periods without a queue or a waiting client.
+	healthyThroughput float64
 	// queueStartTime is the start of the consecutive periods without a fast lease, or 0.
 	queueStartTime   time.Duration
 	hasStandingQueue bool
@@ -104,7 +106,8 @@ func (m *latencyMeter) updateBaseline(isProbing bool) {
 
 // periodSummary combines the reads and the writes of a period.
 type periodSummary struct {
-	actual, allowed           weightedSum
+	// allowed has the latencies that the window aims at, and queued those from which a queue counts as standing.
+	actual, allowed, queued   weightedSum
 	unloadedCost, serviceCost float64
 	longestMean               float64
 	hasQueue                  bool // hasQueue is true if even the fastest read or write was slow.
@@ -121,10 +124,12 @@ func (w *window) takeSummary() (summary periodSummary) {
 		baseline := time.Duration(meter.baseline)
 		summary.actual.addSample(meter.all.cost, time.Duration(meter.all.getMean()))
 		summary.allowed.addSample(meter.all.cost, baseline+baseline/baselineMarginDivisor+targetDelay)
+		queuedLatency := 2*baseline + standingQueueDelay
+		summary.queued.addSample(meter.all.cost, queuedLatency)
 		summary.unloadedCost += meter.unloaded.cost
 		summary.serviceCost += meter.all.cost * max(1-float64(meter.floor)/max(meter.baseline, 1), 0)
 		summary.longestMean = max(summary.longestMean, meter.all.getMean())
-		summary.hasQueue = summary.hasQueue || meter.minLatency > 2*baseline+standingQueueDelay
+		summary.hasQueue = summary.hasQueue || meter.minLatency > queuedLatency
 		*meter = latencyMeter{baseline: meter.baseline, floor: meter.floor}
 	}
 	return summary
@@ -161,8 +166,9 @@ func (w *window) endPeriod(now time.Duration, demand demandState, currentCost in
 
 // resize follows a period with samples. A probe lowers the throughput, so the one before it applies.
 func (w *window) resize(summary *periodSummary, duration time.Duration, demand demandState, currentCost int) {
+	allowedLatency := w.computeAllowedLatency(summary, demand)
 	if w.isProbing {
-		w.size = max(int(w.throughput*summary.allowed.getMean()), minWindow)
+		w.size = max(int(w.throughput*allowedLatency), minWindow)
 		return
 	}
 	throughput := summary.actual.cost / float64(duration)
@@ -171,8 +177,22 @@ func (w *window) resize(summary *periodSummary, duration time.Duration, demand d
 		throughput = max(throughput, float64(min(w.size, currentCost))/max(summary.actual.getMean(), 1))
 	}
 	if demand == demandSatisfied { // The next backlog may consist of more expensive commands than the last one.
-		w.size += (max(int(max(w.throughput, assumedThroughput)*summary.allowed.getMean()), minWindow) - w.size) / 8
+		w.size += (max(int(max(w.throughput, assumedThroughput)*allowedLatency), minWindow) - w.size) / 8
+		if !summary.hasQueue {
+			w.healthyThroughput += (throughput - w.healthyThroughput) / healthyPeriodCount
+		}
 	} else {
-		w.size = max((w.size+int(min(throughput*summary.allowed.getMean(), float64(3*w.size))))/2, minWindow)
+		w.size = max((w.size+int(min(throughput*allowedLatency, float64(3*w.size))))/2, minWindow)
 	}
+}
+
+// computeAllowedLatency lets a backlog regain the throughput that the gateway had before it, and a margin to drain it.
+//
+// A load can be healthy at a latency above the window's aim, because larger batches take longer. After one slow second
+// it would otherwise stay backlogged, and therefore restricted, forever.
+func (w *window) computeAllowedLatency(summary *periodSummary, demand demandState) float64 {
+	if demand >= demandRestricted && w.throughput < drainFactor*w.healthyThroughput {
+		return summary.queued.getMean()
+	}
+	return summary.allowed.getMean()
 }
