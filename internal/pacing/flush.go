@@ -1,6 +1,8 @@
 package pacing
 
 import (
+	"os"
+	"strconv"
 	"time"
 )
 
@@ -63,7 +65,7 @@ func (p *FlushPolicy) RecordFlush(flush Flush) {
 	spacing := elapsed * time.Duration(flush.ConnectionCount) / time.Duration(max(flush.OperationCount, 1))
 	p.spacing.AddSample(min(spacing, maxSpacing))
 	p.cost.AddSample(min(flush.EndTime-flush.StartTime+time.Duration(flush.SectionCount)*sectionCost, p.MaxCost))
-	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing)
+	gain := float64(p.spacing.Mean()) / float64(unitGainSpacing) * gainScale
 	p.queueWait = p.computeQueueWait(&p.queue, gain)
 	p.interval = scaleDuration(p.cost.Mean(), p.CostFactor) + flush.computeBusyWait() + p.queueWait
 	p.lastFlushTime = flush.StartTime
@@ -84,7 +86,7 @@ func (p *FlushPolicy) NextFlushTime() time.Duration { return p.lastFlushTime + p
 // of its own and its stores are ready, so the wait for the queue ends. Until then that wait lasts twice as long.
 func (p *FlushPolicy) ComputeFlushTime(hasQueryInFlight bool) time.Duration {
 	if hasQueryInFlight {
-		return p.NextFlushTime() + p.queueWait
+		return p.NextFlushTime() + scaleDuration(p.queueWait, flightScale)
 	}
 	return p.NextFlushTime() - p.queueWait
 }
@@ -100,8 +102,17 @@ func (p *FlushPolicy) StoreInterval(isRelayed bool) time.Duration {
 // ReplyHold returns the time for which a relay may keep the replies of nodes, in order to send them with its answers to
 // the next flush. That saves a packet, so it is 0 unless the wait for a queue exceeds the duration of a flush.
 func (p *FlushPolicy) ReplyHold() time.Duration {
-	if p.queueWait <= p.cost.Mean() {
+	if p.queueWait <= p.cost.Mean() || holdScale == 0 {
 		return 0
 	}
 	return 2 * p.interval
+}
+
+var gainScale, holdScale, flightScale = readScale("QX_GAIN"), readScale("QX_HOLD"), readScale("QX_FLIGHT")
+
+func readScale(name string) float64 {
+	if scale, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
+		return scale
+	}
+	return 1
 }
