@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"os"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/korimo/quoreg/internal/network/rpc"
@@ -68,7 +71,23 @@ func (o *outbox) addConnection(added *connection) {
 	}
 }
 
+var asyncCount, _ = strconv.Atoi(os.Getenv("QX_ASYNC"))
+
 func (o *outbox) flushConnections() {
+	if asyncCount > 0 && len(o.unflushed) > 32 {
+		for part := range slices.Chunk(o.unflushed, len(o.unflushed)/asyncCount+1) {
+			peers := make([]*rpc.Peer, len(part))
+			for index, flushed := range part {
+				flushed.isUnflushed, peers[index] = false, flushed.peer
+			}
+			go func() {
+				for _, peer := range peers {
+					peer.Flush()
+				}
+			}()
+		}
+		o.unflushed = o.unflushed[:0]
+	}
 	for _, flushed := range o.unflushed {
 		flushed.isUnflushed = false
 		flushed.peer.Flush()
