@@ -237,3 +237,5 @@ Nodes took 2.6 user and 0.7 kernel cores, relays 2.9 and 1.6, and gateways 3.6 a
 
 The cores are 1.34 times the prototype's, which misses the goal of 1.3. Three further runs had highest p99s of 14, 16 and 14 ms on 13.0 cores. In the long run, `empty` had a write p99 of 168 ms while its reads had 11. That fault
 deletes the files of 80 nodes on the shared volume, but the disk was not monitored.
+
+A second comparison of the same code, 20 minutes later, missed in other ways: highest p99s of 21, 21 and 15 ms against 10.6, a read median of 1.33 times the prototype's, and 1.27 times its cores.
