@@ -20,3 +20,8 @@ CI failed once because the mutant `combined-reply-unchecked` hung for 10 minutes
 R24 refuses any write of a closed client after 200 ms. One slow sync therefore fails a test that expects success, and hides a mutant from a test that expects a refusal.
 The gateway reads the system clock and the kernel's timestamps, so a simulated clock would not test it. Six tests now measure each trial, and repeat one that exceeded
 the limit, whatever its replies were. Other tests of plain writes still fail if the gateway does not run for 200 ms.
+
+## A torn entry that depended on the scheduler
+
+`log-torn-entry-is-evidence` survived one of three runs of CI before release 0.5.0. Its test loses power at every file operation, but whether that tears an entry behind its header depends on a random draw, and presumably on the order
+of the goroutines before it. That test is unchanged. The mutation now has its own, which loses power at the marker's write and then corrupts the entry. It passed 500 runs, and caught the mutation in 500.

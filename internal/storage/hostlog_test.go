@@ -371,6 +371,28 @@ func TestStartIgnoresLaterEntriesOfThePreviousGeneration(t *testing.T) {
 	})
 }
 
+// The power fails between an entry and its marker, so nobody has acknowledged the entry.
+func TestTornEntryWithoutAMarkerIsNoDamage(t *testing.T) {
+	runOnHost(t, 1, func(host *testHost) {
+		node := host.nodes[0]
+		node.requireLogged("marked", 100)
+		synctest.Wait()
+		torn := node.makeRecord("torn", 0, 100)
+		node.stage(torn)
+		host.setHook(func(kind vfstest.OperationKind, path string) error {
+			if kind == vfstest.OperationWrite && path == testLogMarkerPath {
+				host.disk.LosePower()
+			}
+			return nil
+		})
+		host.writer.Commit()
+		host.setHook(nil)
+		host.losePower()
+		host.damageRecord(torn)
+		host.start()
+	})
+}
+
 // Whatever a start has made visible must be durable (R1), although the relay never synced it.
 func TestStartCopiesAnEntryWithoutAMarker(t *testing.T) {
 	for seed := range uint64(16) {
